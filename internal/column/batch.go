@@ -1,0 +1,53 @@
+package column
+
+// Batch is a set of columns with equal row counts. The first column is the primary key.
+type Batch []Column
+
+// Len returns the row count.
+func (b Batch) Len() int {
+	if len(b) == 0 {
+		return 0
+	}
+	return b[0].Len()
+}
+
+// Keys returns the primary key column.
+func (b Batch) Keys() *Column { return &b[0] }
+
+// Find returns the column of fieldID, or nil.
+func (b Batch) Find(fieldID uint32) *Column {
+	for index := range b {
+		if b[index].FieldID == fieldID {
+			return &b[index]
+		}
+	}
+	return nil
+}
+
+// Select returns a copy of the given rows, in the given order.
+func (b Batch) Select(rows []uint32) Batch {
+	selected := make(Batch, len(b))
+	for index := range b {
+		selected[index] = b[index].Select(rows)
+	}
+	return selected
+}
+
+// Vectors gives random access to a vector column whose rows are stored in pages.
+type Vectors struct {
+	Dimension int
+	// Every page but the last holds 1 << PageShift rows.
+	PageShift uint
+	Pages     [][]float32
+}
+
+// NewVectors returns the single-page form of contiguous rows.
+func NewVectors(values []float32, dimension int) Vectors {
+	return Vectors{Dimension: dimension, PageShift: 31, Pages: [][]float32{values}}
+}
+
+// Row returns one vector without copying it.
+func (v *Vectors) Row(row int) []float32 {
+	start := (row & (1<<v.PageShift - 1)) * v.Dimension
+	return v.Pages[row>>v.PageShift][start : start+v.Dimension]
+}

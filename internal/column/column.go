@@ -1,0 +1,164 @@
+// Package column is the in-memory form of rows. Every field type has one of two layouts, fixed or
+// variable width, so code that only moves rows needs no knowledge of types.
+//
+//	bool            1 byte, 0 or 1
+//	int8 to int64   8 bytes, little-endian int64
+//	float, double   8 bytes, little-endian float64
+//	float vector    4 * dimension bytes, little-endian float32
+//	string          variable, UTF-8
+//	JSON, array     variable, JSON text
+package column
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"unsafe"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// Column holds one field's values. Its slices may alias a mapped file or a network buffer.
+type Column struct {
+	FieldID uint32
+	// Width is the bytes per row, or 0 for variable width.
+	Width int
+	// Data holds zero bytes for a null of fixed width and nothing for a null of variable width.
+	Data []byte
+	// Offsets bounds row i as Data[Offsets[i]:Offsets[i+1]]. It is empty at fixed width, and may be
+	// empty for zero rows.
+	Offsets []uint32
+	// Nulls is empty if no row is null; otherwise Nulls[i] != 0 marks row i as null.
+	Nulls []byte
+}
+
+// Len returns the row count.
+func (c *Column) Len() int {
+	if c.Width > 0 {
+		return len(c.Data) / c.Width
+	}
+	return max(len(c.Offsets)-1, 0)
+}
+
+// IsNull reports whether row is null.
+func (c *Column) IsNull(row int) bool { return len(c.Nulls) > 0 && c.Nulls[row] != 0 }
+
+// Bytes returns the encoding of row without copying it.
+func (c *Column) Bytes(row int) []byte {
+	if c.Width > 0 {
+		return c.Data[row*c.Width : (row+1)*c.Width]
+	}
+	return c.Data[c.Offsets[row]:c.Offsets[row+1]]
+}
+
+// Int64 returns row of an integer column.
+func (c *Column) Int64(row int) int64 { return int64(binary.LittleEndian.Uint64(c.Data[row*8:])) }
+
+// Float64 returns row of a float or double column.
+func (c *Column) Float64(row int) float64 { return math.Float64frombits(uint64(c.Int64(row))) }
+
+// Append adds a non-null row. At fixed width, len(value) must equal Width.
+func (c *Column) Append(value []byte) {
+	c.Data = append(c.Data, value...)
+	if c.Width == 0 {
+		if len(c.Offsets) == 0 {
+			c.Offsets = append(c.Offsets, 0)
+		}
+		c.Offsets = append(c.Offsets, uint32(len(c.Data)))
+	}
+	if len(c.Nulls) > 0 {
+		c.Nulls = append(c.Nulls, 0)
+	}
+}
+
+// AppendInt64 adds a row to an integer column.
+func (c *Column) AppendInt64(value int64) {
+	var encoded [8]byte
+	binary.LittleEndian.PutUint64(encoded[:], uint64(value))
+	c.Append(encoded[:])
+}
+
+// AppendFloat64 adds a row to a float or double column.
+func (c *Column) AppendFloat64(value float64) { c.AppendInt64(int64(math.Float64bits(value))) }
+
+// AppendNull adds a null row.
+func (c *Column) AppendNull() {
+	c.Append(make([]byte, c.Width))
+	if len(c.Nulls) == 0 {
+		c.Nulls = make([]byte, c.Len())
+	}
+	c.Nulls[len(c.Nulls)-1] = 1
+}
+
+// AppendRow adds row of source, which has the same layout.
+func (c *Column) AppendRow(source *Column, row int) {
+	if source.IsNull(row) {
+		c.AppendNull()
+		return
+	}
+	c.Append(source.Bytes(row))
+}
+
+// Select returns a copy of the given rows, in the given order.
+func (c *Column) Select(rows []uint32) Column {
+	selected := Column{FieldID: c.FieldID, Width: c.Width, Data: make([]byte, 0, len(rows)*c.Width)}
+	for _, row := range rows {
+		selected.AppendRow(c, int(row))
+	}
+	return selected
+}
+
+// Validate checks that the column holds rowCount rows and that every accessor stays in bounds.
+func (c *Column) Validate(rowCount int) error {
+	if c.Width < 0 || c.Len() != rowCount || c.Width > 0 && len(c.Data)%c.Width != 0 {
+		return fmt.Errorf("field %d: %d bytes at width %d do not hold %d rows", c.FieldID, len(c.Data), c.Width, rowCount)
+	}
+	if len(c.Nulls) != 0 && len(c.Nulls) != rowCount {
+		return fmt.Errorf("field %d: %d null flags for %d rows", c.FieldID, len(c.Nulls), rowCount)
+	}
+	previous := uint32(0)
+	for _, offset := range c.Offsets {
+		if offset < previous || int(offset) > len(c.Data) {
+			return fmt.Errorf("field %d: offset %d is outside [%d, %d]", c.FieldID, offset, previous, len(c.Data))
+		}
+		previous = offset
+	}
+	return nil
+}
+
+// ToProto returns the wire form, which aliases the column.
+func (c *Column) ToProto() *seguepb.ColumnData {
+	return &seguepb.ColumnData{FieldId: c.FieldID, Width: uint32(c.Width), Data: c.Data, Offsets: c.Offsets, Nulls: c.Nulls}
+}
+
+// FromProto returns a column that aliases data.
+func FromProto(data *seguepb.ColumnData) Column {
+	return Column{FieldID: data.GetFieldId(), Width: int(data.GetWidth()), Data: data.GetData(), Offsets: data.GetOffsets(), Nulls: data.GetNulls()}
+}
+
+// CompareKeys orders two rows of primary key columns: integers by value, strings by bytes.
+func CompareKeys(left *Column, leftRow int, right *Column, rightRow int) int {
+	if left.Width > 0 {
+		return cmp.Compare(left.Int64(leftRow), right.Int64(rightRow))
+	}
+	return bytes.Compare(left.Bytes(leftRow), right.Bytes(rightRow))
+}
+
+// Number is an element type for which Cast is valid.
+type Number interface {
+	~int8 | ~uint8 | ~int16 | ~uint16 | ~int32 | ~uint32 | ~int64 | ~uint64 | ~float32 | ~float64
+}
+
+// Cast reinterprets a slice without copying. The supported processors are little-endian and allow
+// unaligned loads.
+func Cast[To, From Number](values []From) []To {
+	var from From
+	var to To
+	length := len(values) * int(unsafe.Sizeof(from)) / int(unsafe.Sizeof(to))
+	if length == 0 {
+		return nil
+	}
+	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(values))), length)
+}

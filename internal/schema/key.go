@@ -1,0 +1,43 @@
+package schema
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// HashSpace is the exclusive upper bound of key hashes.
+const HashSpace = 1 << 32
+
+// HashKey returns the hash of a primary key's column encoding. Stored data depends on this function.
+func HashKey(key []byte) uint64 { return xxhash.Sum64(key) >> 32 }
+
+// ContainsHash reports whether hash is in hashRange.
+func ContainsHash(hashRange *seguepb.HashRange, hash uint64) bool {
+	return hashRange.GetStart() <= hash && hash < hashRange.GetEnd()
+}
+
+// ContainsRange reports whether every hash of inner is in outer.
+func ContainsRange(outer, inner *seguepb.HashRange) bool {
+	return outer.GetStart() <= inner.GetStart() && inner.GetEnd() <= outer.GetEnd()
+}
+
+// OverlapsRange reports whether left and right share a hash.
+func OverlapsRange(left, right *seguepb.HashRange) bool {
+	return left.GetStart() < right.GetEnd() && right.GetStart() < left.GetEnd()
+}
+
+// Position orders the writes of one log: the chunk's sequence, then the row's index in the chunk.
+// A tombstone at position p covers the rows of its key with a position below p.
+type Position uint64
+
+// MaxChunkRows bounds the row index of a Position.
+const MaxChunkRows = 1 << 24
+
+// MakePosition returns the position of row index in the chunk at sequence.
+func MakePosition(sequence uint64, index int) Position {
+	return Position(sequence*MaxChunkRows + uint64(index))
+}
+
+// Sequence returns the sequence of the position's chunk.
+func (p Position) Sequence() uint64 { return uint64(p) / MaxChunkRows }
