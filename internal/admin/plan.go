@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+)
+
+// Step is one stage of an upgrade.
+type Step struct {
+	// Name is restart, finalize or convert.
+	Name string `json:"name"`
+	// Action tells the operator what to do.
+	Action string `json:"action"`
+	Done   bool   `json:"done"`
+	// Blockers lists what prevents the step from finishing.
+	Blockers []string `json:"blockers"`
+}
+
+// PlanUpgrade returns the steps, in order, that lead to the newest generation that this binary or any node knows.
+func PlanUpgrade(cluster *seguepb.ClusterStatus) []Step {
+	target := slices.Max(slices.Collect(maps.Keys(format.Generations)))
+	for _, node := range cluster.GetNodes() {
+		target = max(target, node.GetRegistration().GetGeneration())
+	}
+	finalized := cluster.GetWriteGeneration() >= target || cluster.GetGate() == "armed"
+	finalize := Step{Name: "finalize", Done: finalized, Blockers: []string{},
+		Action: "run `seguectl upgrade finalize`; rollback is impossible after the next write"}
+	if !finalized {
+		finalize.Blockers = append(finalize.Blockers, cluster.GetFinalizeBlockers()...)
+	}
+	return []Step{planRestart(cluster, target), finalize, planConversion(cluster, target)}
+}
+
+func planRestart(cluster *seguepb.ClusterStatus, target format.Generation) Step {
+	step := Step{Name: "restart", Blockers: []string{}}
+	var oldNodeIDs []string
+	for _, node := range cluster.GetNodes() {
+		if registration := node.GetRegistration(); registration.GetGeneration() < target {
+			oldNodeIDs = append(oldNodeIDs, registration.GetId())
+			if blocker := node.GetDrainBlocker(); blocker != "" {
+				step.Blockers = append(step.Blockers, registration.GetId()+": "+blocker)
+			}
+		}
+	}
+	step.Done = len(oldNodeIDs) == 0
+	step.Action = fmt.Sprintf("send SIGTERM to each old node and start it on generation %d when it exits", target)
+	if !step.Done {
+		step.Action += ": " + strings.Join(oldNodeIDs, " ")
+	}
+	return step
+}
+
+func planConversion(cluster *seguepb.ClusterStatus, target format.Generation) Step {
+	storage := cluster.GetStorage()
+	step := Step{Name: "convert", Blockers: []string{}, Action: "wait for compaction to rewrite and delete the old files"}
+	switch {
+	case cluster.GetWriteGeneration() < target:
+		step.Blockers = append(step.Blockers, fmt.Sprintf("the gate is %s at generation %d", cluster.GetGate(), cluster.GetWriteGeneration()))
+	case storage.GetConverted():
+		step.Done = true
+	default:
+		step.Action += fmt.Sprintf(" (%.1f MiB left)", float64(storage.GetConversionRemainingBytes())/(1<<20))
+		if cluster.GetConversionPaused() {
+			step.Blockers = append(step.Blockers, "conversion is paused; run `seguectl conversion resume`")
+		}
+		step.Blockers = append(step.Blockers, storage.GetBlockers()...)
+	}
+	return step
+}
