@@ -12,6 +12,8 @@ var (
 	ErrNotFound = errors.New("object not found")
 	// ErrPreconditionFailed reports that a conditional PUT was rejected.
 	ErrPreconditionFailed = errors.New("precondition failed")
+	// ErrRejected reports an error that a retry cannot fix, such as wrong credentials or a missing bucket.
+	ErrRejected = errors.New("request rejected")
 )
 
 // Pacer blocks until byteCount more bytes may be transferred.

@@ -1,0 +1,154 @@
+package filecache
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/objstore"
+)
+
+const (
+	// Writes of this size let the kernel back the file with huge pages.
+	partBytes           = 4 << 20
+	downloadConcurrency = 4
+	maxFileBytes        = 1 << 40
+)
+
+var partBuffers = sync.Pool{New: func() any { return new([partBytes]byte) }}
+
+// load returns a verified mapping of the object.
+func (c *Cache) load(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
+	if size := reference.GetSizeBytes(); size == 0 || size > maxFileBytes {
+		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "the reference states %d bytes", size)
+	}
+	data, err := mapFile(path, reference)
+	if err == nil {
+		return data, nil
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		c.logger.Warn("replacing a damaged cache file", "key", reference.GetKey(), "error", err)
+	}
+	data, err = c.downloadToDisk(ctx, path, reference, pacer)
+	if _, isDiskError := errors.AsType[*fs.PathError](err); !isDiskError {
+		return data, err
+	}
+	c.logger.Warn("the cache disk cannot hold a file; keeping it in memory", "key", reference.GetKey(), "error", err)
+	return c.downloadToMemory(ctx, reference, pacer)
+}
+
+func mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if uint64(info.Size()) != reference.GetSizeBytes() {
+		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "size is %d, expected %d", info.Size(), reference.GetSizeBytes())
+	}
+	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	return verifyMapping(data, reference)
+}
+
+// verifyMapping unmaps data if its checksum is wrong. Reading it also fills the page tables, so that
+// the first searches take no page faults.
+func verifyMapping(data []byte, reference *seguepb.FileReference) ([]byte, error) {
+	checksum := uint32(0)
+	// The checksum routine cannot be preempted, so a single call would stall the garbage collector.
+	for offset := 0; offset < len(data); offset += 256 << 10 {
+		checksum = format.UpdateChecksum(checksum, data[offset:min(offset+256<<10, len(data))])
+	}
+	if checksum != reference.GetChecksum() {
+		_ = unix.Munmap(data)
+		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "checksum is %08x, expected %08x", checksum, reference.GetChecksum())
+	}
+	return data, nil
+}
+
+// downloadToDisk needs no fsync, because every load verifies the checksum.
+func (c *Cache) downloadToDisk(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
+	file, err := os.OpenFile(path+".partial", os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(file.Name())
+	err = c.download(ctx, reference, pacer, func(part []byte, offset int64) error {
+		_, err := file.WriteAt(part, offset)
+		return err
+	})
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	data, err := mapFile(file.Name(), reference)
+	if err == nil {
+		_ = os.Rename(file.Name(), path) // If this fails, the mapping outlives the removed file.
+	}
+	return data, err
+}
+
+func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
+	data, err := unix.Mmap(-1, 0, int(reference.GetSizeBytes()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, err
+	}
+	err = c.download(ctx, reference, pacer, func(part []byte, offset int64) error {
+		copy(data[offset:], part)
+		return nil
+	})
+	if err != nil {
+		_ = unix.Munmap(data)
+		return nil, err
+	}
+	return verifyMapping(data, reference)
+}
+
+// download passes the object to write in concurrent parts.
+func (c *Cache) download(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer, write func(part []byte, offset int64) error) error {
+	size := int64(reference.GetSizeBytes())
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(downloadConcurrency)
+	for offset := int64(0); offset < size && groupContext.Err() == nil; offset += partBytes {
+		group.Go(func() error {
+			length := int(min(partBytes, size-offset))
+			if pacer != nil {
+				if err := pacer(groupContext, length); err != nil {
+					return err
+				}
+			}
+			var part []byte
+			if length < partBytes/4 {
+				part = make([]byte, length)
+			} else {
+				buffer := partBuffers.Get().(*[partBytes]byte)
+				defer partBuffers.Put(buffer)
+				part = buffer[:length]
+			}
+			byteCount, err := objstore.ReadRange(groupContext, c.store, reference.GetKey(), offset, part)
+			if err != nil {
+				return err
+			}
+			if byteCount != length {
+				return format.NewCorruptError(format.Kind(reference.GetKind()), "the object ends before byte %d of %d", offset+int64(length), size)
+			}
+			return write(part, offset)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}

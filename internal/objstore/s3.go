@@ -1,0 +1,263 @@
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/segue-db/segue/internal/format"
+)
+
+const (
+	responseTimeout = 10 * time.Second
+	// A transfer slower than this is abandoned and left to the caller's retry.
+	minBytesPerSecond = 512 << 10
+	wholeGetTimeout   = time.Minute
+	pacingBytes       = 1 << 20
+	maxListKeys       = 1000
+)
+
+// S3Config locates a bucket.
+type S3Config struct {
+	// Endpoint is a URL; empty selects Amazon S3.
+	Endpoint string
+	Bucket   string
+	// Region defaults to us-east-1.
+	Region string
+	// Without an AccessKey, the AWS SDK's default credential chain applies.
+	AccessKey, SecretKey string
+	// TLS and Dial are optional.
+	TLS  *tls.Config
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// S3 is a Store on an S3-compatible service.
+type S3 struct {
+	client                   *s3.Client
+	bucket                   *string
+	requestCount, errorCount atomic.Uint64
+}
+
+// NewS3 returns a client. It sends no request.
+func NewS3(config S3Config) (*S3, error) {
+	if config.Bucket == "" {
+		return nil, errors.New("the bucket name is empty")
+	}
+	options := s3.Options{
+		Region:      config.Region,
+		Credentials: credentials.NewStaticCredentialsProvider(config.AccessKey, config.SecretKey, ""),
+		// The SDK's retry would turn the lost response of a conditional PUT into a plain rejection.
+		Retryer:                    aws.NopRetryer{},
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+		// Expect: 100-continue would add a round trip to each large PUT.
+		ContinueHeaderThresholdBytes: -1,
+		HTTPClient: &http.Client{Transport: &http.Transport{
+			Proxy:                 http.ProxyFromEnvironment,
+			DialContext:           config.Dial,
+			TLSClientConfig:       config.TLS,
+			TLSHandshakeTimeout:   responseTimeout,
+			ResponseHeaderTimeout: responseTimeout,
+			MaxIdleConnsPerHost:   64,
+			IdleConnTimeout:       15 * time.Second,
+			DisableCompression:    true,
+		}},
+	}
+	if options.Region == "" {
+		options.Region = "us-east-1"
+	}
+	if config.Endpoint != "" {
+		options.BaseEndpoint, options.UsePathStyle = aws.String(config.Endpoint), true
+	}
+	if config.AccessKey == "" {
+		defaults, err := awsconfig.LoadDefaultConfig(context.Background(), awsconfig.WithRegion(options.Region))
+		if err != nil {
+			return nil, fmt.Errorf("load AWS credentials: %w", err)
+		}
+		options.Credentials = defaults.Credentials
+	}
+	return &S3{client: s3.New(options), bucket: aws.String(config.Bucket)}, nil
+}
+
+// GetRequestCounts returns the requests so far, and those that failed in a way that suggests overload.
+func (s *S3) GetRequestCounts() (requestCount, errorCount uint64) {
+	return s.requestCount.Load(), s.errorCount.Load()
+}
+
+// finish counts a request and classifies its error.
+func (s *S3) finish(method, key string, err error) error {
+	s.requestCount.Add(1)
+	if err == nil {
+		return nil
+	}
+	var apiError smithy.APIError
+	code := ""
+	if errors.As(err, &apiError) {
+		code = apiError.ErrorCode()
+	}
+	status := getHTTPStatus(err)
+	switch {
+	case code == "NoSuchBucket" || status == http.StatusForbidden || status == http.StatusMovedPermanently || status == http.StatusNotImplemented:
+		err = fmt.Errorf("%w: %w", ErrRejected, err)
+	case status == http.StatusPreconditionFailed, code == "NoSuchKey" && method == http.MethodPut:
+		err = ErrPreconditionFailed
+	case code == "NoSuchKey":
+		// A 404 without this code can come from a misconfigured gateway, and proves nothing.
+		err = ErrNotFound
+	case status != http.StatusConflict && !errors.Is(err, context.Canceled):
+		s.errorCount.Add(1)
+	}
+	return fmt.Errorf("%s %s: %w", method, key, err)
+}
+
+func getHTTPStatus(err error) int {
+	var responseError *smithyhttp.ResponseError
+	if errors.As(err, &responseError) {
+		return responseError.HTTPStatusCode()
+	}
+	return 0
+}
+
+func withTransferTimeout(ctx context.Context, byteCount int) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, responseTimeout+time.Duration(byteCount/minBytesPerSecond)*time.Second)
+}
+
+// Get implements Store.
+func (s *S3) Get(ctx context.Context, key string) ([]byte, string, error) {
+	ctx, cancel := context.WithTimeout(ctx, wholeGetTimeout)
+	defer cancel()
+	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: s.bucket, Key: &key})
+	if err != nil {
+		return nil, "", s.finish(http.MethodGet, key, err)
+	}
+	defer output.Body.Close()
+	body := bytes.NewBuffer(make([]byte, 0, min(aws.ToInt64(output.ContentLength), 1<<28)+bytes.MinRead))
+	_, err = body.ReadFrom(output.Body)
+	return body.Bytes(), aws.ToString(output.ETag), s.finish(http.MethodGet, key, err)
+}
+
+// GetRange implements Store.
+func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	ctx, cancel := withTransferTimeout(ctx, len(buffer))
+	defer cancel()
+	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1)
+	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: s.bucket, Key: &key, Range: &byteRange})
+	if getHTTPStatus(err) == http.StatusRequestedRangeNotSatisfiable {
+		return 0, s.finish(http.MethodGet, key, nil)
+	}
+	if err != nil {
+		return 0, s.finish(http.MethodGet, key, err)
+	}
+	defer output.Body.Close()
+	if output.ContentLength == nil || *output.ContentLength > int64(len(buffer)) {
+		return 0, s.finish(http.MethodGet, key, fmt.Errorf("the response does not match the range %s", byteRange))
+	}
+	byteCount, err := io.ReadFull(output.Body, buffer[:*output.ContentLength])
+	return byteCount, s.finish(http.MethodGet, key, err)
+}
+
+// Put implements Store. The service verifies a CRC-32C, which costs far less than a signed SHA-256.
+func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOptions) (string, error) {
+	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, format.Checksum(data)))
+	input := &s3.PutObjectInput{
+		Bucket: s.bucket, Key: &key, Body: bytes.NewReader(data), ContentLength: aws.Int64(int64(len(data))), ChecksumCRC32C: &checksum,
+	}
+	if options.IfMatch != "" {
+		input.IfMatch = &options.IfMatch
+	} else {
+		input.IfNoneMatch = aws.String("*")
+	}
+	if options.Pacer != nil {
+		input.Body = &pacedReader{ctx: ctx, pacer: options.Pacer, remaining: data}
+	} else {
+		var cancel context.CancelFunc
+		ctx, cancel = withTransferTimeout(ctx, len(data))
+		defer cancel()
+	}
+	output, err := s.client.PutObject(ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	if err != nil {
+		return "", s.finish(http.MethodPut, key, err)
+	}
+	return aws.ToString(output.ETag), s.finish(http.MethodPut, key, nil)
+}
+
+// Delete implements Store.
+func (s *S3) Delete(ctx context.Context, key string) error {
+	ctx, cancel := withTransferTimeout(ctx, 0)
+	defer cancel()
+	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: &key})
+	if err = s.finish(http.MethodDelete, key, err); errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// List implements Store.
+func (s *S3) List(ctx context.Context, prefix, startAfter string, limit int) ([]ObjectInfo, error) {
+	input := &s3.ListObjectsV2Input{Bucket: s.bucket, Prefix: &prefix}
+	if startAfter != "" {
+		input.StartAfter = &startAfter
+	}
+	if limit > 0 {
+		input.MaxKeys = aws.Int32(int32(min(limit, maxListKeys)))
+	}
+	var objects []ObjectInfo
+	for paginator := s3.NewListObjectsV2Paginator(s.client, input); paginator.HasMorePages(); {
+		pageContext, cancel := withTransferTimeout(ctx, 1<<20)
+		page, err := paginator.NextPage(pageContext)
+		cancel()
+		if err = s.finish("LIST", prefix, err); err != nil {
+			return nil, err
+		}
+		for _, object := range page.Contents {
+			objects = append(objects, ObjectInfo{aws.ToString(object.Key), aws.ToInt64(object.Size), aws.ToTime(object.LastModified)})
+		}
+		if limit > 0 && len(objects) >= limit {
+			return objects[:limit], nil
+		}
+	}
+	return objects, nil
+}
+
+// pacedReader asks its pacer before each pacingBytes of a request body.
+type pacedReader struct {
+	ctx          context.Context
+	pacer        Pacer
+	remaining    []byte
+	grantedBytes int
+}
+
+func (r *pacedReader) Read(buffer []byte) (int, error) {
+	if len(r.remaining) == 0 {
+		return 0, io.EOF
+	}
+	if r.grantedBytes == 0 {
+		r.grantedBytes = min(pacingBytes, len(r.remaining))
+		if err := r.pacer(r.ctx, r.grantedBytes); err != nil {
+			return 0, err
+		}
+	}
+	byteCount := copy(buffer, r.remaining[:r.grantedBytes])
+	r.remaining, r.grantedBytes = r.remaining[byteCount:], r.grantedBytes-byteCount
+	return byteCount, nil
+}
