@@ -1,0 +1,122 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// DrainPlan answers the drain requests of the nodes that hold no permit.
+type DrainPlan struct {
+	// Granted lists the nodes that get a permit. All of them may stop at the same time.
+	Granted []string
+	// Blockers names, by node ID, what each other node waits for.
+	Blockers map[string]string
+}
+
+// shardMargin counts the serving replicas of a shard on available nodes.
+type shardMargin struct {
+	key                         ShardKey
+	servingCount, requiredCount int
+}
+
+type drainPlanner struct {
+	readyCounts   map[string]int
+	proxyCount    int
+	marginsByNode map[string][]*shardMargin
+}
+
+// PlanDrains grants a maximal set of permits: no further node can stop together with those that hold one.
+//
+// Invariant: no grant leaves a shard with fewer serving replicas than half of its replicas, rounded up.
+// Invariant: no grant leaves a capability without a ready node, or fewer than half of the proxies ready.
+func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []string) DrainPlan {
+	plan := DrainPlan{Blockers: map[string]string{}}
+	var waiting []*Node
+	for index := range nodes {
+		if nodes[index].isWaitingForPermit() {
+			waiting = append(waiting, &nodes[index])
+		}
+	}
+	if len(waiting) == 0 {
+		return plan
+	}
+	logCounts := map[string]int{}
+	for _, ownerID := range logOwners {
+		logCounts[ownerID]++
+	}
+	// The node that has to stay is the one with the most to hand over.
+	slices.SortStableFunc(waiting, func(left, right *Node) int {
+		return cmp.Or(compareBooleans(left.Leader, right.Leader), logCounts[left.ID]-logCounts[right.ID])
+	})
+	planner := newDrainPlanner(nodes, shards, replicas)
+	for _, node := range waiting {
+		if blocker := planner.findBlocker(node); blocker != "" {
+			plan.Blockers[node.ID] = blocker
+			continue
+		}
+		plan.Granted = append(plan.Granted, node.ID)
+		for _, margin := range planner.marginsByNode[node.ID] {
+			margin.servingCount--
+		}
+		planner.addReadyCounts(node, -1)
+	}
+	return plan
+}
+
+func newDrainPlanner(nodes []Node, shards []Shard, replicas Replicas) *drainPlanner {
+	planner := &drainPlanner{readyCounts: map[string]int{}, marginsByNode: map[string][]*shardMargin{}}
+	availableNodes := make(map[string]*Node, len(nodes))
+	for index := range nodes {
+		node := &nodes[index]
+		if node.HasCapability(CapabilityProxy) {
+			planner.proxyCount++
+		}
+		if node.IsAvailable() {
+			availableNodes[node.ID] = node
+			planner.addReadyCounts(node, 1)
+		}
+	}
+	for index := range shards {
+		shard := &shards[index]
+		nodeIDs := replicas[shard.Key]
+		margin := &shardMargin{key: shard.Key, requiredCount: max(1, (min(shard.ReplicaCount, len(nodeIDs))+1)/2)}
+		for _, nodeID := range nodeIDs {
+			if node := availableNodes[nodeID]; node != nil && node.Serving[shard.Key] {
+				margin.servingCount++
+				planner.marginsByNode[nodeID] = append(planner.marginsByNode[nodeID], margin)
+			}
+		}
+	}
+	return planner
+}
+
+func (p *drainPlanner) addReadyCounts(node *Node, delta int) {
+	if node.Ready {
+		for _, capability := range node.Capabilities {
+			p.readyCounts[capability] += delta
+		}
+	}
+}
+
+// findBlocker returns what prevents node from stopping, or "". What the node does not provide now,
+// because it is not ready or a replica is still loading, cannot block it.
+func (p *drainPlanner) findBlocker(node *Node) string {
+	for _, margin := range p.marginsByNode[node.ID] {
+		if margin.servingCount <= margin.requiredCount {
+			return fmt.Sprintf("%s has %d other serving replicas and needs %d", margin.key, margin.servingCount-1, margin.requiredCount)
+		}
+	}
+	if !node.Ready {
+		return ""
+	}
+	for _, capability := range node.Capabilities {
+		if p.readyCounts[capability] <= 1 {
+			return fmt.Sprintf("no other ready node has the capability %q", capability)
+		}
+	}
+	if otherCount := p.readyCounts[CapabilityProxy] - 1; node.HasCapability(CapabilityProxy) && 2*otherCount < p.proxyCount {
+		return fmt.Sprintf("only %d of %d proxies would stay ready, and half are needed", otherCount, p.proxyCount)
+	}
+	return ""
+}

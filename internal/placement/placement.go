@@ -1,0 +1,140 @@
+// Package placement decides which nodes hold each shard, which node owns each log, and which nodes may
+// stop. The planners are pure: the coordinator owns the clock and the I/O, and calls them until their
+// results no longer change. Equal inputs give equal results, provided that nodes are in the same order.
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+)
+
+// The capabilities that have placement rules of their own.
+const (
+	CapabilityProxy      = "proxy"
+	CapabilityCoordinate = "coordinate"
+	CapabilityQuery      = "query"
+	CapabilityLog        = "log"
+)
+
+// ShardKey identifies a shard in the cluster.
+type ShardKey struct {
+	CollectionID uint64
+	ShardID      uint32
+}
+
+func (k ShardKey) String() string {
+	return fmt.Sprintf("shard %d of collection %d", k.ShardID, k.CollectionID)
+}
+
+// Compare orders keys by collection, then by shard.
+func (k ShardKey) Compare(other ShardKey) int {
+	return cmp.Or(cmp.Compare(k.CollectionID, other.CollectionID), cmp.Compare(k.ShardID, other.ShardID))
+}
+
+// Node is a node that has passed its gate check and is running or expected back. The caller omits a
+// node once its grace period or its restart timeout has passed, which releases its replicas.
+type Node struct {
+	ID           string
+	Capabilities []string
+	Reads        VersionSet
+	// Live is false for a node that has stopped or is unreachable.
+	Live   bool
+	Ready  bool
+	Leader bool
+	// DrainRequested is set from the request until the process exits.
+	DrainRequested bool
+	// Permitted is set from the grant of a drain permit until the next process with this ID connects.
+	Permitted bool
+	// Serving holds the replicas that answer reads, and Failed those that cannot load.
+	Serving, Failed map[ShardKey]bool
+}
+
+// HasCapability reports whether the node's role includes capability.
+func (n *Node) HasCapability(capability string) bool {
+	return slices.Contains(n.Capabilities, capability)
+}
+
+// IsAvailable reports whether the node runs and may not stop.
+func (n *Node) IsAvailable() bool { return n.Live && !n.Permitted }
+
+func (n *Node) isWaitingForPermit() bool { return n.IsAvailable() && n.DrainRequested }
+
+// Shard is a shard that needs replicas.
+type Shard struct {
+	Key          ShardKey
+	SizeBytes    uint64
+	ReplicaCount int
+	// Versions holds the versions of the shard's files and those that the gate lets writers use.
+	Versions VersionSet
+	// Parent is the shard that this one was split from, while that shard is still served.
+	Parent *ShardKey
+	// Superseded marks the parent of a split. It keeps its replicas and gets no new ones.
+	Superseded bool
+}
+
+// Replicas lists each shard's nodes. Entries beyond Shard.ReplicaCount are temporary: the source of a
+// move, or a copy that covers a restart.
+type Replicas map[ShardKey][]string
+
+// VersionSet has one bit for each version of each format kind. Versions above 63 share the last bit.
+type VersionSet [16]uint64
+
+// Add includes one version of kind.
+func (s *VersionSet) Add(kind format.Kind, version format.Version) {
+	if int(kind) < len(s) {
+		s[kind] |= 1 << min(version, 63)
+	}
+}
+
+// AddGeneration includes every version that generation writes.
+func (s *VersionSet) AddGeneration(generation format.Generation) {
+	for kind, version := range format.Generations[generation] {
+		s.Add(kind, version)
+	}
+}
+
+// AddContents includes the version of every file of contents.
+func (s *VersionSet) AddContents(contents *seguepb.ShardContents) {
+	addFile := func(file *seguepb.FileReference) { s.Add(format.Kind(file.GetKind()), file.GetVersion()) }
+	for _, segment := range contents.GetSegments() {
+		for _, file := range segment.GetFiles() {
+			addFile(file)
+		}
+		for _, index := range segment.GetIndexes() {
+			addFile(index.GetFile())
+		}
+	}
+	for _, tombstones := range contents.GetTombstoneFiles() {
+		addFile(tombstones.GetFile())
+	}
+}
+
+// Covers reports whether every version of other is in the set.
+func (s *VersionSet) Covers(other *VersionSet) bool {
+	for kind := range s {
+		if other[kind]&^s[kind] != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// NewReadSet returns the versions that a node reads. A kind that it does not report is at version 1.
+func NewReadSet(registration *seguepb.NodeRegistration) VersionSet {
+	var set VersionSet
+	for index := range set {
+		kind := format.Kind(index)
+		versions, reported := registration.GetReadVersions()[kind.String()]
+		if !reported {
+			versions = &seguepb.VersionRange{Min: 1, Max: 1}
+		}
+		for version := versions.GetMin(); version <= min(versions.GetMax(), 63); version++ {
+			set.Add(kind, version)
+		}
+	}
+	return set
+}
