@@ -2,9 +2,13 @@
 package record
 
 import (
+	"fmt"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/columnar"
+	"github.com/segue-db/segue/internal/schema"
 )
 
 // Operation is what a Mutation does to each of its keys.
@@ -22,6 +26,22 @@ type Mutation struct {
 	Operation Operation
 	// Rows has the columns of schema.NewBatch, or only the primary key for a Delete.
 	Rows column.Batch
+}
+
+// NewBatch returns the empty columns of a mutation with the given operation.
+func NewBatch(collectionSchema *seguepb.Schema, operation Operation) column.Batch {
+	if operation == Delete {
+		return column.Batch{schema.NewColumn(schema.FindPrimaryKey(collectionSchema))}
+	}
+	return schema.NewBatch(collectionSchema)
+}
+
+// Validate checks that the operation is known and that the rows have the columns of NewBatch.
+func (m Mutation) Validate(collectionSchema *seguepb.Schema) error {
+	if m.Operation < Insert || m.Operation > Delete {
+		return fmt.Errorf("operation %d is outside [%d, %d]", m.Operation, Insert, Delete)
+	}
+	return columnar.ValidateRows(collectionSchema, NewBatch(collectionSchema, m.Operation), m.Rows)
 }
 
 // Codec encodes and decodes one version of the log record format. A record starts with an envelope.
