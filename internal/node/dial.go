@@ -1,0 +1,58 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+)
+
+const dialTimeout = 3 * time.Second
+
+// newDialer returns a direct dialer, or one that tunnels through the HTTP CONNECT proxy at proxyAddress.
+func newDialer(proxyAddress string) dialFunc {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		if proxyAddress == "" {
+			return dialer.DialContext(ctx, "tcp", address)
+		}
+		connection, err := dialer.DialContext(ctx, "tcp", proxyAddress)
+		if err != nil {
+			return nil, err
+		}
+		tunnel := &tunnelConnection{connection, bufio.NewReader(connection)}
+		if err := tunnel.connect(address); err != nil {
+			connection.Close()
+			return nil, fmt.Errorf("connect to %s through %s: %w", address, proxyAddress, err)
+		}
+		return tunnel, nil
+	}
+}
+
+// tunnelConnection reads through the buffer that parsed the proxy's response, which may already hold
+// the peer's first bytes.
+type tunnelConnection struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (c *tunnelConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func (c *tunnelConnection) connect(address string) error {
+	if err := c.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintf(c.Conn, "CONNECT %s HTTP/1.1\r\nHost: %s\r\n\r\n", address, address); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(c.reader, &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // The body is the tunnel.
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status %s", response.Status)
+	}
+	return c.SetDeadline(time.Time{})
+}

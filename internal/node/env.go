@@ -1,0 +1,131 @@
+// Package node is the runtime of every server process. It registers the node, checks the version gate,
+// keeps the stream to the coordinator, serves the internal and HTTP ports, and drains. The work of a
+// role is done by its components, one for each group of capabilities.
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/filecache"
+	"github.com/segue-db/segue/internal/format/codec"
+	"github.com/segue-db/segue/internal/gate"
+	"github.com/segue-db/segue/internal/membership"
+	"github.com/segue-db/segue/internal/objstore"
+)
+
+// The capabilities in a registration. Coordinators assign work by these alone, never by role name.
+const (
+	CapabilityProxy      = "proxy"
+	CapabilityCoordinate = "coordinate"
+	CapabilityQuery      = "query"
+	CapabilityLog        = "log"
+	CapabilityFlush      = "flush"
+	CapabilityCompact    = "compact"
+	CapabilityIndex      = "index"
+)
+
+// Component is one part of a role. It is created after the node has passed the gate check.
+type Component interface {
+	// Register adds the component's services to the internal port, before Run.
+	Register(server grpc.ServiceRegistrar)
+	// Run works until ctx ends, which it does after the drain permit. It then hands over or finishes its
+	// work, ends its server streams and returns nil; the internal port and env stay usable until then.
+	// An error ends the process.
+	Run(ctx context.Context) error
+	// ApplyDirective receives each directive, in order, on one goroutine. It must not block or modify the
+	// directive. The next report acknowledges the directive.
+	ApplyDirective(directive *seguepb.NodeDirective)
+	// FillReport adds the component's state to a report. It must not block.
+	FillReport(report *seguepb.NodeReport)
+	// IsReady reports whether the component can do the work assigned to it.
+	IsReady() bool
+}
+
+// Env is what a process's components share. A test may fill in only the exported fields that it needs.
+type Env struct {
+	// Registration has the node's ID, internal address and capabilities. It must not be modified.
+	Registration *seguepb.NodeRegistration
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
+	// HTTP is the multiplexer of the port that serves /metrics.
+	HTTP       *http.ServeMux
+	Store      objstore.Store
+	Catalog    *catalog.Catalog
+	Codecs     codec.Set
+	Gate       *gate.Keeper
+	Cache      *filecache.Cache
+	Membership *membership.Client
+	Peers      *Peers
+
+	changes        chan struct{}
+	directive      atomic.Pointer[seguepb.NodeDirective]
+	leaderAddress  atomic.Pointer[string]
+	drainRequested atomic.Bool
+}
+
+// HasCapability reports whether this node has capability.
+func (e *Env) HasCapability(capability string) bool {
+	return slices.Contains(e.Registration.GetCapabilities(), capability)
+}
+
+// NotifyChange sends a report to the coordinator now instead of at the next interval. It does not block.
+func (e *Env) NotifyChange() { Notify(e.changes) }
+
+// Notify wakes the receiver of a channel of capacity 1 without blocking.
+func Notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// GetDirective returns the last directive, or nil. It must not be modified.
+func (e *Env) GetDirective() *seguepb.NodeDirective { return e.directive.Load() }
+
+// IsDrainRequested reports whether the process has received SIGTERM.
+func (e *Env) IsDrainRequested() bool { return e.drainRequested.Load() }
+
+// ErrNoLeader reports that no leading coordinator is known yet.
+var ErrNoLeader = errors.New("no coordinator has been elected")
+
+// GetLeaderConnection returns the connection to the last known leading coordinator, which may have
+// stopped leading. Callers retry UNAVAILABLE with a new call of this method.
+func (e *Env) GetLeaderConnection() (*grpc.ClientConn, error) {
+	address := e.leaderAddress.Load()
+	if address == nil {
+		return nil, ErrNoLeader
+	}
+	return e.Peers.GetConnection(*address)
+}
+
+// NewPacer returns a pacer that draws on the cluster's background budget, at conversion priority if
+// conversion is set. It waits while there is no coordinator.
+func (e *Env) NewPacer(conversion bool) objstore.Pacer {
+	return func(ctx context.Context, byteCount int) error {
+		for {
+			connection, err := e.GetLeaderConnection()
+			if err == nil {
+				request := &seguepb.BudgetRequest{Bytes: uint64(byteCount), Conversion: conversion}
+				if _, err = seguepb.NewCoordinatorClient(connection).AcquireBudget(ctx, request); err == nil {
+					return nil
+				}
+			}
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(200 * time.Millisecond):
+			}
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+const (
+	// Log owners and proxies report more often: failover and the throttle depend on their reports.
+	shortReportInterval = 250 * time.Millisecond
+	reportInterval      = time.Second
+	minReportGap        = 5 * time.Millisecond
+	reconnectDelay      = 50 * time.Millisecond
+)
+
+// session keeps the node's stream to the leading coordinator.
+type session struct {
+	env           *Env
+	components    []Component
+	gateChecked   *atomic.Bool
+	leaderChanges <-chan struct{}
+	// drainChanges is notified after the components have applied a directive.
+	drainChanges     chan<- struct{}
+	getRequestCounts func() (requestCount, errorCount uint64)
+
+	// The values at the previous report.
+	requestCount, errorCount uint64
+	cpuTime                  time.Duration
+	reportTime               time.Time
+}
+
+func (s *session) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		address := s.env.leaderAddress.Load()
+		streamContext, cancel := context.WithCancel(ctx)
+		finished := make(chan struct{})
+		go func() {
+			defer close(finished)
+			if err := s.synchronize(streamContext); streamContext.Err() == nil {
+				s.env.Logger.Debug("no stream to the coordinator", "error", err)
+			}
+			select {
+			case <-streamContext.Done():
+			case <-time.After(reconnectDelay):
+			}
+		}()
+		for isOpen := true; isOpen; {
+			select {
+			case <-finished:
+				isOpen = false
+			case <-s.leaderChanges:
+				isOpen = s.env.leaderAddress.Load() == address
+			}
+		}
+		cancel()
+		<-finished
+	}
+}
+
+// synchronize sends reports and applies directives until the stream fails.
+func (s *session) synchronize(ctx context.Context) error {
+	connection, err := s.env.GetLeaderConnection()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := seguepb.NewCoordinatorClient(connection).Sync(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	var appliedRevision atomic.Uint64
+	senderFinished := make(chan struct{})
+	go func() {
+		defer close(senderFinished)
+		s.sendReports(ctx, stream, &appliedRevision)
+	}()
+	defer func() {
+		cancel()
+		<-senderFinished
+	}()
+	for {
+		directive, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if directive.GetEpoch() < s.env.GetDirective().GetEpoch() {
+			continue
+		}
+		if cluster := directive.GetCluster(); cluster != nil {
+			if cluster.GetClusterId() != s.env.Gate.GetCluster().GetClusterId() {
+				s.env.Logger.Error("ignoring the coordinator of another cluster", "cluster_id", cluster.GetClusterId())
+				continue
+			}
+			s.env.Gate.Observe(cluster)
+		}
+		s.env.directive.Store(directive)
+		for _, component := range s.components {
+			component.ApplyDirective(directive)
+		}
+		Notify(s.drainChanges)
+		appliedRevision.Store(directive.GetRevision())
+		s.env.NotifyChange()
+	}
+}
+
+func (s *session) sendReports(ctx context.Context, stream seguepb.Coordinator_SyncClient, appliedRevision *atomic.Uint64) {
+	for {
+		report := s.buildReport(appliedRevision.Load())
+		if stream.Send(report) != nil {
+			return
+		}
+		interval := reportInterval
+		if len(report.GetLogs()) > 0 || s.env.HasCapability(CapabilityProxy) {
+			interval = shortReportInterval
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		case <-s.env.changes:
+			time.Sleep(minReportGap - time.Since(s.reportTime))
+		}
+	}
+}
+
+func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
+	registration := proto.CloneOf(s.env.Registration)
+	registration.GateChecked = s.gateChecked.Load()
+	requestCount, errorCount := s.getRequestCounts()
+	cpuTime, now := getCPUTime(), time.Now()
+	report := &seguepb.NodeReport{
+		Registration:      registration,
+		DirectiveRevision: directiveRevision,
+		Ready:             areReady(s.components),
+		DrainRequested:    s.env.IsDrainRequested(),
+		DrainPermitted:    s.env.GetDirective().GetDrainPermitted(),
+		WriteGeneration:   s.env.Gate.GetCluster().GetGate().GetGeneration(),
+		StoreRequestCount: requestCount - s.requestCount,
+		StoreErrorCount:   errorCount - s.errorCount,
+		CpuUtilization:    float32(float64(cpuTime-s.cpuTime) / float64(now.Sub(s.reportTime)+1) / float64(runtime.GOMAXPROCS(0))),
+	}
+	s.requestCount, s.errorCount, s.cpuTime, s.reportTime = requestCount, errorCount, cpuTime, now
+	for _, component := range s.components {
+		component.FillReport(report)
+	}
+	return report
+}
+
+func areReady(components []Component) bool {
+	for _, component := range components {
+		if !component.IsReady() {
+			return false
+		}
+	}
+	return true
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail with these arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
