@@ -21,9 +21,124 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A parsed, type-checked filter with its template values bound.
+type FilterOperator int32
+
+const (
+	FilterOperator_FILTER_OPERATOR_UNSPECIFIED FilterOperator = 0
+	// No operand.
+	FilterOperator_FILTER_OPERATOR_LITERAL FilterOperator = 1
+	FilterOperator_FILTER_OPERATOR_FIELD   FilterOperator = 2
+	// Any number of operands.
+	FilterOperator_FILTER_OPERATOR_AND FilterOperator = 3
+	FilterOperator_FILTER_OPERATOR_OR  FilterOperator = 4
+	// One operand.
+	FilterOperator_FILTER_OPERATOR_NOT          FilterOperator = 5
+	FilterOperator_FILTER_OPERATOR_IN           FilterOperator = 6
+	FilterOperator_FILTER_OPERATOR_LIKE         FilterOperator = 7
+	FilterOperator_FILTER_OPERATOR_IS_NULL      FilterOperator = 8
+	FilterOperator_FILTER_OPERATOR_CONTAINS_ANY FilterOperator = 9
+	FilterOperator_FILTER_OPERATOR_CONTAINS_ALL FilterOperator = 10
+	FilterOperator_FILTER_OPERATOR_ARRAY_LENGTH FilterOperator = 11
+	// Two operands.
+	FilterOperator_FILTER_OPERATOR_EQUAL      FilterOperator = 12
+	FilterOperator_FILTER_OPERATOR_LESS       FilterOperator = 13
+	FilterOperator_FILTER_OPERATOR_LESS_EQUAL FilterOperator = 14
+	FilterOperator_FILTER_OPERATOR_ADD        FilterOperator = 15
+	FilterOperator_FILTER_OPERATOR_SUBTRACT   FilterOperator = 16
+	FilterOperator_FILTER_OPERATOR_MULTIPLY   FilterOperator = 17
+	FilterOperator_FILTER_OPERATOR_DIVIDE     FilterOperator = 18
+	FilterOperator_FILTER_OPERATOR_MODULO     FilterOperator = 19
+	FilterOperator_FILTER_OPERATOR_POWER      FilterOperator = 20
+)
+
+// Enum value maps for FilterOperator.
+var (
+	FilterOperator_name = map[int32]string{
+		0:  "FILTER_OPERATOR_UNSPECIFIED",
+		1:  "FILTER_OPERATOR_LITERAL",
+		2:  "FILTER_OPERATOR_FIELD",
+		3:  "FILTER_OPERATOR_AND",
+		4:  "FILTER_OPERATOR_OR",
+		5:  "FILTER_OPERATOR_NOT",
+		6:  "FILTER_OPERATOR_IN",
+		7:  "FILTER_OPERATOR_LIKE",
+		8:  "FILTER_OPERATOR_IS_NULL",
+		9:  "FILTER_OPERATOR_CONTAINS_ANY",
+		10: "FILTER_OPERATOR_CONTAINS_ALL",
+		11: "FILTER_OPERATOR_ARRAY_LENGTH",
+		12: "FILTER_OPERATOR_EQUAL",
+		13: "FILTER_OPERATOR_LESS",
+		14: "FILTER_OPERATOR_LESS_EQUAL",
+		15: "FILTER_OPERATOR_ADD",
+		16: "FILTER_OPERATOR_SUBTRACT",
+		17: "FILTER_OPERATOR_MULTIPLY",
+		18: "FILTER_OPERATOR_DIVIDE",
+		19: "FILTER_OPERATOR_MODULO",
+		20: "FILTER_OPERATOR_POWER",
+	}
+	FilterOperator_value = map[string]int32{
+		"FILTER_OPERATOR_UNSPECIFIED":  0,
+		"FILTER_OPERATOR_LITERAL":      1,
+		"FILTER_OPERATOR_FIELD":        2,
+		"FILTER_OPERATOR_AND":          3,
+		"FILTER_OPERATOR_OR":           4,
+		"FILTER_OPERATOR_NOT":          5,
+		"FILTER_OPERATOR_IN":           6,
+		"FILTER_OPERATOR_LIKE":         7,
+		"FILTER_OPERATOR_IS_NULL":      8,
+		"FILTER_OPERATOR_CONTAINS_ANY": 9,
+		"FILTER_OPERATOR_CONTAINS_ALL": 10,
+		"FILTER_OPERATOR_ARRAY_LENGTH": 11,
+		"FILTER_OPERATOR_EQUAL":        12,
+		"FILTER_OPERATOR_LESS":         13,
+		"FILTER_OPERATOR_LESS_EQUAL":   14,
+		"FILTER_OPERATOR_ADD":          15,
+		"FILTER_OPERATOR_SUBTRACT":     16,
+		"FILTER_OPERATOR_MULTIPLY":     17,
+		"FILTER_OPERATOR_DIVIDE":       18,
+		"FILTER_OPERATOR_MODULO":       19,
+		"FILTER_OPERATOR_POWER":        20,
+	}
+)
+
+func (x FilterOperator) Enum() *FilterOperator {
+	p := new(FilterOperator)
+	*p = x
+	return p
+}
+
+func (x FilterOperator) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FilterOperator) Descriptor() protoreflect.EnumDescriptor {
+	return file_seguepb_filter_proto_enumTypes[0].Descriptor()
+}
+
+func (FilterOperator) Type() protoreflect.EnumType {
+	return &file_seguepb_filter_proto_enumTypes[0]
+}
+
+func (x FilterOperator) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FilterOperator.Descriptor instead.
+func (FilterOperator) EnumDescriptor() ([]byte, []int) {
+	return file_seguepb_filter_proto_rawDescGZIP(), []int{0}
+}
+
+// A parsed, type-checked filter with its template values bound. An absent Expression matches
+// every row. A node refuses an operator that it does not know.
 type Expression struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Operator FilterOperator         `protobuf:"varint,1,opt,name=operator,proto3,enum=segue.FilterOperator" json:"operator,omitempty"`
+	Operands []*Expression          `protobuf:"bytes,2,rep,name=operands,proto3" json:"operands,omitempty"`
+	// For FIELD.
+	FieldId uint32      `protobuf:"varint,3,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
+	Path    []*PathStep `protobuf:"bytes,4,rep,name=path,proto3" json:"path,omitempty"`
+	// One value for LITERAL and LIKE; any number for IN, CONTAINS_ANY and CONTAINS_ALL.
+	Values        *ValueSet `protobuf:"bytes,5,opt,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -58,13 +173,217 @@ func (*Expression) Descriptor() ([]byte, []int) {
 	return file_seguepb_filter_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *Expression) GetOperator() FilterOperator {
+	if x != nil {
+		return x.Operator
+	}
+	return FilterOperator_FILTER_OPERATOR_UNSPECIFIED
+}
+
+func (x *Expression) GetOperands() []*Expression {
+	if x != nil {
+		return x.Operands
+	}
+	return nil
+}
+
+func (x *Expression) GetFieldId() uint32 {
+	if x != nil {
+		return x.FieldId
+	}
+	return 0
+}
+
+func (x *Expression) GetPath() []*PathStep {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Expression) GetValues() *ValueSet {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+// An object key if key is set, and otherwise an array index.
+type PathStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathStep) Reset() {
+	*x = PathStep{}
+	mi := &file_seguepb_filter_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathStep) ProtoMessage() {}
+
+func (x *PathStep) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_filter_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathStep.ProtoReflect.Descriptor instead.
+func (*PathStep) Descriptor() ([]byte, []int) {
+	return file_seguepb_filter_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PathStep) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *PathStep) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// Constants in any order, grouped by type.
+type ValueSet struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Integers []int64                `protobuf:"zigzag64,1,rep,packed,name=integers,proto3" json:"integers,omitempty"`
+	Floats   []float64              `protobuf:"fixed64,2,rep,packed,name=floats,proto3" json:"floats,omitempty"`
+	Strings  [][]byte               `protobuf:"bytes,3,rep,name=strings,proto3" json:"strings,omitempty"`
+	Booleans []bool                 `protobuf:"varint,4,rep,packed,name=booleans,proto3" json:"booleans,omitempty"`
+	// JSON text.
+	Arrays        [][]byte `protobuf:"bytes,5,rep,name=arrays,proto3" json:"arrays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValueSet) Reset() {
+	*x = ValueSet{}
+	mi := &file_seguepb_filter_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValueSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValueSet) ProtoMessage() {}
+
+func (x *ValueSet) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_filter_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValueSet.ProtoReflect.Descriptor instead.
+func (*ValueSet) Descriptor() ([]byte, []int) {
+	return file_seguepb_filter_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ValueSet) GetIntegers() []int64 {
+	if x != nil {
+		return x.Integers
+	}
+	return nil
+}
+
+func (x *ValueSet) GetFloats() []float64 {
+	if x != nil {
+		return x.Floats
+	}
+	return nil
+}
+
+func (x *ValueSet) GetStrings() [][]byte {
+	if x != nil {
+		return x.Strings
+	}
+	return nil
+}
+
+func (x *ValueSet) GetBooleans() []bool {
+	if x != nil {
+		return x.Booleans
+	}
+	return nil
+}
+
+func (x *ValueSet) GetArrays() [][]byte {
+	if x != nil {
+		return x.Arrays
+	}
+	return nil
+}
+
 var File_seguepb_filter_proto protoreflect.FileDescriptor
 
 const file_seguepb_filter_proto_rawDesc = "" +
 	"\n" +
-	"\x14seguepb/filter.proto\x12\x05segue\"\f\n" +
+	"\x14seguepb/filter.proto\x12\x05segue\"\xd7\x01\n" +
 	"\n" +
-	"ExpressionB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"Expression\x121\n" +
+	"\boperator\x18\x01 \x01(\x0e2\x15.segue.FilterOperatorR\boperator\x12-\n" +
+	"\boperands\x18\x02 \x03(\v2\x11.segue.ExpressionR\boperands\x12\x19\n" +
+	"\bfield_id\x18\x03 \x01(\rR\afieldId\x12#\n" +
+	"\x04path\x18\x04 \x03(\v2\x0f.segue.PathStepR\x04path\x12'\n" +
+	"\x06values\x18\x05 \x01(\v2\x0f.segue.ValueSetR\x06values\"?\n" +
+	"\bPathStep\x12\x15\n" +
+	"\x03key\x18\x01 \x01(\fH\x00R\x03key\x88\x01\x01\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05indexB\x06\n" +
+	"\x04_key\"\x8c\x01\n" +
+	"\bValueSet\x12\x1a\n" +
+	"\bintegers\x18\x01 \x03(\x12R\bintegers\x12\x16\n" +
+	"\x06floats\x18\x02 \x03(\x01R\x06floats\x12\x18\n" +
+	"\astrings\x18\x03 \x03(\fR\astrings\x12\x1a\n" +
+	"\bbooleans\x18\x04 \x03(\bR\bbooleans\x12\x16\n" +
+	"\x06arrays\x18\x05 \x03(\fR\x06arrays*\xe5\x04\n" +
+	"\x0eFilterOperator\x12\x1f\n" +
+	"\x1bFILTER_OPERATOR_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17FILTER_OPERATOR_LITERAL\x10\x01\x12\x19\n" +
+	"\x15FILTER_OPERATOR_FIELD\x10\x02\x12\x17\n" +
+	"\x13FILTER_OPERATOR_AND\x10\x03\x12\x16\n" +
+	"\x12FILTER_OPERATOR_OR\x10\x04\x12\x17\n" +
+	"\x13FILTER_OPERATOR_NOT\x10\x05\x12\x16\n" +
+	"\x12FILTER_OPERATOR_IN\x10\x06\x12\x18\n" +
+	"\x14FILTER_OPERATOR_LIKE\x10\a\x12\x1b\n" +
+	"\x17FILTER_OPERATOR_IS_NULL\x10\b\x12 \n" +
+	"\x1cFILTER_OPERATOR_CONTAINS_ANY\x10\t\x12 \n" +
+	"\x1cFILTER_OPERATOR_CONTAINS_ALL\x10\n" +
+	"\x12 \n" +
+	"\x1cFILTER_OPERATOR_ARRAY_LENGTH\x10\v\x12\x19\n" +
+	"\x15FILTER_OPERATOR_EQUAL\x10\f\x12\x18\n" +
+	"\x14FILTER_OPERATOR_LESS\x10\r\x12\x1e\n" +
+	"\x1aFILTER_OPERATOR_LESS_EQUAL\x10\x0e\x12\x17\n" +
+	"\x13FILTER_OPERATOR_ADD\x10\x0f\x12\x1c\n" +
+	"\x18FILTER_OPERATOR_SUBTRACT\x10\x10\x12\x1c\n" +
+	"\x18FILTER_OPERATOR_MULTIPLY\x10\x11\x12\x1a\n" +
+	"\x16FILTER_OPERATOR_DIVIDE\x10\x12\x12\x1a\n" +
+	"\x16FILTER_OPERATOR_MODULO\x10\x13\x12\x19\n" +
+	"\x15FILTER_OPERATOR_POWER\x10\x14B'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_filter_proto_rawDescOnce sync.Once
@@ -78,16 +397,24 @@ func file_seguepb_filter_proto_rawDescGZIP() []byte {
 	return file_seguepb_filter_proto_rawDescData
 }
 
-var file_seguepb_filter_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_seguepb_filter_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_seguepb_filter_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_seguepb_filter_proto_goTypes = []any{
-	(*Expression)(nil), // 0: segue.Expression
+	(FilterOperator)(0), // 0: segue.FilterOperator
+	(*Expression)(nil),  // 1: segue.Expression
+	(*PathStep)(nil),    // 2: segue.PathStep
+	(*ValueSet)(nil),    // 3: segue.ValueSet
 }
 var file_seguepb_filter_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: segue.Expression.operator:type_name -> segue.FilterOperator
+	1, // 1: segue.Expression.operands:type_name -> segue.Expression
+	2, // 2: segue.Expression.path:type_name -> segue.PathStep
+	3, // 3: segue.Expression.values:type_name -> segue.ValueSet
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_filter_proto_init() }
@@ -95,18 +422,20 @@ func file_seguepb_filter_proto_init() {
 	if File_seguepb_filter_proto != nil {
 		return
 	}
+	file_seguepb_filter_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_filter_proto_rawDesc), len(file_seguepb_filter_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   1,
+			NumEnums:      1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_seguepb_filter_proto_goTypes,
 		DependencyIndexes: file_seguepb_filter_proto_depIdxs,
+		EnumInfos:         file_seguepb_filter_proto_enumTypes,
 		MessageInfos:      file_seguepb_filter_proto_msgTypes,
 	}.Build()
 	File_seguepb_filter_proto = out.File

@@ -21,16 +21,259 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type AppendRequest struct {
+// Every outcome other than LOGGED states that this attempt is not logged.
+type AppendOutcome int32
+
+const (
+	AppendOutcome_APPEND_OUTCOME_UNSPECIFIED        AppendOutcome = 0
+	AppendOutcome_APPEND_OUTCOME_LOGGED             AppendOutcome = 1
+	AppendOutcome_APPEND_OUTCOME_NOT_OWNER          AppendOutcome = 2
+	AppendOutcome_APPEND_OUTCOME_BACKPRESSURE       AppendOutcome = 3
+	AppendOutcome_APPEND_OUTCOME_COLLECTION_DROPPED AppendOutcome = 4
+	// The deduplication table starts after seen_sequence: the outcome of an earlier attempt is unknown.
+	AppendOutcome_APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED AppendOutcome = 5
+	AppendOutcome_APPEND_OUTCOME_INVALID               AppendOutcome = 6
+)
+
+// Enum value maps for AppendOutcome.
+var (
+	AppendOutcome_name = map[int32]string{
+		0: "APPEND_OUTCOME_UNSPECIFIED",
+		1: "APPEND_OUTCOME_LOGGED",
+		2: "APPEND_OUTCOME_NOT_OWNER",
+		3: "APPEND_OUTCOME_BACKPRESSURE",
+		4: "APPEND_OUTCOME_COLLECTION_DROPPED",
+		5: "APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED",
+		6: "APPEND_OUTCOME_INVALID",
+	}
+	AppendOutcome_value = map[string]int32{
+		"APPEND_OUTCOME_UNSPECIFIED":           0,
+		"APPEND_OUTCOME_LOGGED":                1,
+		"APPEND_OUTCOME_NOT_OWNER":             2,
+		"APPEND_OUTCOME_BACKPRESSURE":          3,
+		"APPEND_OUTCOME_COLLECTION_DROPPED":    4,
+		"APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED": 5,
+		"APPEND_OUTCOME_INVALID":               6,
+	}
+)
+
+func (x AppendOutcome) Enum() *AppendOutcome {
+	p := new(AppendOutcome)
+	*p = x
+	return p
+}
+
+func (x AppendOutcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AppendOutcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_seguepb_log_proto_enumTypes[0].Descriptor()
+}
+
+func (AppendOutcome) Type() protoreflect.EnumType {
+	return &file_seguepb_log_proto_enumTypes[0]
+}
+
+func (x AppendOutcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AppendOutcome.Descriptor instead.
+func (AppendOutcome) EnumDescriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{0}
+}
+
+type LogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Log           uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *LogRequest) Reset() {
+	*x = LogRequest{}
+	mi := &file_seguepb_log_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRequest) ProtoMessage() {}
+
+func (x *LogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
+func (*LogRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LogRequest) GetLog() uint32 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+type LogEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EndSequence   uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnd) Reset() {
+	*x = LogEnd{}
+	mi := &file_seguepb_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnd) ProtoMessage() {}
+
+func (x *LogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
+func (*LogEnd) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogEnd) GetEndSequence() uint64 {
+	if x != nil {
+		return x.EndSequence
+	}
+	return 0
+}
+
+type LogRecord struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Range        *HashRange             `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	RowCount     uint32                 `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Version      uint32                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Data         []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// Set by the owner.
+	Position      uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRecord) Reset() {
+	*x = LogRecord{}
+	mi := &file_seguepb_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRecord) ProtoMessage() {}
+
+func (x *LogRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
+func (*LogRecord) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LogRecord) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *LogRecord) GetRange() *HashRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *LogRecord) GetRowCount() uint32 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *LogRecord) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *LogRecord) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *LogRecord) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+type AppendRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
+	// 16 random bytes, the same in every attempt.
+	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// No attempt is logged below this sequence.
+	SeenSequence uint64 `protobuf:"varint,3,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
+	// An earlier attempt may be logged.
+	Retry         bool         `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`
+	Records       []*LogRecord `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[0]
+	mi := &file_seguepb_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +285,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[0]
+	mi := &file_seguepb_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +298,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{0}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AppendRequest) GetLog() uint32 {
@@ -65,16 +308,48 @@ func (x *AppendRequest) GetLog() uint32 {
 	return 0
 }
 
+func (x *AppendRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetSeenSequence() uint64 {
+	if x != nil {
+		return x.SeenSequence
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetRetry() bool {
+	if x != nil {
+		return x.Retry
+	}
+	return false
+}
+
+func (x *AppendRequest) GetRecords() []*LogRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 type AppendResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chunk that holds the records.
+	Sequence uint64        `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Outcome  AppendOutcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=segue.AppendOutcome" json:"outcome,omitempty"`
+	// Absent if the node is not the active owner.
+	Status        *AppendStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[1]
+	mi := &file_seguepb_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -86,7 +361,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[1]
+	mi := &file_seguepb_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -99,7 +374,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{1}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AppendResponse) GetSequence() uint64 {
@@ -107,6 +382,316 @@ func (x *AppendResponse) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *AppendResponse) GetOutcome() AppendOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return AppendOutcome_APPEND_OUTCOME_UNSPECIFIED
+}
+
+func (x *AppendResponse) GetStatus() *AppendStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+type AppendStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	EndSequence uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	// New requests must be refused. The owner still accepts those that have passed this check.
+	Backpressure  bool `protobuf:"varint,2,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendStatus) Reset() {
+	*x = AppendStatus{}
+	mi := &file_seguepb_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendStatus) ProtoMessage() {}
+
+func (x *AppendStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendStatus.ProtoReflect.Descriptor instead.
+func (*AppendStatus) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AppendStatus) GetEndSequence() uint64 {
+	if x != nil {
+		return x.EndSequence
+	}
+	return 0
+}
+
+func (x *AppendStatus) GetBackpressure() bool {
+	if x != nil {
+		return x.Backpressure
+	}
+	return false
+}
+
+type LogSelector struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Range         *HashRange             `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogSelector) Reset() {
+	*x = LogSelector{}
+	mi := &file_seguepb_log_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogSelector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogSelector) ProtoMessage() {}
+
+func (x *LogSelector) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogSelector.ProtoReflect.Descriptor instead.
+func (*LogSelector) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LogSelector) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *LogSelector) GetRange() *HashRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+type FollowRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Log       uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
+	Selectors []*LogSelector         `protobuf:"bytes,2,rep,name=selectors,proto3" json:"selectors,omitempty"`
+	// 0 starts at the log's end.
+	FromSequence  uint64 `protobuf:"varint,3,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowRequest) Reset() {
+	*x = FollowRequest{}
+	mi := &file_seguepb_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowRequest) ProtoMessage() {}
+
+func (x *FollowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
+func (*FollowRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FollowRequest) GetLog() uint32 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetSelectors() []*LogSelector {
+	if x != nil {
+		return x.Selectors
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetFromSequence() uint64 {
+	if x != nil {
+		return x.FromSequence
+	}
+	return 0
+}
+
+type ReadTailRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Log           uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
+	Selector      *LogSelector           `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
+	FromSequence  uint64                 `protobuf:"varint,3,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	EndSequence   uint64                 `protobuf:"varint,4,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadTailRequest) Reset() {
+	*x = ReadTailRequest{}
+	mi := &file_seguepb_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadTailRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadTailRequest) ProtoMessage() {}
+
+func (x *ReadTailRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadTailRequest.ProtoReflect.Descriptor instead.
+func (*ReadTailRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadTailRequest) GetLog() uint32 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *ReadTailRequest) GetSelector() *LogSelector {
+	if x != nil {
+		return x.Selector
+	}
+	return nil
+}
+
+func (x *ReadTailRequest) GetFromSequence() uint64 {
+	if x != nil {
+		return x.FromSequence
+	}
+	return 0
+}
+
+func (x *ReadTailRequest) GetEndSequence() uint64 {
+	if x != nil {
+		return x.EndSequence
+	}
+	return 0
+}
+
+// Every selected record of the chunks in [from_sequence, end_sequence), in position order.
+// from_sequence is above the requested sequence if the owner does not have that chunk in memory.
+type LogBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromSequence  uint64                 `protobuf:"varint,1,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	EndSequence   uint64                 `protobuf:"varint,2,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	Records       []*LogRecord           `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogBatch) Reset() {
+	*x = LogBatch{}
+	mi := &file_seguepb_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogBatch) ProtoMessage() {}
+
+func (x *LogBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
+func (*LogBatch) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LogBatch) GetFromSequence() uint64 {
+	if x != nil {
+		return x.FromSequence
+	}
+	return 0
+}
+
+func (x *LogBatch) GetEndSequence() uint64 {
+	if x != nil {
+		return x.EndSequence
+	}
+	return 0
+}
+
+func (x *LogBatch) GetRecords() []*LogRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
 }
 
 type LogAssignment struct {
@@ -123,7 +708,7 @@ type LogAssignment struct {
 
 func (x *LogAssignment) Reset() {
 	*x = LogAssignment{}
-	mi := &file_seguepb_log_proto_msgTypes[2]
+	mi := &file_seguepb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +720,7 @@ func (x *LogAssignment) String() string {
 func (*LogAssignment) ProtoMessage() {}
 
 func (x *LogAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[2]
+	mi := &file_seguepb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +733,7 @@ func (x *LogAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAssignment.ProtoReflect.Descriptor instead.
 func (*LogAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogAssignment) GetLog() uint32 {
@@ -195,7 +780,7 @@ type ShardLogState struct {
 
 func (x *ShardLogState) Reset() {
 	*x = ShardLogState{}
-	mi := &file_seguepb_log_proto_msgTypes[3]
+	mi := &file_seguepb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +792,7 @@ func (x *ShardLogState) String() string {
 func (*ShardLogState) ProtoMessage() {}
 
 func (x *ShardLogState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[3]
+	mi := &file_seguepb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +805,7 @@ func (x *ShardLogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLogState.ProtoReflect.Descriptor instead.
 func (*ShardLogState) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardLogState) GetCollectionId() uint64 {
@@ -284,7 +869,7 @@ type LogReport struct {
 
 func (x *LogReport) Reset() {
 	*x = LogReport{}
-	mi := &file_seguepb_log_proto_msgTypes[4]
+	mi := &file_seguepb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +881,7 @@ func (x *LogReport) String() string {
 func (*LogReport) ProtoMessage() {}
 
 func (x *LogReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[4]
+	mi := &file_seguepb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +894,7 @@ func (x *LogReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReport.ProtoReflect.Descriptor instead.
 func (*LogReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogReport) GetLog() uint32 {
@@ -365,11 +950,49 @@ var File_seguepb_log_proto protoreflect.FileDescriptor
 
 const file_seguepb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x11seguepb/log.proto\x12\x05segue\x1a\x14seguepb/schema.proto\"!\n" +
+	"\x11seguepb/log.proto\x12\x05segue\x1a\x14seguepb/schema.proto\"\x1e\n" +
+	"\n" +
+	"LogRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\rR\x03log\"+\n" +
+	"\x06LogEnd\x12!\n" +
+	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\"\xbf\x01\n" +
+	"\tLogRecord\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
+	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x1b\n" +
+	"\trow_count\x18\x03 \x01(\rR\browCount\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1a\n" +
+	"\bposition\x18\x06 \x01(\x04R\bposition\"\xa7\x01\n" +
 	"\rAppendRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\rR\x03log\",\n" +
+	"\x03log\x18\x01 \x01(\rR\x03log\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\fR\trequestId\x12#\n" +
+	"\rseen_sequence\x18\x03 \x01(\x04R\fseenSequence\x12\x14\n" +
+	"\x05retry\x18\x04 \x01(\bR\x05retry\x12*\n" +
+	"\arecords\x18\x05 \x03(\v2\x10.segue.LogRecordR\arecords\"\x89\x01\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\x8f\x01\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\x14.segue.AppendOutcomeR\aoutcome\x12+\n" +
+	"\x06status\x18\x03 \x01(\v2\x13.segue.AppendStatusR\x06status\"U\n" +
+	"\fAppendStatus\x12!\n" +
+	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\"\n" +
+	"\fbackpressure\x18\x02 \x01(\bR\fbackpressure\"Z\n" +
+	"\vLogSelector\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
+	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\"x\n" +
+	"\rFollowRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\rR\x03log\x120\n" +
+	"\tselectors\x18\x02 \x03(\v2\x12.segue.LogSelectorR\tselectors\x12#\n" +
+	"\rfrom_sequence\x18\x03 \x01(\x04R\ffromSequence\"\x9b\x01\n" +
+	"\x0fReadTailRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\rR\x03log\x12.\n" +
+	"\bselector\x18\x02 \x01(\v2\x12.segue.LogSelectorR\bselector\x12#\n" +
+	"\rfrom_sequence\x18\x03 \x01(\x04R\ffromSequence\x12!\n" +
+	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"~\n" +
+	"\bLogBatch\x12#\n" +
+	"\rfrom_sequence\x18\x01 \x01(\x04R\ffromSequence\x12!\n" +
+	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12*\n" +
+	"\arecords\x18\x03 \x03(\v2\x10.segue.LogRecordR\arecords\"\x8f\x01\n" +
 	"\rLogAssignment\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\tR\aownerId\x12#\n" +
@@ -389,9 +1012,23 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x14first_known_sequence\x18\x04 \x01(\x04R\x12firstKnownSequence\x12,\n" +
 	"\x06shards\x18\x05 \x03(\v2\x14.segue.ShardLogStateR\x06shards\x12(\n" +
 	"\x10put_latencies_us\x18\x06 \x03(\rR\x0eputLatenciesUs\x12\"\n" +
-	"\fbackpressure\x18\a \x01(\bR\fbackpressure2<\n" +
+	"\fbackpressure\x18\a \x01(\bR\fbackpressure*\xf6\x01\n" +
+	"\rAppendOutcome\x12\x1e\n" +
+	"\x1aAPPEND_OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15APPEND_OUTCOME_LOGGED\x10\x01\x12\x1c\n" +
+	"\x18APPEND_OUTCOME_NOT_OWNER\x10\x02\x12\x1f\n" +
+	"\x1bAPPEND_OUTCOME_BACKPRESSURE\x10\x03\x12%\n" +
+	"!APPEND_OUTCOME_COLLECTION_DROPPED\x10\x04\x12(\n" +
+	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
+	"\x16APPEND_OUTCOME_INVALID\x10\x062\xfb\x02\n" +
 	"\x03Log\x125\n" +
-	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
+	"\x0fGetAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x120\n" +
+	"\fGetReadIndex\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x121\n" +
+	"\x06Follow\x12\x14.segue.FollowRequest\x1a\x0f.segue.LogBatch0\x01\x123\n" +
+	"\bReadTail\x12\x16.segue.ReadTailRequest\x1a\x0f.segue.LogBatch\x124\n" +
+	"\x10RefreshDirectory\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x122\n" +
+	"\x0eWaitForRelease\x12\x11.segue.LogRequest\x1a\r.segue.LogEndB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_log_proto_rawDescOnce sync.Once
@@ -405,26 +1042,56 @@ func file_seguepb_log_proto_rawDescGZIP() []byte {
 	return file_seguepb_log_proto_rawDescData
 }
 
-var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_seguepb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_seguepb_log_proto_goTypes = []any{
-	(*AppendRequest)(nil),  // 0: segue.AppendRequest
-	(*AppendResponse)(nil), // 1: segue.AppendResponse
-	(*LogAssignment)(nil),  // 2: segue.LogAssignment
-	(*ShardLogState)(nil),  // 3: segue.ShardLogState
-	(*LogReport)(nil),      // 4: segue.LogReport
-	(*HashRange)(nil),      // 5: segue.HashRange
+	(AppendOutcome)(0),      // 0: segue.AppendOutcome
+	(*LogRequest)(nil),      // 1: segue.LogRequest
+	(*LogEnd)(nil),          // 2: segue.LogEnd
+	(*LogRecord)(nil),       // 3: segue.LogRecord
+	(*AppendRequest)(nil),   // 4: segue.AppendRequest
+	(*AppendResponse)(nil),  // 5: segue.AppendResponse
+	(*AppendStatus)(nil),    // 6: segue.AppendStatus
+	(*LogSelector)(nil),     // 7: segue.LogSelector
+	(*FollowRequest)(nil),   // 8: segue.FollowRequest
+	(*ReadTailRequest)(nil), // 9: segue.ReadTailRequest
+	(*LogBatch)(nil),        // 10: segue.LogBatch
+	(*LogAssignment)(nil),   // 11: segue.LogAssignment
+	(*ShardLogState)(nil),   // 12: segue.ShardLogState
+	(*LogReport)(nil),       // 13: segue.LogReport
+	(*HashRange)(nil),       // 14: segue.HashRange
 }
 var file_seguepb_log_proto_depIdxs = []int32{
-	3, // 0: segue.LogAssignment.shards:type_name -> segue.ShardLogState
-	5, // 1: segue.ShardLogState.range:type_name -> segue.HashRange
-	3, // 2: segue.LogReport.shards:type_name -> segue.ShardLogState
-	0, // 3: segue.Log.Append:input_type -> segue.AppendRequest
-	1, // 4: segue.Log.Append:output_type -> segue.AppendResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	14, // 0: segue.LogRecord.range:type_name -> segue.HashRange
+	3,  // 1: segue.AppendRequest.records:type_name -> segue.LogRecord
+	0,  // 2: segue.AppendResponse.outcome:type_name -> segue.AppendOutcome
+	6,  // 3: segue.AppendResponse.status:type_name -> segue.AppendStatus
+	14, // 4: segue.LogSelector.range:type_name -> segue.HashRange
+	7,  // 5: segue.FollowRequest.selectors:type_name -> segue.LogSelector
+	7,  // 6: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
+	3,  // 7: segue.LogBatch.records:type_name -> segue.LogRecord
+	12, // 8: segue.LogAssignment.shards:type_name -> segue.ShardLogState
+	14, // 9: segue.ShardLogState.range:type_name -> segue.HashRange
+	12, // 10: segue.LogReport.shards:type_name -> segue.ShardLogState
+	4,  // 11: segue.Log.Append:input_type -> segue.AppendRequest
+	1,  // 12: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
+	1,  // 13: segue.Log.GetReadIndex:input_type -> segue.LogRequest
+	8,  // 14: segue.Log.Follow:input_type -> segue.FollowRequest
+	9,  // 15: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
+	1,  // 16: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
+	1,  // 17: segue.Log.WaitForRelease:input_type -> segue.LogRequest
+	5,  // 18: segue.Log.Append:output_type -> segue.AppendResponse
+	6,  // 19: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
+	2,  // 20: segue.Log.GetReadIndex:output_type -> segue.LogEnd
+	10, // 21: segue.Log.Follow:output_type -> segue.LogBatch
+	10, // 22: segue.Log.ReadTail:output_type -> segue.LogBatch
+	2,  // 23: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
+	2,  // 24: segue.Log.WaitForRelease:output_type -> segue.LogEnd
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_log_proto_init() }
@@ -438,13 +1105,14 @@ func file_seguepb_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_log_proto_rawDesc), len(file_seguepb_log_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   5,
+			NumEnums:      1,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_seguepb_log_proto_goTypes,
 		DependencyIndexes: file_seguepb_log_proto_depIdxs,
+		EnumInfos:         file_seguepb_log_proto_enumTypes,
 		MessageInfos:      file_seguepb_log_proto_msgTypes,
 	}.Build()
 	File_seguepb_log_proto = out.File

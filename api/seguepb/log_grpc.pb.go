@@ -19,16 +19,35 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Log_Append_FullMethodName = "/segue.Log/Append"
+	Log_Append_FullMethodName           = "/segue.Log/Append"
+	Log_GetAppendStatus_FullMethodName  = "/segue.Log/GetAppendStatus"
+	Log_GetReadIndex_FullMethodName     = "/segue.Log/GetReadIndex"
+	Log_Follow_FullMethodName           = "/segue.Log/Follow"
+	Log_ReadTail_FullMethodName         = "/segue.Log/ReadTail"
+	Log_RefreshDirectory_FullMethodName = "/segue.Log/RefreshDirectory"
+	Log_WaitForRelease_FullMethodName   = "/segue.Log/WaitForRelease"
 )
 
 // LogClient is the client API for Log service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Served by nodes with the log capability.
+// Served by nodes with the log capability. A node that does not own the log answers UNAVAILABLE.
 type LogClient interface {
+	// An error status means that the records may be logged; a refusal is an outcome in the response.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
+	// Returns when the owner acknowledges writes.
+	GetAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error)
+	// Returns an end that is above every write acknowledged before the call.
+	GetReadIndex(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
+	// Pushes the selected records of each chunk after its PUT. It skips chunks that are not in memory.
+	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogBatch], error)
+	// Returns selected records from the owner's memory.
+	ReadTail(ctx context.Context, in *ReadTailRequest, opts ...grpc.CallOption) (*LogBatch, error)
+	// Returns when the log refuses every collection that was dropped before the call.
+	RefreshDirectory(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
+	// Returns when the node does not write the log. The end is a lower bound, or 0.
+	WaitForRelease(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
 }
 
 type logClient struct {
@@ -49,13 +68,95 @@ func (c *logClient) Append(ctx context.Context, in *AppendRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *logClient) GetAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AppendStatus)
+	err := c.cc.Invoke(ctx, Log_GetAppendStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logClient) GetReadIndex(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogEnd)
+	err := c.cc.Invoke(ctx, Log_GetReadIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logClient) Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[0], Log_Follow_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[FollowRequest, LogBatch]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Log_FollowClient = grpc.ServerStreamingClient[LogBatch]
+
+func (c *logClient) ReadTail(ctx context.Context, in *ReadTailRequest, opts ...grpc.CallOption) (*LogBatch, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogBatch)
+	err := c.cc.Invoke(ctx, Log_ReadTail_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logClient) RefreshDirectory(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogEnd)
+	err := c.cc.Invoke(ctx, Log_RefreshDirectory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logClient) WaitForRelease(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogEnd)
+	err := c.cc.Invoke(ctx, Log_WaitForRelease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LogServer is the server API for Log service.
 // All implementations must embed UnimplementedLogServer
 // for forward compatibility.
 //
-// Served by nodes with the log capability.
+// Served by nodes with the log capability. A node that does not own the log answers UNAVAILABLE.
 type LogServer interface {
+	// An error status means that the records may be logged; a refusal is an outcome in the response.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
+	// Returns when the owner acknowledges writes.
+	GetAppendStatus(context.Context, *LogRequest) (*AppendStatus, error)
+	// Returns an end that is above every write acknowledged before the call.
+	GetReadIndex(context.Context, *LogRequest) (*LogEnd, error)
+	// Pushes the selected records of each chunk after its PUT. It skips chunks that are not in memory.
+	Follow(*FollowRequest, grpc.ServerStreamingServer[LogBatch]) error
+	// Returns selected records from the owner's memory.
+	ReadTail(context.Context, *ReadTailRequest) (*LogBatch, error)
+	// Returns when the log refuses every collection that was dropped before the call.
+	RefreshDirectory(context.Context, *LogRequest) (*LogEnd, error)
+	// Returns when the node does not write the log. The end is a lower bound, or 0.
+	WaitForRelease(context.Context, *LogRequest) (*LogEnd, error)
 	mustEmbedUnimplementedLogServer()
 }
 
@@ -68,6 +169,24 @@ type UnimplementedLogServer struct{}
 
 func (UnimplementedLogServer) Append(context.Context, *AppendRequest) (*AppendResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Append not implemented")
+}
+func (UnimplementedLogServer) GetAppendStatus(context.Context, *LogRequest) (*AppendStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetAppendStatus not implemented")
+}
+func (UnimplementedLogServer) GetReadIndex(context.Context, *LogRequest) (*LogEnd, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReadIndex not implemented")
+}
+func (UnimplementedLogServer) Follow(*FollowRequest, grpc.ServerStreamingServer[LogBatch]) error {
+	return status.Error(codes.Unimplemented, "method Follow not implemented")
+}
+func (UnimplementedLogServer) ReadTail(context.Context, *ReadTailRequest) (*LogBatch, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadTail not implemented")
+}
+func (UnimplementedLogServer) RefreshDirectory(context.Context, *LogRequest) (*LogEnd, error) {
+	return nil, status.Error(codes.Unimplemented, "method RefreshDirectory not implemented")
+}
+func (UnimplementedLogServer) WaitForRelease(context.Context, *LogRequest) (*LogEnd, error) {
+	return nil, status.Error(codes.Unimplemented, "method WaitForRelease not implemented")
 }
 func (UnimplementedLogServer) mustEmbedUnimplementedLogServer() {}
 func (UnimplementedLogServer) testEmbeddedByValue()             {}
@@ -108,6 +227,107 @@ func _Log_Append_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_GetAppendStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).GetAppendStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_GetAppendStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).GetAppendStatus(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Log_GetReadIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).GetReadIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_GetReadIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).GetReadIndex(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Log_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(FollowRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(LogServer).Follow(m, &grpc.GenericServerStream[FollowRequest, LogBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Log_FollowServer = grpc.ServerStreamingServer[LogBatch]
+
+func _Log_ReadTail_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadTailRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).ReadTail(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_ReadTail_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).ReadTail(ctx, req.(*ReadTailRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Log_RefreshDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).RefreshDirectory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_RefreshDirectory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).RefreshDirectory(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Log_WaitForRelease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).WaitForRelease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_WaitForRelease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).WaitForRelease(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Log_ServiceDesc is the grpc.ServiceDesc for Log service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -119,7 +339,33 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Append",
 			Handler:    _Log_Append_Handler,
 		},
+		{
+			MethodName: "GetAppendStatus",
+			Handler:    _Log_GetAppendStatus_Handler,
+		},
+		{
+			MethodName: "GetReadIndex",
+			Handler:    _Log_GetReadIndex_Handler,
+		},
+		{
+			MethodName: "ReadTail",
+			Handler:    _Log_ReadTail_Handler,
+		},
+		{
+			MethodName: "RefreshDirectory",
+			Handler:    _Log_RefreshDirectory_Handler,
+		},
+		{
+			MethodName: "WaitForRelease",
+			Handler:    _Log_WaitForRelease_Handler,
+		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Follow",
+			Handler:       _Log_Follow_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "seguepb/log.proto",
 }

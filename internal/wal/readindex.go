@@ -1,0 +1,119 @@
+package wal
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+const (
+	// ownerHedgeDelay is how long a read index waits for the owner alone.
+	ownerHedgeDelay = 50 * time.Millisecond
+	// readIndexTimeout bounds one round; it is short, because the next round waits for it.
+	readIndexTimeout = 2 * time.Second
+	// pollInterval is the age of the latest read index at which a followed log requests another.
+	pollInterval = time.Second
+	// sampleInterval is the least distance between retained samples.
+	sampleInterval = 200 * time.Millisecond
+)
+
+// readIndexSample states that every write acknowledged before requestedAt is below end.
+type readIndexSample struct {
+	requestedAt time.Duration
+	end         uint64
+}
+
+// ReadIndex returns a sequence that is above every write acknowledged before the call. Concurrent
+// callers share one request to the owner; if it is slow or fails, the bucket answers.
+func (c *Client) ReadIndex(ctx context.Context, log uint32) (end uint64, err error) {
+	return c.getLog(log).readIndexRequests.getResult(ctx)
+}
+
+// IsFresh reports whether a replica that has applied the log up to appliedEnd has applied a read
+// index that was requested less than MaxStaleness ago. It does not block. Read indexes are
+// requested in the background while a Follow of the log runs.
+func (c *Client) IsFresh(log uint32, appliedEnd uint64) bool {
+	samples := *c.getLog(log).readIndexSamples.Load()
+	for i := len(samples) - 1; i >= 0; i-- {
+		if samples[i].end <= appliedEnd {
+			return c.config.Clock()-samples[i].requestedAt < MaxStaleness
+		}
+	}
+	return false
+}
+
+func (l *logClient) fetchReadIndex() (uint64, error) {
+	requestedAt := l.config.Clock()
+	ctx, cancel := context.WithTimeout(l.ctx, readIndexTimeout)
+	defer cancel()
+	type answer struct {
+		end        uint64
+		fromBucket bool
+	}
+	route := l.route.Load()
+	askOwner := func(ctx context.Context) (answer, error) {
+		response, err := callOwner(ctx, l, l.route.Load(), readIndexTimeout, seguepb.LogClient.GetReadIndex, &seguepb.LogRequest{Log: l.bucket.log})
+		return answer{end: response.GetEndSequence()}, err
+	}
+	askBucket := func(ctx context.Context) (answer, error) {
+		end, err := l.bucket.findEnd(ctx, l.feed.getKnownEnd())
+		return answer{end: end, fromBucket: true}, err
+	}
+	// The owner is asked again while the bucket is pending, because the bucket may be down.
+	askOwnerOrBucket := func(ctx context.Context) (answer, error) {
+		return runHedged(ctx, maxRetryDelay, askBucket, func(ctx context.Context) (answer, error) {
+			for {
+				if result, err := askOwner(ctx); err == nil || !sleepFor(ctx, maxRetryDelay, nil) {
+					return result, err
+				}
+			}
+		})
+	}
+	delay := ownerHedgeDelay
+	if route.unresponsive.Load() {
+		delay = minRetryDelay
+	}
+	result, err := runHedged(ctx, delay, askOwner, askOwnerOrBucket)
+	if err != nil {
+		return 0, fmt.Errorf("get the read index of log %d: %w", l.bucket.log, err)
+	}
+	route.unresponsive.Store(result.fromBucket)
+	l.recordSample(readIndexSample{requestedAt, result.end})
+	l.feed.announceEnd(result.end)
+	return result.end, nil
+}
+
+func (l *logClient) recordSample(sample readIndexSample) {
+	previous := *l.readIndexSamples.Load()
+	if count := len(previous); count >= 2 && previous[count-1].requestedAt-previous[count-2].requestedAt < sampleInterval {
+		previous = previous[:count-1]
+	}
+	for len(previous) > 0 && sample.requestedAt-previous[0].requestedAt >= MaxStaleness {
+		previous = previous[1:]
+	}
+	samples := append(previous[:len(previous):len(previous)], sample)
+	l.readIndexSamples.Store(&samples)
+}
+
+// pollReadIndex keeps the latest read index younger than about pollInterval until ctx ends.
+func (l *logClient) pollReadIndex(ctx context.Context) {
+	failing := false
+	for delay := time.Duration(0); sleepFor(ctx, delay, nil); {
+		if samples := *l.readIndexSamples.Load(); len(samples) > 0 {
+			if delay = samples[len(samples)-1].requestedAt + pollInterval - l.config.Clock(); delay > 0 {
+				delay = max(delay, minRetryDelay)
+				continue
+			}
+		}
+		_, err := l.readIndexRequests.getResult(ctx)
+		if err != nil && !failing && ctx.Err() == nil {
+			l.config.Logger.Warn("neither the log owner nor the bucket returned a read index", "log", l.bucket.log, "error", err)
+		}
+		failing, delay = err != nil, 0
+		if failing {
+			delay = maxRetryDelay
+		}
+	}
+}
