@@ -1,0 +1,233 @@
+package filter
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/schema"
+)
+
+// Table is the rows of one segment, or a prefix of the append-only unflushed rows.
+type Table struct {
+	// Columns are in the order of schema.NewBatch. Vector columns are not read.
+	Columns column.Batch
+	// Indexes is shared by all the prefixes of one set of rows.
+	Indexes *Indexes
+}
+
+// Indexes holds the scalar indexes of a set of rows. The zero value is empty. Reads are lock-free.
+type Indexes struct {
+	list atomic.Pointer[[]*scalarIndex]
+}
+
+func (x *Indexes) find(key referenceKey) *scalarIndex {
+	if list := x.list.Load(); list != nil {
+		for _, index := range *list {
+			if index.source.key == key {
+				return index
+			}
+		}
+	}
+	return nil
+}
+
+// update replaces the list with a modified copy.
+func (x *Indexes) update(modify func([]*scalarIndex) []*scalarIndex) {
+	for {
+		var next []*scalarIndex
+		current := x.list.Load()
+		if current != nil {
+			next = slices.Clone(*current)
+		}
+		if next = modify(next); x.list.CompareAndSwap(current, &next) {
+			return
+		}
+	}
+}
+
+// Retain drops the indexes of every target that is not in targets.
+func (x *Indexes) Retain(targets []IndexTarget) {
+	x.update(func(list []*scalarIndex) []*scalarIndex {
+		return slices.DeleteFunc(list, func(index *scalarIndex) bool {
+			return !slices.ContainsFunc(targets, IndexTarget{index.source}.Equal)
+		})
+	})
+}
+
+// IndexTarget names a field, or a path in a field, that can have a scalar index.
+type IndexTarget struct{ source *reference }
+
+// GetKeyTarget returns the target of the primary key.
+func GetKeyTarget(collection *seguepb.Schema) IndexTarget {
+	c := compiler{schema: collection}
+	return IndexTarget{c.compileReference(schema.FindPrimaryKey(collection).GetId(), nil)}
+}
+
+// Equal reports whether both name the same field and path.
+func (t IndexTarget) Equal(other IndexTarget) bool { return t.source.key == other.source.key }
+
+// AppendIndexTargets appends the targets whose indexes the program can use. They may repeat.
+func (p *Program) AppendIndexTargets(targets []IndexTarget) []IndexTarget {
+	if p == nil {
+		return targets
+	}
+	return appendIndexTargets(targets, p.root)
+}
+
+func appendIndexTargets(targets []IndexTarget, root predicate) []IndexTarget {
+	if source := findIndexedReference(root); source != nil {
+		return append(targets, IndexTarget{source})
+	}
+	for _, child := range getChildren(root) {
+		targets = appendIndexTargets(targets, child)
+	}
+	return targets
+}
+
+// findIndexedReference returns the reference whose index narrows leaf, or nil.
+func findIndexedReference(leaf predicate) *reference {
+	var subject term
+	switch typed := leaf.(type) {
+	case *interval:
+		subject = typed.subject
+	case *integerInterval:
+		subject = typed.subject
+	case *nullTest:
+		subject = typed.subject
+	case *membership:
+		if !typed.negated && len(typed.set.arrays) == 0 {
+			subject = typed.subject
+		}
+	case *patternMatch:
+		if !typed.negated && getPatternPrefix(typed.pattern) != "" {
+			subject = typed.subject
+		}
+	}
+	source, _ := subject.(*reference)
+	return source
+}
+
+// fenceStride is the number of sorted rows per fence.
+const fenceStride = 64
+
+// scalarIndex is a permutation of a prefix of the rows. It uses 4.5 bytes per row.
+type scalarIndex struct {
+	source *reference
+	// values holds the indexed rows, even if the Table that uses the index has fewer.
+	values column.Column
+	// rows is sorted by compareValues, with arrays and objects in any order, and then by row.
+	rows []uint32
+	// fences[i] is the value of rows[i*fenceStride]. A search finds its block here, without the two
+	// dependent cache misses of each step in rows.
+	fences []value
+}
+
+// CountIndexedRows returns the number of rows that the index of target covers.
+func (t *Table) CountIndexedRows(target IndexTarget) int {
+	if index := t.Indexes.find(target.source.key); index != nil {
+		return len(index.rows)
+	}
+	return 0
+}
+
+// BuildIndex indexes all rows of the table. It may run concurrently with any other method.
+func (t *Table) BuildIndex(target IndexTarget) {
+	index := &scalarIndex{source: target.source, values: t.Columns[target.source.columnIndex]}
+	if index.source.isInteger() {
+		index.rows = sortIntegerRows(&index.values)
+	} else {
+		index.rows = index.sortRows()
+	}
+	index.fences = make([]value, 0, len(index.rows)/fenceStride+1)
+	for rank := 0; rank < len(index.rows); rank += fenceStride {
+		index.fences = append(index.fences, index.load(rank))
+	}
+	t.Indexes.update(func(list []*scalarIndex) []*scalarIndex {
+		return append(slices.DeleteFunc(list, func(other *scalarIndex) bool { return other.source.key == index.source.key }), index)
+	})
+}
+
+func (x *scalarIndex) load(rank int) value { return x.source.load(&x.values, int(x.rows[rank])) }
+
+func (x *scalarIndex) sortRows() []uint32 {
+	type entry struct {
+		value value
+		row   uint32
+	}
+	entries := make([]entry, x.values.Len())
+	for row := range entries {
+		entries[row] = entry{x.source.load(&x.values, row), uint32(row)}
+		if entries[row].value.kind > kindString {
+			entries[row].value.text = ""
+		}
+	}
+	slices.SortFunc(entries, func(left, right entry) int {
+		if order := compareValues(left.value, right.value); order != 0 {
+			return order
+		}
+		return cmp.Compare(left.row, right.row)
+	})
+	rows := make([]uint32, len(entries))
+	for rank := range rows {
+		rows[rank] = entries[rank].row
+	}
+	return rows
+}
+
+// sortIntegerRows is a stable radix sort over the bits in which the values differ. Nulls come first.
+func sortIntegerRows(values *column.Column) []uint32 {
+	const digitBits = 11
+	integers := column.Cast[int64](values.Data)
+	result := make([]uint32, 0, len(integers))
+	rows := make([]uint32, 0, len(integers))
+	for row := range integers {
+		if values.IsNull(row) {
+			result = append(result, uint32(row))
+		} else {
+			rows = append(rows, uint32(row))
+		}
+	}
+	if len(rows) == 0 {
+		return result
+	}
+	minimum := slices.Min(integers)
+	spread := uint64(slices.Max(integers) - minimum)
+	scratch := make([]uint32, len(rows))
+	for shift := 0; spread>>shift != 0; shift += digitBits {
+		getDigit := func(row uint32) uint64 { return uint64(integers[row]-minimum) >> shift % (1 << digitBits) }
+		var starts [1<<digitBits + 1]uint32
+		for _, row := range rows {
+			starts[getDigit(row)+1]++
+		}
+		for digit := range 1 << digitBits {
+			starts[digit+1] += starts[digit]
+		}
+		for _, row := range rows {
+			digit := getDigit(row)
+			scratch[starts[digit]] = row
+			starts[digit]++
+		}
+		rows, scratch = scratch, rows
+	}
+	return append(result, rows...)
+}
+
+// search returns the first rank whose value satisfies the monotonic condition isReached.
+func (x *scalarIndex) search(isReached func(value) bool) int {
+	fence := sort.Search(len(x.fences), func(fence int) bool { return isReached(x.fences[fence]) })
+	if fence == 0 {
+		return 0
+	}
+	first, end := (fence-1)*fenceStride+1, min(fence*fenceStride, len(x.rows))
+	return first + sort.Search(end-first, func(offset int) bool { return isReached(x.load(first + offset)) })
+}
+
+// findRows returns the rows in bounds, in the order of their values.
+func (x *scalarIndex) findRows(bounds *interval) []uint32 {
+	first := x.search(func(v value) bool { return !bounds.isBelow(v) })
+	return x.rows[first:max(first, x.search(bounds.isAbove))]
+}

@@ -1,0 +1,244 @@
+package filter
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+)
+
+const (
+	// sampleCount is the number of rows that an estimate evaluates where no index gives the count.
+	sampleCount = 64
+	// scanRatio is the cost of a row reached through an index, in rows of a sequential scan.
+	scanRatio = 8
+)
+
+// Selection is a Program bound to a Table. Binding does no work; the first call that needs the
+// scalar indexes searches them. A Selection can be bound again, and is not safe for concurrent use.
+type Selection struct {
+	root     predicate
+	table    *Table
+	rowCount int
+
+	isPlanned bool
+	// Every matching row below indexedRowCount is in one of spans. If isExact, each row in them matches.
+	spans           [][]uint32
+	indexedRowCount int
+	isExact         bool
+}
+
+// Bind selects the rows of table that match program. A nil program matches every row.
+func (s *Selection) Bind(program *Program, table *Table) {
+	s.Reset()
+	s.table, s.rowCount = table, table.Columns.Len()
+	if program != nil {
+		s.root = program.root
+	}
+}
+
+// Reset drops the references to the program and the table.
+func (s *Selection) Reset() {
+	clear(s.spans)
+	*s = Selection{spans: s.spans[:0]}
+}
+
+// Matches reports whether the filter is true for row, which must be in the table.
+func (s *Selection) Matches(row uint32) bool {
+	return s.root == nil || s.root.matchesRow(s.table.Columns, int(row))
+}
+
+func (s *Selection) ensurePlan() {
+	if s.isPlanned {
+		return
+	}
+	s.isPlanned, s.indexedRowCount = true, s.rowCount
+	var found bool
+	if found, s.isExact = s.appendSpans(s.root); !found {
+		s.indexedRowCount = 0
+	}
+}
+
+func (s *Selection) truncateSpans(length int) {
+	clear(s.spans[length:])
+	s.spans = s.spans[:length]
+}
+
+// appendSpans appends index ranges that contain the matches of root. It appends nothing if the
+// indexes cannot narrow root.
+func (s *Selection) appendSpans(root predicate) (found, isExact bool) {
+	start := len(s.spans)
+	switch children := root.(type) {
+	case conjunction:
+		bestCount := 0
+		for _, child := range children {
+			end := len(s.spans)
+			if childFound, _ := s.appendSpans(child); !childFound {
+				continue
+			}
+			if count := countRows(s.spans[end:]); !found || count < bestCount {
+				found, bestCount = true, count
+				s.spans = slices.Delete(s.spans, start, end)
+			} else {
+				s.truncateSpans(end)
+			}
+		}
+		return found, false
+	case disjunction:
+		for _, child := range children {
+			// Overlapping children are abandoned early, so that the spans stay bounded.
+			if childFound, _ := s.appendSpans(child); !childFound || len(s.spans)-start > s.rowCount {
+				s.truncateSpans(start)
+				return false, false
+			}
+		}
+		return true, false
+	}
+	return s.appendLeafSpans(root)
+}
+
+func (s *Selection) appendLeafSpans(leaf predicate) (found, isExact bool) {
+	source := findIndexedReference(leaf)
+	if source == nil {
+		return false, false
+	}
+	index := s.table.Indexes.find(source.key)
+	if index == nil {
+		return false, false
+	}
+	isExact = true
+	switch typed := leaf.(type) {
+	case *interval:
+		s.spans = append(s.spans, index.findRows(typed))
+	case *integerInterval:
+		s.spans = append(s.spans, index.findRows(typed.interval))
+	case *nullTest:
+		nullCount := index.search(func(v value) bool { return v.kind != kindNull })
+		if typed.negated {
+			s.spans = append(s.spans, index.rows[nullCount:])
+		} else {
+			s.spans = append(s.spans, index.rows[:nullCount])
+		}
+	case *membership:
+		// Each value costs two binary searches, so a scan is faster for a large set.
+		if len(typed.set.scalars) > maxLinearSetSize+s.rowCount/(4*scanRatio) {
+			return false, false
+		}
+		for _, scalar := range typed.set.scalars {
+			point := bound{scalar, true}
+			s.spans = append(s.spans, index.findRows(&interval{kind: scalar.kind, lower: point, upper: point}))
+		}
+	case *patternMatch:
+		prefix := makeString(getPatternPrefix(typed.pattern))
+		first := index.search(func(v value) bool { return compareValues(v, prefix) >= 0 })
+		end := index.search(func(v value) bool {
+			return compareValues(v, prefix) > 0 && (v.kind != kindString || !strings.HasPrefix(v.text, prefix.text))
+		})
+		s.spans = append(s.spans, index.rows[first:end])
+		isExact = typed.pattern[len(prefix.text):] == "%"
+	}
+	s.indexedRowCount = min(s.indexedRowCount, len(index.rows))
+	return true, isExact
+}
+
+func countRows(spans [][]uint32) int {
+	count := 0
+	for _, span := range spans {
+		count += len(span)
+	}
+	return count
+}
+
+// getSampleOffset returns the offset of one of sampleCount samples in [0, count). The offsets step by
+// the golden ratio, so that they are evenly spread but do not follow a period of the data.
+func getSampleOffset(sample, count int) int {
+	if count <= sampleCount {
+		return sample
+	}
+	offset, _ := bits.Mul64(uint64(sample+1)*0x9e3779b97f4a7c15, uint64(count))
+	return int(offset)
+}
+
+// EstimateCount approximates the number of matching rows. It is exact for one indexed condition.
+func (s *Selection) EstimateCount() int {
+	if s.root == nil {
+		return s.rowCount
+	}
+	s.ensurePlan()
+	count := countRows(s.spans)
+	if !s.isExact && count > 0 {
+		count = s.estimateMatches(count, func(offset int) uint32 {
+			span := 0
+			for ; offset >= len(s.spans[span]); span++ {
+				offset -= len(s.spans[span])
+			}
+			return s.spans[span][offset]
+		})
+	}
+	if s.indexedRowCount > 0 && s.indexedRowCount >= s.rowCount/2 {
+		return min(count*s.rowCount/s.indexedRowCount, s.rowCount)
+	}
+	count += s.estimateMatches(s.rowCount-s.indexedRowCount, func(offset int) uint32 { return uint32(s.indexedRowCount + offset) })
+	return min(count, s.rowCount)
+}
+
+func (s *Selection) estimateMatches(count int, getRow func(offset int) uint32) int {
+	matchCount := 0
+	for sample := range min(count, sampleCount) {
+		if row := getRow(getSampleOffset(sample, count)); int(row) < s.rowCount && s.Matches(row) {
+			matchCount++
+		}
+	}
+	return matchCount * max(count, sampleCount) / sampleCount
+}
+
+// AppendRows appends every matching row once, in ascending order.
+func (s *Selection) AppendRows(rows []uint32) []uint32 {
+	s.ensurePlan()
+	firstScanned := 0
+	if countRows(s.spans) <= s.indexedRowCount/scanRatio {
+		start := len(rows)
+		for _, span := range s.spans {
+			for _, row := range span {
+				if int(row) < s.indexedRowCount && (s.isExact || s.Matches(row)) {
+					rows = append(rows, row)
+				}
+			}
+		}
+		slices.Sort(rows[start:])
+		rows = rows[:start+len(slices.Compact(rows[start:]))]
+		firstScanned = s.indexedRowCount
+	}
+	if integers, isInteger := s.root.(*integerInterval); isInteger {
+		return integers.appendRows(rows, s.table.Columns, firstScanned, s.rowCount)
+	}
+	for row := uint32(firstScanned); int(row) < s.rowCount; row++ {
+		if s.Matches(row) {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// FindSortedCandidates returns a superset of the matching rows below indexedRowCount, in ascending
+// order of target. It may include rows beyond the table. Without an index, indexedRowCount is 0.
+func (s *Selection) FindSortedCandidates(target IndexTarget) (rows []uint32, indexedRowCount int) {
+	index := s.table.Indexes.find(target.source.key)
+	if index == nil {
+		return nil, 0
+	}
+	conjuncts, isConjunction := s.root.(conjunction)
+	if !isConjunction {
+		conjuncts = conjunction{s.root}
+	}
+	for _, conjunct := range conjuncts {
+		if integers, isInteger := conjunct.(*integerInterval); isInteger {
+			conjunct = integers.interval
+		}
+		if bounds, isInterval := conjunct.(*interval); isInterval {
+			if source := findIndexedReference(bounds); source != nil && source.key == target.source.key {
+				return index.findRows(bounds), len(index.rows)
+			}
+		}
+	}
+	return index.rows, len(index.rows)
+}
