@@ -644,9 +644,11 @@ type CodebookReference struct {
 	// The collection's row count at training time.
 	TrainedRowCount uint64 `protobuf:"varint,6,opt,name=trained_row_count,json=trainedRowCount,proto3" json:"trained_row_count,omitempty"`
 	// New rows are assigned with the active codebook. A field has at most one.
-	Active        bool `protobuf:"varint,7,opt,name=active,proto3" json:"active,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Active bool `protobuf:"varint,7,opt,name=active,proto3" json:"active,omitempty"`
+	// The sum of the manifests' flushed_row_count at training time.
+	FlushedRowCount uint64 `protobuf:"varint,20,opt,name=flushed_row_count,json=flushedRowCount,proto3" json:"flushed_row_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CodebookReference) Reset() {
@@ -728,16 +730,25 @@ func (x *CodebookReference) GetActive() bool {
 	return false
 }
 
+func (x *CodebookReference) GetFlushedRowCount() uint64 {
+	if x != nil {
+		return x.FlushedRowCount
+	}
+	return 0
+}
+
 type IndexReference struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FieldId    uint32                 `protobuf:"varint,1,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
 	CodebookId uint64                 `protobuf:"varint,2,opt,name=codebook_id,json=codebookId,proto3" json:"codebook_id,omitempty"`
 	File       *FileReference         `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
 	// The segment's rows are in lists [first_list, end_list).
-	FirstList     uint32 `protobuf:"varint,4,opt,name=first_list,json=firstList,proto3" json:"first_list,omitempty"`
-	EndList       uint32 `protobuf:"varint,5,opt,name=end_list,json=endList,proto3" json:"end_list,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstList uint32 `protobuf:"varint,4,opt,name=first_list,json=firstList,proto3" json:"first_list,omitempty"`
+	EndList   uint32 `protobuf:"varint,5,opt,name=end_list,json=endList,proto3" json:"end_list,omitempty"`
+	// The sum over the lists of the squared row count, which measures imbalance; 0 if unknown.
+	SquaredListRowCount uint64 `protobuf:"varint,20,opt,name=squared_list_row_count,json=squaredListRowCount,proto3" json:"squared_list_row_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IndexReference) Reset() {
@@ -801,6 +812,13 @@ func (x *IndexReference) GetFirstList() uint32 {
 func (x *IndexReference) GetEndList() uint32 {
 	if x != nil {
 		return x.EndList
+	}
+	return 0
+}
+
+func (x *IndexReference) GetSquaredListRowCount() uint64 {
+	if x != nil {
+		return x.SquaredListRowCount
 	}
 	return 0
 }
@@ -1039,6 +1057,7 @@ type RetiredFile struct {
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The first manifest revision that does not reference the file.
 	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1106,13 @@ func (x *RetiredFile) GetRevision() uint64 {
 	return 0
 }
 
+func (x *RetiredFile) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 type Manifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Header   *RecordHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -1095,9 +1121,11 @@ type Manifest struct {
 	Snapshots    map[string]*ShardContents `protobuf:"bytes,3,rep,name=snapshots,proto3" json:"snapshots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	RetiredFiles []*RetiredFile            `protobuf:"bytes,4,rep,name=retired_files,json=retiredFiles,proto3" json:"retired_files,omitempty"`
 	// Set when a split begins; the contents never change afterwards.
-	Sealed        bool `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sealed bool `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// Rows of every flush so far, which measures turnover. A split divides it between the children.
+	FlushedRowCount uint64 `protobuf:"varint,20,opt,name=flushed_row_count,json=flushedRowCount,proto3" json:"flushed_row_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -1163,6 +1191,13 @@ func (x *Manifest) GetSealed() bool {
 		return x.Sealed
 	}
 	return false
+}
+
+func (x *Manifest) GetFlushedRowCount() uint64 {
+	if x != nil {
+		return x.FlushedRowCount
+	}
+	return 0
 }
 
 type Snapshot struct {
@@ -1360,7 +1395,7 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xf2\x01\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\x9e\x02\n" +
 	"\x11CodebookReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bfield_id\x18\x02 \x01(\rR\afieldId\x12%\n" +
@@ -1369,7 +1404,8 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"list_count\x18\x05 \x01(\rR\tlistCount\x12*\n" +
 	"\x11trained_row_count\x18\x06 \x01(\x04R\x0ftrainedRowCount\x12\x16\n" +
-	"\x06active\x18\a \x01(\bR\x06active\"\xb0\x01\n" +
+	"\x06active\x18\a \x01(\bR\x06active\x12*\n" +
+	"\x11flushed_row_count\x18\x14 \x01(\x04R\x0fflushedRowCount\"\xe5\x01\n" +
 	"\x0eIndexReference\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x1f\n" +
 	"\vcodebook_id\x18\x02 \x01(\x04R\n" +
@@ -1377,7 +1413,8 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\v2\x14.segue.FileReferenceR\x04file\x12\x1d\n" +
 	"\n" +
 	"first_list\x18\x04 \x01(\rR\tfirstList\x12\x19\n" +
-	"\bend_list\x18\x05 \x01(\rR\aendList\"\xb4\x02\n" +
+	"\bend_list\x18\x05 \x01(\rR\aendList\x123\n" +
+	"\x16squared_list_row_count\x18\x14 \x01(\x04R\x13squaredListRowCount\"\xb4\x02\n" +
 	"\aSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05files\x18\x02 \x03(\v2\x14.segue.FileReferenceR\x05files\x12/\n" +
@@ -1394,16 +1431,19 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\rShardContents\x12*\n" +
 	"\bsegments\x18\x01 \x03(\v2\x0e.segue.SegmentR\bsegments\x12=\n" +
 	"\x0ftombstone_files\x18\x02 \x03(\v2\x14.segue.TombstoneFileR\x0etombstoneFiles\x12%\n" +
-	"\x0eflush_sequence\x18\x03 \x01(\x04R\rflushSequence\";\n" +
+	"\x0eflush_sequence\x18\x03 \x01(\x04R\rflushSequence\"Z\n" +
 	"\vRetiredFile\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xcc\x02\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xf8\x02\n" +
 	"\bManifest\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x120\n" +
 	"\bcontents\x18\x02 \x01(\v2\x14.segue.ShardContentsR\bcontents\x12<\n" +
 	"\tsnapshots\x18\x03 \x03(\v2\x1e.segue.Manifest.SnapshotsEntryR\tsnapshots\x127\n" +
 	"\rretired_files\x18\x04 \x03(\v2\x12.segue.RetiredFileR\fretiredFiles\x12\x16\n" +
-	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x1aR\n" +
+	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x12*\n" +
+	"\x11flushed_row_count\x18\x14 \x01(\x04R\x0fflushedRowCount\x1aR\n" +
 	"\x0eSnapshotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.segue.ShardContentsR\x05value:\x028\x01\"\xc0\x01\n" +

@@ -298,7 +298,9 @@ func (*RewriteTask) Descriptor() ([]byte, []int) {
 // Replaces the input tombstone files with at most one, which has only the tombstones that cover a
 // row of an input segment.
 type MergeTombstonesTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The worker may keep the last tombstone of every key, and so read no segment.
+	KeepAll       bool `protobuf:"varint,1,opt,name=keep_all,json=keepAll,proto3" json:"keep_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *MergeTombstonesTask) ProtoReflect() protoreflect.Message {
 // Deprecated: Use MergeTombstonesTask.ProtoReflect.Descriptor instead.
 func (*MergeTombstonesTask) Descriptor() ([]byte, []int) {
 	return file_seguepb_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MergeTombstonesTask) GetKeepAll() bool {
+	if x != nil {
+		return x.KeepAll
+	}
+	return false
 }
 
 // Trains a codebook on a sample of the input segments, which may be of several shards.
@@ -551,8 +560,9 @@ const file_seguepb_worker_proto_rawDesc = "" +
 	"\toperation\".\n" +
 	"\tFlushTask\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\"\r\n" +
-	"\vRewriteTask\"\x15\n" +
-	"\x13MergeTombstonesTask\"y\n" +
+	"\vRewriteTask\"0\n" +
+	"\x13MergeTombstonesTask\x12\x19\n" +
+	"\bkeep_all\x18\x01 \x01(\bR\akeepAll\"y\n" +
 	"\tTrainTask\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x1f\n" +
 	"\vcodebook_id\x18\x02 \x01(\x04R\n" +

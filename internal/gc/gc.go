@@ -1,0 +1,238 @@
+// Package gc decides which files of a collection can never be referenced again. It does no I/O and
+// reads no clock. Safety depends on the order in which the caller fills an Input:
+//
+//  1. List the bucket.
+//  2. Copy the running tasks. A task that is not among them has committed or never will.
+//  3. Resolve every ambiguous swap, then read the records, which hold the caller's epoch.
+//  4. Read the readers' pins.
+package gc
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/schema"
+)
+
+// Input is the state of one collection.
+type Input struct {
+	// Listing has the sizes of the data files that a listing found and that are not deleted yet.
+	Listing map[string]uint64
+	Tasks   []*seguepb.Task
+	// Epoch is the caller's.
+	Epoch uint64
+	// Collection may be nil if Dropped is set.
+	Collection *seguepb.CollectionRecord
+	Dropped    bool
+	// Manifests has every manifest in the bucket, also those of split parents, by shard ID.
+	Manifests map[uint32]*seguepb.Manifest
+	// Snapshots are the directory's snapshots of the collection.
+	Snapshots []*seguepb.Snapshot
+	// Pins has the lowest pinned revision of each shard that has a reader.
+	Pins map[uint32]uint64
+}
+
+// Plan is what may be removed.
+type Plan struct {
+	// DeletedKeys are data files to delete.
+	DeletedKeys []string
+	// ReleasedKeys has, by shard ID, the retired files to remove from the manifest after the deletions.
+	ReleasedKeys map[uint32][]string
+	// RemovedShardIDs are manifests to delete. Their files become orphans.
+	RemovedShardIDs []uint32
+	// RemovedCodebookIDs are codebooks to remove from the record. Their files become orphans.
+	RemovedCodebookIDs []uint64
+	// Remaining has the sizes of the files that neither a listed shard's contents, a snapshot nor the
+	// record references, and that a later plan will delete.
+	Remaining map[string]uint64
+	// Pending is set if a later plan can do more without any change of the records.
+	Pending bool
+}
+
+// Collector plans the garbage collection of one collection, and remembers since when each object has
+// been garbage.
+type Collector struct {
+	GracePeriod time.Duration
+
+	garbageSince map[garbageID]time.Time
+	// codebookRevisions has the manifest revisions at which a codebook was first found unused.
+	codebookRevisions map[uint64]map[uint32]uint64
+}
+
+// garbageID names an orphan (key), a retired file (key, shardID, revision), a manifest (shardID) or a codebook.
+type garbageID struct {
+	key        string
+	shardID    uint32
+	revision   uint64
+	codebookID uint64
+}
+
+type planner struct {
+	Input
+	plan      Plan
+	collector *Collector
+	now       time.Time
+	// garbageSince replaces the collector's map, which drops what is no longer garbage.
+	garbageSince map[garbageID]time.Time
+	// referenced has the files that stay, and retained those that something needs for now.
+	referenced, retained map[string]bool
+	usedCodebooks        map[uint64]bool
+}
+
+// Plan returns what may be removed at now.
+func (c *Collector) Plan(input Input, now time.Time) Plan {
+	p := planner{
+		Input: input, collector: c, now: now, garbageSince: map[garbageID]time.Time{},
+		plan:       Plan{ReleasedKeys: map[uint32][]string{}, Remaining: map[string]uint64{}},
+		referenced: map[string]bool{}, retained: map[string]bool{}, usedCodebooks: map[uint64]bool{},
+	}
+	p.markTasks()
+	p.markManifests()
+	p.planCodebooks()
+	p.planFiles()
+	c.garbageSince = p.garbageSince
+	return p.plan
+}
+
+// hasExpired records that id is garbage, and reports whether the grace period has passed.
+func (p *planner) hasExpired(id garbageID) bool {
+	since, known := p.collector.garbageSince[id]
+	if !known {
+		since = p.now
+	}
+	p.garbageSince[id] = since
+	isExpired := p.now.Sub(since) >= p.collector.GracePeriod
+	p.plan.Pending = p.plan.Pending || !isExpired
+	return isExpired
+}
+
+// isPinned reports whether a reader of the shard may use a revision below the given one.
+func (p *planner) isPinned(shardID uint32, revision uint64) bool {
+	pin, hasReader := p.Pins[shardID]
+	isPinned := hasReader && pin < revision
+	p.plan.Pending = p.plan.Pending || isPinned
+	return isPinned
+}
+
+func (p *planner) markContents(keys map[string]bool, contents *seguepb.ShardContents) {
+	for _, file := range catalog.ListFiles(contents) {
+		keys[file.GetKey()] = true
+	}
+	for _, segment := range contents.GetSegments() {
+		for _, index := range segment.GetIndexes() {
+			p.usedCodebooks[index.GetCodebookId()] = true
+		}
+	}
+}
+
+func (p *planner) markTasks() {
+	for _, task := range p.Tasks {
+		p.markContents(p.retained, task.GetInputs())
+		for _, codebook := range task.GetCollection().GetCodebooks() {
+			if codebook.GetActive() {
+				p.usedCodebooks[codebook.GetId()] = true
+			}
+		}
+	}
+}
+
+func (p *planner) markManifests() {
+	isSplitting := false
+	for _, shard := range p.Collection.GetShards() {
+		isSplitting = isSplitting || !p.Dropped && p.Manifests[shard.GetId()].GetSealed()
+	}
+	for shardID, manifest := range p.Manifests {
+		for _, contents := range manifest.GetSnapshots() {
+			p.markContents(p.referenced, contents)
+		}
+		if !p.Dropped && schema.FindShard(p.Collection, shardID) != nil {
+			p.markContents(p.referenced, manifest.GetContents())
+			continue
+		}
+		_, hasReader := p.Pins[shardID]
+		// An unsealed manifest that the record does not list yet is a child of the current split.
+		isChild := isSplitting && !manifest.GetSealed()
+		if hasReader || isChild || !p.hasExpired(garbageID{shardID: shardID}) {
+			p.markContents(p.retained, manifest.GetContents())
+			for _, file := range catalog.ListFiles(manifest.GetContents()) {
+				p.plan.Remaining[file.GetKey()] = file.GetSizeBytes()
+			}
+			p.plan.Pending = true
+		} else if len(manifest.GetSnapshots()) == 0 && len(manifest.GetRetiredFiles()) == 0 {
+			p.plan.RemovedShardIDs = append(p.plan.RemovedShardIDs, shardID)
+		}
+	}
+}
+
+func (p *planner) planCodebooks() {
+	for _, snapshot := range p.Snapshots {
+		for _, codebook := range snapshot.GetCollection().GetCodebooks() {
+			p.referenced[codebook.GetFile().GetKey()], p.usedCodebooks[codebook.GetId()] = true, true
+		}
+	}
+	revisions := map[uint64]map[uint32]uint64{}
+	for _, codebook := range p.Collection.GetCodebooks() {
+		codebookID := codebook.GetId()
+		p.referenced[codebook.GetFile().GetKey()] = true
+		if p.usedCodebooks[codebookID] || codebook.GetActive() && !p.Dropped {
+			continue
+		}
+		// A reader of an earlier revision may still need the codebook.
+		if revisions[codebookID] = p.collector.codebookRevisions[codebookID]; revisions[codebookID] == nil {
+			revisions[codebookID] = map[uint32]uint64{}
+			for shardID, manifest := range p.Manifests {
+				revisions[codebookID][shardID] = manifest.GetHeader().GetRevision()
+			}
+		}
+		isPinned := false
+		for shardID, revision := range revisions[codebookID] {
+			isPinned = p.isPinned(shardID, revision) || isPinned
+		}
+		if !isPinned && p.hasExpired(garbageID{codebookID: codebookID}) {
+			p.plan.RemovedCodebookIDs = append(p.plan.RemovedCodebookIDs, codebookID)
+		}
+	}
+	p.collector.codebookRevisions = revisions
+}
+
+func (p *planner) planFiles() {
+	deleted, retired := map[string]bool{}, map[string]bool{}
+	for shardID, manifest := range p.Manifests {
+		for _, file := range manifest.GetRetiredFiles() {
+			retired[file.GetKey()], p.plan.Remaining[file.GetKey()] = true, file.GetSizeBytes()
+			if p.isPinned(shardID, file.GetRevision()) || !p.hasExpired(garbageID{key: file.GetKey(), shardID: shardID, revision: file.GetRevision()}) {
+				p.retained[file.GetKey()] = true
+			}
+		}
+	}
+	for shardID, manifest := range p.Manifests {
+		for _, file := range manifest.GetRetiredFiles() {
+			if key := file.GetKey(); p.retained[key] {
+				p.plan.Pending = true
+			} else {
+				// Whatever still references the file retires it again later.
+				p.plan.ReleasedKeys[shardID] = append(p.plan.ReleasedKeys[shardID], key)
+				deleted[key] = !p.referenced[key]
+			}
+		}
+	}
+	for key, sizeBytes := range p.Listing {
+		epoch, attemptID, err := catalog.ParseDataKey(key)
+		if err != nil || p.referenced[key] || retired[key] {
+			continue
+		}
+		p.plan.Remaining[key] = sizeBytes
+		isRunning := slices.ContainsFunc(p.Tasks, func(task *seguepb.Task) bool { return task.GetAttemptId() == attemptID })
+		if epoch > p.Epoch || isRunning || p.retained[key] {
+			p.plan.Pending = true
+		} else {
+			deleted[key] = p.hasExpired(garbageID{key: key})
+		}
+	}
+	maps.DeleteFunc(deleted, func(_ string, isDeleted bool) bool { return !isDeleted })
+	maps.DeleteFunc(p.plan.Remaining, func(key string, _ uint64) bool { return deleted[key] || p.referenced[key] })
+	p.plan.DeletedKeys = slices.Sorted(maps.Keys(deleted))
+}
