@@ -67,12 +67,7 @@ func mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
 // verifyMapping unmaps data if its checksum is wrong. Reading it also fills the page tables, so that
 // the first searches take no page faults.
 func verifyMapping(data []byte, reference *seguepb.FileReference) ([]byte, error) {
-	checksum := uint32(0)
-	// The checksum routine cannot be preempted, so a single call would stall the garbage collector.
-	for offset := 0; offset < len(data); offset += 256 << 10 {
-		checksum = format.UpdateChecksum(checksum, data[offset:min(offset+256<<10, len(data))])
-	}
-	if checksum != reference.GetChecksum() {
+	if checksum := format.Checksum(data); checksum != reference.GetChecksum() {
 		_ = unix.Munmap(data)
 		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "checksum is %08x, expected %08x", checksum, reference.GetChecksum())
 	}

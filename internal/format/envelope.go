@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 )
 
 // The envelope precedes the payload of every object except a Parquet segment, which holds the same
@@ -25,11 +26,15 @@ const magic = "SEGU"
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum returns the CRC-32C of data.
-func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
+func Checksum(data []byte) uint32 { return UpdateChecksum(0, data) }
 
 // UpdateChecksum extends checksum with data.
 func UpdateChecksum(checksum uint32, data []byte) uint32 {
-	return crc32.Update(checksum, castagnoliTable, data)
+	// The assembly routine cannot be preempted, so one long call would stall the garbage collector.
+	for part := range slices.Chunk(data, 256<<10) {
+		checksum = crc32.Update(checksum, castagnoliTable, part)
+	}
+	return checksum
 }
 
 // Header is a decoded envelope.

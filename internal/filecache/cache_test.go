@@ -1,0 +1,86 @@
+package filecache
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/objstore"
+)
+
+func newCache(t *testing.T) (*Cache, *seguepb.FileReference, []byte) {
+	data := make([]byte, 2*partBytes+123)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	store := objstore.NewMemory()
+	require.NoError(t, objstore.Create(t.Context(), store, "file", data, nil))
+	cache, err := New(t.TempDir(), store, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return cache, catalog.NewFileReference("file", format.KindSegment, 1, data), data
+}
+
+// requireContents returns the bytes that opening the file downloads.
+func requireContents(t *testing.T, cache *Cache, reference *seguepb.FileReference, expected []byte) int {
+	var downloadedBytes atomic.Int64
+	file, err := cache.Open(t.Context(), reference, func(_ context.Context, byteCount int) error {
+		downloadedBytes.Add(int64(byteCount))
+		return nil
+	})
+	require.NoError(t, err)
+	defer file.Close()
+	require.True(t, slices.Equal(expected, file.Data))
+	return int(downloadedBytes.Load())
+}
+
+func TestRestartDownloadsNothing(t *testing.T) {
+	cache, reference, data := newCache(t)
+	require.Equal(t, len(data), requireContents(t, cache, reference, data))
+	restarted, err := New(cache.directory, cache.store, cache.logger)
+	require.NoError(t, err)
+	require.Zero(t, requireContents(t, restarted, reference, data))
+}
+
+func TestDamagedCopyIsDownloadedAgain(t *testing.T) {
+	cache, reference, data := newCache(t)
+	for _, damaged := range [][]byte{data[:100], make([]byte, len(data)), nil} {
+		require.NoError(t, os.WriteFile(cache.getPath(reference), damaged, 0o600))
+		require.Equal(t, len(data), requireContents(t, cache, reference, data))
+	}
+}
+
+func TestUnwritableDiskStillServes(t *testing.T) {
+	cache, reference, data := newCache(t)
+	require.NoError(t, os.Remove(cache.directory))
+	requireContents(t, cache, reference, data)
+}
+
+func TestDamagedOrAbsentObjectIsATypedError(t *testing.T) {
+	cache, reference, _ := newCache(t)
+	reference.Checksum++
+	require.ErrorIs(t, cache.Fetch(t.Context(), reference, nil), format.ErrCorrupt)
+	reference.Key = "absent"
+	require.ErrorIs(t, cache.Fetch(t.Context(), reference, nil), objstore.ErrNotFound)
+	files, err := os.ReadDir(cache.directory)
+	require.NoError(t, err)
+	require.Empty(t, files)
+}
+
+func TestOpenFileOutlivesRemoval(t *testing.T) {
+	cache, reference, data := newCache(t)
+	file, err := cache.Open(t.Context(), reference, nil)
+	require.NoError(t, err)
+	cache.Remove(reference)
+	require.NoError(t, cache.RemoveUnused(0))
+	require.FileExists(t, cache.getPath(reference))
+	require.True(t, slices.Equal(data, file.Data))
+	file.Close()
+	require.NoFileExists(t, cache.getPath(reference))
+}
