@@ -22,6 +22,7 @@ import (
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/membership"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/wal"
 )
 
 // The capabilities in a registration. Coordinators assign work by these alone, never by role name.
@@ -67,6 +68,8 @@ type Env struct {
 	Cache      *filecache.Cache
 	Membership *membership.Client
 	Peers      *Peers
+	// Log has each directive's log assignments before the components receive the directive.
+	Log *wal.Client
 
 	changes        chan struct{}
 	directive      atomic.Pointer[seguepb.NodeDirective]

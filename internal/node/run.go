@@ -27,6 +27,7 @@ import (
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/membership"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/wal"
 )
 
 const (
@@ -89,6 +90,7 @@ func Run(ctx context.Context, config Config, drainRequested <-chan struct{}, log
 	}
 	defer p.env.Membership.Close()
 	defer p.env.Peers.Close()
+	defer p.env.Log.Close()
 	httpListener, err := net.Listen("tcp", config.HTTPListenAddress)
 	if err != nil {
 		return err
@@ -134,6 +136,10 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 		Codecs: config.Codecs, Peers: NewPeers(grpc.WithContextDialer(dial)), changes: make(chan struct{}, 1),
 	}
 	p.env.Gate = gate.NewKeeper(p.env.Catalog, config.Generation)
+	p.env.Log = wal.NewClient(wal.ClientConfig{
+		Store: p.store, Catalog: p.env.Catalog, Logger: logger,
+		Connect: func(address string) (grpc.ClientConnInterface, error) { return p.env.Peers.GetConnection(address) },
+	})
 	p.env.HTTP.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	p.env.HTTP.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	p.env.HTTP.HandleFunc("GET /readyz", p.serveReadiness)

@@ -103,6 +103,7 @@ func (s *session) synchronize(ctx context.Context) error {
 			s.env.Gate.Observe(cluster)
 		}
 		s.env.directive.Store(directive)
+		s.env.Log.SetAssignments(directive.GetLogs())
 		for _, component := range s.components {
 			component.ApplyDirective(directive)
 		}
