@@ -1,0 +1,175 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/columnar"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/format/segment"
+	"github.com/segue-db/segue/internal/format/tombstone"
+	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/shard/keyindex"
+	"github.com/segue-db/segue/internal/wal"
+)
+
+// logPartBytes is the volume of records that one job decodes into one rowSource.
+const logPartBytes = 4 << 20
+
+// logPart is the decoded form of consecutive records, without the rows outside the shard.
+type logPart struct {
+	// rows has the inserted and upserted rows, in the columns of segment.NewBatch.
+	rows column.Batch
+	// tombstones has the key and position of every row and of every delete.
+	tombstones tombstone.Set
+}
+
+// flushLog runs a FlushTask.
+func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
+	endSequence := a.task.GetFlush().GetEndSequence()
+	if start := a.task.GetInputs().GetFlushSequence(); endSequence < start {
+		return nil, fmt.Errorf("%w: flush.end_sequence %d is below inputs.flush_sequence %d", ErrInvalidTask, endSequence, start)
+	}
+	groups, err := a.readLogEntries(ctx, endSequence)
+	if err != nil || len(groups) == 0 {
+		return &seguepb.TaskResult{}, err
+	}
+	fields, err := a.loadIndexedFields(ctx)
+	if err != nil {
+		return nil, err
+	}
+	parts, sets := make([]logPart, len(groups)), make([]tombstone.Set, len(groups))
+	err = a.threads.runJobs(ctx, len(groups), func(index int) (err error) {
+		parts[index], err = a.decodeEntries(groups[index])
+		groups[index], sets[index] = nil, parts[index].tombstones
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var tombstones *keyindex.Tombstones
+	sources := make([]*rowSource, len(parts))
+	err = a.threads.runJob(ctx, func() error {
+		tombstones = keyindex.MergeTombstones(sets...)
+		for index := range parts {
+			sources[index] = a.newLogSource(parts[index].rows, len(fields), tombstones)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	var result *seguepb.TaskResult
+	var tombstoneFiles []*seguepb.TombstoneFile
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		tombstoneFiles, err = a.writeTombstones(ctx, tombstones.GetSet(), endSequence)
+		return err
+	})
+	group.Go(func() (err error) {
+		result, err = a.writeRun(ctx, fields, sources, endSequence)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	result.TombstoneFiles = tombstoneFiles
+	return result, nil
+}
+
+// readLogEntries returns the shard's records below endSequence, in groups of about logPartBytes.
+func (a *attempt) readLogEntries(ctx context.Context, endSequence uint64) (groups [][]wal.Entry, err error) {
+	shard, groupBytes := a.task.GetShard(), logPartBytes
+	selector := wal.Selector{Log: shard.GetLog(), CollectionID: a.task.GetCollection().GetId(), Range: shard.GetRange()}
+	for from := a.task.GetInputs().GetFlushSequence(); ; {
+		err := a.log.ReadRange(ctx, selector, from, endSequence, func(batch wal.Batch) error {
+			for _, entry := range batch.Entries {
+				if groupBytes >= logPartBytes {
+					groups, groupBytes = append(groups, nil), 0
+				}
+				groups[len(groups)-1] = append(groups[len(groups)-1], entry)
+				groupBytes += len(entry.Data)
+			}
+			return nil
+		})
+		trimmed, isTrimmed := errors.AsType[*wal.TrimmedError](err)
+		if !isTrimmed || len(groups) > 0 || trimmed.TrimPoint <= from {
+			return groups, err
+		}
+		// A manifest that is read after the trim point has every record of the shard below it. If that
+		// manifest still has the task's flush sequence, the trimmed chunks had none.
+		manifest, readErr := a.env.Catalog.ReadManifest(ctx, selector.CollectionID, shard.GetId())
+		if readErr != nil {
+			return nil, readErr
+		}
+		if manifest.GetSealed() || manifest.GetContents().GetFlushSequence() != a.task.GetInputs().GetFlushSequence() {
+			return nil, fmt.Errorf("the manifest has changed since the flush was planned: %w", err)
+		}
+		from = trimmed.TrimPoint
+	}
+}
+
+func (a *attempt) decodeEntries(entries []wal.Entry) (logPart, error) {
+	part := logPart{rows: segment.NewBatch(a.schema)}
+	part.tombstones.Keys = *part.rows.Keys()
+	mutations, putCount := make([]record.Mutation, len(entries)), 0
+	for index, entry := range entries {
+		mutation, err := record.Decode(a.env.Codecs.Records, a.schema, entry.Data)
+		if err == nil && mutation.Rows.Len() != entry.RowCount {
+			err = format.NewCorruptError(format.KindRecord, "row count is %d, and its chunk states %d", mutation.Rows.Len(), entry.RowCount)
+		}
+		if err != nil {
+			return logPart{}, fmt.Errorf("log %d, sequence %d: %w", a.task.GetShard().GetLog(), entry.Position.Sequence(), err)
+		}
+		if mutations[index] = mutation; mutation.Operation != record.Delete {
+			putCount += entry.RowCount
+		}
+	}
+	for index := range part.rows {
+		part.rows[index].Data = make([]byte, 0, putCount*part.rows[index].Width)
+	}
+	for index, mutation := range mutations {
+		for row := range mutation.Rows.Len() {
+			key, position := mutation.Rows.Keys().Bytes(row), entries[index].Position+schema.Position(row)
+			if !a.isInShard(key) {
+				continue
+			}
+			part.tombstones.Keys.Append(key)
+			part.tombstones.Positions = append(part.tombstones.Positions, position)
+			if mutation.Operation == record.Delete {
+				continue
+			}
+			for columnIndex := range mutation.Rows {
+				part.rows[columnIndex].AppendRow(&mutation.Rows[columnIndex], row)
+			}
+			part.rows[len(part.rows)-1].AppendInt64(int64(position))
+		}
+	}
+	return part, nil
+}
+
+func (a *attempt) newLogSource(rows column.Batch, indexedFieldCount int, tombstones *keyindex.Tombstones) *rowSource {
+	source := &rowSource{
+		rowCount: rows.Len(), vectors: make([]column.Vectors, len(rows)), lists: make([][]uint32, indexedFieldCount),
+		readColumn: func(fieldID uint32) (column.Column, error) { return *rows.Find(fieldID), nil },
+	}
+	for index := range rows {
+		source.rowBytes += columnar.GetBlockSize(&rows[index]) / max(rows.Len(), 1)
+		if columnar.IsVectorField(a.schema, rows[index].FieldID) {
+			source.vectors[index] = column.NewVectors(column.Cast[float32](rows[index].Data), rows[index].Width/4)
+		}
+	}
+	for row, position := range column.Cast[schema.Position](rows.Find(schema.PositionFieldID).Data) {
+		if !tombstones.CoversRow(rows.Keys().Bytes(row), position) {
+			source.liveRows = append(source.liveRows, uint32(row))
+		}
+	}
+	return source
+}

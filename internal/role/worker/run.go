@@ -1,0 +1,221 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/segment"
+	"github.com/segue-db/segue/internal/ivf"
+)
+
+const (
+	defaultSegmentBytes = 64 << 20
+	// maxSegmentBytes keeps a column below the 2 GiB limit of a Parquet page.
+	maxSegmentBytes = 1 << 30
+	// uploadDepth is the number of encoded segments that a task holds at a time.
+	uploadDepth = 2
+)
+
+// runBuffers is the memory of writeRun, which is reused between segments and between tasks.
+type runBuffers struct {
+	// rows and lists hold the segment that is being encoded.
+	rows    column.Batch
+	lists   [][]uint32
+	encoded [uploadDepth]segment.Buffer
+}
+
+// runWriter encodes the segments of one sorted run, in order.
+type runWriter struct {
+	*attempt
+	fields  []indexedField
+	sources []*rowSource
+	buffers *runBuffers
+	// scalars[i] has the scalar columns of source i from its first written row to its last.
+	scalars []column.Batch
+	// remainingRowCounts[i] is the number of rows of source i that are not written yet.
+	remainingRowCounts []int
+}
+
+// writeRun stores the live rows of sources as one sorted run, and accounts for every row.
+func (a *attempt) writeRun(ctx context.Context, fields []indexedField, sources []*rowSource, deletesAppliedSequence uint64) (*seguepb.TaskResult, error) {
+	if err := a.assignLists(ctx, fields, sources); err != nil {
+		return nil, err
+	}
+	var parts [][]rowAddress
+	err := a.threads.runJob(ctx, func() error {
+		run := sortRows(fields, sources)
+		parts = run.splitRows(int(min(cmp.Or(a.task.GetTargetSegmentBytes(), defaultSegmentBytes), maxSegmentBytes)))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	result := &seguepb.TaskResult{}
+	writer := runWriter{attempt: a, fields: fields, sources: sources, buffers: a.segmentBuffers.Get().(*runBuffers), scalars: make([]column.Batch, len(sources))}
+	for _, source := range sources {
+		writer.remainingRowCounts = append(writer.remainingRowCounts, len(source.liveRows))
+		result.InputRowCount += uint64(source.rowCount)
+		result.DroppedRowCount += uint64(source.rowCount - len(source.liveRows))
+	}
+	if result.Segments, err = writer.writeSegments(ctx, parts); err != nil {
+		// The buffers are not reused: an abandoned request may still read them.
+		return nil, err
+	}
+	a.segmentBuffers.Put(writer.buffers)
+	for _, written := range result.Segments {
+		written.DeletesAppliedSequence = deletesAppliedSequence
+	}
+	return result, nil
+}
+
+// writeSegments encodes each part while the previous one is uploaded.
+func (w *runWriter) writeSegments(ctx context.Context, parts [][]rowAddress) ([]*seguepb.Segment, error) {
+	freeBuffers := make(chan *segment.Buffer, uploadDepth)
+	for index := range w.buffers.encoded {
+		freeBuffers <- &w.buffers.encoded[index]
+	}
+	segments := make([]*seguepb.Segment, len(parts))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for number, part := range parts {
+			if err := w.threads.runJob(ctx, func() error { return w.gatherRows(part) }); err != nil {
+				return err
+			}
+			var buffer *segment.Buffer
+			select {
+			case buffer = <-freeBuffers:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			encoded, outputs, err := w.encodeSegment(ctx, number, buffer)
+			if err != nil {
+				return err
+			}
+			segments[number] = encoded
+			group.Go(func() error {
+				err := w.uploadOutputs(ctx, outputs...)
+				if err == nil {
+					freeBuffers <- buffer
+				}
+				return err
+			})
+		}
+		return nil
+	})
+	return segments, group.Wait()
+}
+
+// gatherRows copies the given rows and their lists into the buffers.
+func (w *runWriter) gatherRows(part []rowAddress) error {
+	rows := segment.NewBatch(w.schema)
+	for _, address := range part {
+		if w.scalars[address.source] == nil {
+			if err := w.loadScalars(address.source); err != nil {
+				return err
+			}
+		}
+		w.remainingRowCounts[address.source]--
+	}
+	for index := range rows {
+		if index < len(w.buffers.rows) {
+			rows[index].Data, rows[index].Offsets = w.buffers.rows[index].Data[:0], w.buffers.rows[index].Offsets[:0]
+		}
+		if err := w.gatherColumn(&rows[index], index, part); err != nil {
+			return err
+		}
+	}
+	w.buffers.rows = rows
+	w.buffers.lists = slices.Grow(w.buffers.lists[:0], len(w.fields))[:len(w.fields)]
+	for fieldIndex, lists := range w.buffers.lists {
+		lists = slices.Grow(lists[:0], len(part))
+		for _, address := range part {
+			lists = append(lists, w.sources[address.source].lists[fieldIndex][address.row])
+		}
+		w.buffers.lists[fieldIndex] = lists
+	}
+	for source, rowCount := range w.remainingRowCounts {
+		if rowCount == 0 {
+			w.scalars[source] = nil
+		}
+	}
+	return nil
+}
+
+func (w *runWriter) loadScalars(sourceIndex uint32) (err error) {
+	source, columns := w.sources[sourceIndex], segment.NewBatch(w.schema)
+	for index := range columns {
+		if source.vectors[index].Dimension == 0 {
+			if columns[index], err = source.readColumn(columns[index].FieldID); err != nil {
+				return err
+			}
+		}
+	}
+	w.scalars[sourceIndex] = columns
+	return nil
+}
+
+func (w *runWriter) gatherColumn(values *column.Column, columnIndex int, part []rowAddress) error {
+	values.Data = slices.Grow(values.Data, len(part)*values.Width)
+	for _, address := range part {
+		if vectors := &w.sources[address.source].vectors[columnIndex]; vectors.Dimension > 0 {
+			values.Data = append(values.Data, column.Cast[byte](vectors.Row(int(address.row)))...)
+		} else {
+			values.AppendRow(&w.scalars[address.source][columnIndex], int(address.row))
+		}
+	}
+	if values.Width == 0 && len(values.Data) > math.MaxUint32 {
+		return fmt.Errorf("field %d has %d bytes in one segment, which exceeds the limit %d", values.FieldID, len(values.Data), math.MaxUint32)
+	}
+	return nil
+}
+
+func sumSquaredListSizes(lists []uint32, listCount int) (sum uint64) {
+	sizes := make([]uint32, listCount)
+	for _, list := range lists {
+		sum += 2*uint64(sizes[list]) + 1
+		sizes[list]++
+	}
+	return sum
+}
+
+// encodeSegment encodes the gathered rows and their indexes, in parallel.
+func (w *runWriter) encodeSegment(ctx context.Context, number int, buffer *segment.Buffer) (*seguepb.Segment, []output, error) {
+	rows := w.buffers.rows
+	encoded := &seguepb.Segment{
+		Id: fmt.Sprintf("%s-%d", w.task.GetAttemptId(), number), RunId: w.task.GetAttemptId(), RowCount: uint64(rows.Len()),
+		Range: w.task.GetShard().GetRange(), Indexes: make([]*seguepb.IndexReference, len(w.fields)),
+	}
+	var dataOutputs []output
+	indexOutputs := make([]output, len(w.fields))
+	err := w.threads.runJobs(ctx, len(w.fields)+1, func(job int) error {
+		if job == len(w.fields) {
+			files, err := w.segmentCodec.EncodeInto(buffer, w.schema, rows)
+			for _, file := range files {
+				dataOutput := w.newOutput(fmt.Sprintf("%d.%s", number, file.Suffix), format.KindSegment, w.segmentCodec.Version(), file.Data)
+				dataOutputs, encoded.Files = append(dataOutputs, dataOutput), append(encoded.Files, dataOutput.reference)
+			}
+			return err
+		}
+		field, lists := w.fields[job], w.buffers.lists[job]
+		vectors := column.NewVectors(column.Cast[float32](rows[field.columnIndex].Data), field.codebook.Dimension())
+		data, err := w.indexCodec.Encode(ivf.BuildInput{Codebook: field.codebook, Vectors: vectors, Lists: lists})
+		if err != nil {
+			return err
+		}
+		indexOutputs[job] = w.newOutput(fmt.Sprintf("%d.field-%d.index", number, field.reference.GetFieldId()), format.KindIndex, w.indexCodec.Version(), data)
+		encoded.Indexes[job] = &seguepb.IndexReference{
+			FieldId: field.reference.GetFieldId(), CodebookId: field.reference.GetId(), File: indexOutputs[job].reference,
+			FirstList: slices.Min(lists), EndList: slices.Max(lists) + 1, SquaredListRowCount: sumSquaredListSizes(lists, field.codebook.ListCount()),
+		}
+		return nil
+	})
+	return encoded, append(dataOutputs, indexOutputs...), err
+}

@@ -1,0 +1,58 @@
+package worker
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// threadPool runs CPU work on a bounded number of operating system threads of lowered priority.
+// The work must not wait for the network or for the pool.
+type threadPool struct {
+	slots         chan struct{}
+	niceIncrement int
+}
+
+func newThreadPool(threadCount, niceIncrement int) *threadPool {
+	return &threadPool{make(chan struct{}, threadCount), niceIncrement}
+}
+
+// runJob returns job's error. Once job has started, runJob waits for it even if ctx ends, because job
+// may read mapped files that the caller then closes.
+func (p *threadPool) runJob(ctx context.Context, job func() error) error {
+	select {
+	case p.slots <- struct{}{}:
+		defer func() { <-p.slots }()
+	case <-ctx.Done():
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	result := make(chan error, 1)
+	p.startThread(func() { result <- job() })
+	return <-result
+}
+
+// runJobs runs job for each index in [0, count) on all of the pool's threads.
+func (p *threadPool) runJobs(ctx context.Context, count int, job func(index int) error) error {
+	return runConcurrently(ctx, count, cap(p.slots), func(ctx context.Context, index int) error {
+		return p.runJob(ctx, func() error { return job(index) })
+	})
+}
+
+// startThread runs job at the pool's priority without taking a slot.
+func (p *threadPool) startThread(job func()) { go runAtLowerPriority(p.niceIncrement, job) }
+
+// runConcurrently calls run for each index in [0, count), at most limit at a time. It stops at the
+// first error, and returns after every started call has.
+func runConcurrently(ctx context.Context, count, limit int, run func(ctx context.Context, index int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for index := 0; index < count && groupContext.Err() == nil; index++ {
+		group.Go(func() error { return run(groupContext, index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
