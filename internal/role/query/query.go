@@ -1,0 +1,118 @@
+// Package query is the query capability: it holds the shard replicas that the coordinator assigns,
+// keeps them current from the log, and answers reads.
+package query
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/shard"
+)
+
+const prefetchConcurrency = 2
+
+type replicaKey struct {
+	collectionID uint64
+	shardID      uint32
+}
+
+type component struct {
+	seguepb.UnimplementedQueryServer
+	env       *node.Env
+	codebooks *shard.CodebookCache
+	// replicas is replaced, never modified, and only by ApplyDirective.
+	replicas atomic.Pointer[map[replicaKey]*replica]
+	// ctx ends when Run's context does.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// Requests that may scan a whole shard have their own workers, so that they cannot delay searches.
+	searchQueue, scanQueue chan *read
+}
+
+// New returns the query component.
+func New(env *node.Env) node.Component {
+	c := &component{
+		env: env, codebooks: &shard.CodebookCache{},
+		searchQueue: make(chan *read, maxQueuedReads), scanQueue: make(chan *read, maxQueuedReads),
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.replicas.Store(&map[replicaKey]*replica{})
+	return c
+}
+
+func (c *component) Register(server grpc.ServiceRegistrar) { seguepb.RegisterQueryServer(server, c) }
+
+// Run needs no handover: the drain permit follows the proxies' switch to other replicas, and a proxy
+// retries whatever a closed stream leaves unanswered.
+func (c *component) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, c.cancel)()
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() { c.executeReads(c.searchQueue) })
+	}
+	for range max(runtime.GOMAXPROCS(0)/2, 1) {
+		workers.Go(func() { c.executeReads(c.scanQueue) })
+	}
+	workers.Wait()
+	return nil
+}
+
+func (c *component) ApplyDirective(directive *seguepb.NodeDirective) {
+	previous := *c.replicas.Load()
+	replicas := make(map[replicaKey]*replica, len(directive.GetReplicas()))
+	for _, assignment := range directive.GetReplicas() {
+		key := replicaKey{assignment.GetCollection().GetId(), assignment.GetShardId()}
+		held := previous[key]
+		if held == nil {
+			var err error
+			if held, err = startReplica(c.ctx, c.env, c.codebooks, assignment); err != nil {
+				c.env.Logger.Error("invalid replica assignment", "collection", key.collectionID, "shard", key.shardID, "error", err)
+				continue
+			}
+		}
+		held.offerTarget(assignment.GetCollection(), assignment.GetManifest())
+		replicas[key] = held
+	}
+	c.replicas.Store(&replicas)
+	for key, held := range previous {
+		if replicas[key] == nil {
+			held.stop()
+		}
+	}
+}
+
+func (c *component) FillReport(report *seguepb.NodeReport) {
+	for _, held := range *c.replicas.Load() {
+		report.Replicas = append(report.Replicas, held.buildReport())
+	}
+}
+
+// IsReady does not wait for replicas that were added later, or a new collection would make every
+// node unready; the coordinator reads each replica's state from the report.
+func (c *component) IsReady() bool {
+	replicas := *c.replicas.Load()
+	for _, held := range replicas {
+		if held.caughtUp.Load() {
+			return true
+		}
+	}
+	return len(replicas) == 0 && c.env.GetDirective() != nil
+}
+
+// Prefetch implements seguepb.QueryServer.
+func (c *component) Prefetch(ctx context.Context, request *seguepb.PrefetchRequest) (*seguepb.PrefetchResponse, error) {
+	pacer := c.env.NewPacer(request.GetConversion())
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(prefetchConcurrency)
+	for _, file := range request.GetFiles() {
+		group.Go(func() error { return c.env.Cache.Fetch(ctx, file, pacer) })
+	}
+	return &seguepb.PrefetchResponse{}, group.Wait()
+}

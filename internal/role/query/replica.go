@@ -1,0 +1,263 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/shard"
+	"github.com/segue-db/segue/internal/wal"
+)
+
+const retryDelay = 500 * time.Millisecond
+
+// target is the pair of records that a replica should hold.
+type target struct {
+	collection *seguepb.CollectionRecord
+	manifest   *seguepb.Manifest
+}
+
+func (t target) getRevision() uint64 { return t.manifest.GetHeader().GetRevision() }
+
+// replica keeps one shard.Replica current: one goroutine loads manifests and one follows the log.
+type replica struct {
+	env      *node.Env
+	logger   *slog.Logger
+	shardID  uint32
+	selector wal.Selector
+	shard    *shard.Replica
+	stop     context.CancelFunc
+
+	targetChanges chan struct{}
+	// caughtUp is set once the replica has applied a read index requested after its first load.
+	caughtUp atomic.Bool
+	// loadError and followError are the failures of the latest attempts, or nil.
+	loadError, followError atomic.Pointer[error]
+	pinnedRevision         atomic.Uint64
+
+	mutex  sync.Mutex
+	target target
+	// loadMutex serializes loads, and guards loaded.
+	loadMutex sync.Mutex
+	loaded    target
+}
+
+func startReplica(ctx context.Context, env *node.Env, codebooks *shard.CodebookCache, assignment *seguepb.ReplicaAssignment) (*replica, error) {
+	collection := assignment.GetCollection()
+	description := schema.FindShard(collection, assignment.GetShardId())
+	rows, err := shard.NewReplica(shard.Config{
+		Schema: collection.GetSchema(), Shard: description, Codecs: env.Codecs, Files: env.Cache, Codebooks: codebooks,
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	r := &replica{
+		env: env, logger: env.Logger.With("collection", collection.GetId(), "shard", description.GetId()),
+		shardID:  description.GetId(),
+		selector: wal.Selector{Log: description.GetLog(), CollectionID: collection.GetId(), Range: description.GetRange()},
+		shard:    rows, stop: stop, targetChanges: make(chan struct{}, 1),
+	}
+	r.pinnedRevision.Store(assignment.GetManifest().GetHeader().GetRevision())
+	go r.run(ctx)
+	return r, nil
+}
+
+// offerTarget keeps the later revision of each record.
+func (r *replica) offerTarget(collection *seguepb.CollectionRecord, manifest *seguepb.Manifest) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if collection.GetHeader().GetRevision() > r.target.collection.GetHeader().GetRevision() {
+		r.target.collection = collection
+		node.Notify(r.targetChanges)
+	}
+	if manifest.GetHeader().GetRevision() > r.target.getRevision() {
+		r.target.manifest = manifest
+		node.Notify(r.targetChanges)
+	}
+}
+
+func (r *replica) run(ctx context.Context) {
+	var followers sync.WaitGroup
+	defer r.shard.Close()
+	defer followers.Wait()
+	startFollowing := sync.OnceFunc(func() {
+		followers.Go(func() { r.repeatUntilSuccess(ctx, &r.followError, r.followLog) })
+		followers.Go(func() { r.repeatUntilSuccess(ctx, new(atomic.Pointer[error]), r.catchUp) })
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.targetChanges:
+		}
+		r.repeatUntilSuccess(ctx, &r.loadError, func(ctx context.Context) error {
+			err := r.loadTarget(ctx)
+			if errors.Is(err, objstore.ErrNotFound) {
+				// The pin was lost and a file was collected.
+				if _, err = r.refreshTarget(ctx); err == nil {
+					err = r.loadTarget(ctx)
+				}
+			}
+			return err
+		})
+		startFollowing()
+	}
+}
+
+// repeatUntilSuccess stores each attempt's error in lastError, and returns on success or when ctx ends.
+func (r *replica) repeatUntilSuccess(ctx context.Context, lastError *atomic.Pointer[error], attempt func(context.Context) error) {
+	for ctx.Err() == nil {
+		err := attempt(ctx)
+		if err == nil || ctx.Err() != nil {
+			lastError.Store(nil)
+			r.env.NotifyChange()
+			return
+		}
+		if previous := lastError.Swap(&err); previous == nil || (*previous).Error() != err.Error() {
+			r.logger.Warn("the replica cannot advance; retrying", "error", err)
+			r.env.NotifyChange()
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// loadTarget swaps in the latest target, and removes the files that it retires from the cache.
+func (r *replica) loadTarget(ctx context.Context) error {
+	r.loadMutex.Lock()
+	defer r.loadMutex.Unlock()
+	r.mutex.Lock()
+	next := r.target
+	r.mutex.Unlock()
+	if next == r.loaded {
+		return nil
+	}
+	r.pinnedRevision.Store(next.getRevision())
+	if err := r.shard.LoadManifest(ctx, next.collection, next.manifest); err != nil {
+		return fmt.Errorf("load manifest revision %d: %w", next.getRevision(), err)
+	}
+	retained := map[string]bool{}
+	for _, file := range catalog.ListFiles(next.manifest.GetContents()) {
+		retained[file.GetKey()] = true
+	}
+	for _, file := range catalog.ListFiles(r.loaded.manifest.GetContents()) {
+		if !retained[file.GetKey()] {
+			r.env.Cache.Remove(file)
+		}
+	}
+	r.loaded = next
+	return nil
+}
+
+// refreshTarget reads the newest records from the bucket, which needs no coordinator.
+func (r *replica) refreshTarget(ctx context.Context) (*seguepb.Manifest, error) {
+	manifest, err := r.env.Catalog.ReadManifest(ctx, r.selector.CollectionID, r.shardID)
+	if err != nil {
+		return nil, err
+	}
+	// The collection is read second, so that it lists every codebook of the manifest.
+	collection, err := r.env.Catalog.ReadCollection(ctx, r.selector.CollectionID)
+	if err != nil {
+		return nil, err
+	}
+	r.offerTarget(collection, manifest)
+	return manifest, nil
+}
+
+// followLog applies the log until ctx ends or a record cannot be applied.
+func (r *replica) followLog(ctx context.Context) error {
+	for {
+		err := r.env.Log.Follow(ctx, r.selector, r.shard.GetEndSequence(), func(batch wal.Batch) error {
+			err := r.shard.Apply(batch)
+			if err == nil && r.followError.Load() != nil {
+				r.followError.Store(nil)
+			}
+			return err
+		})
+		trimmed, isTrimmed := errors.AsType[*wal.TrimmedError](err)
+		if !isTrimmed {
+			return err
+		}
+		if err := r.skipTrimmedLog(ctx, trimmed.TrimPoint); err != nil {
+			return fmt.Errorf("continue from trim point %d: %w", trimmed.TrimPoint, err)
+		}
+	}
+}
+
+// skipTrimmedLog advances to trimPoint. A manifest read after the trim point holds every record below
+// it, provided that the shard still limits trimming: it is not sealed and its collection is not dropped.
+func (r *replica) skipTrimmedLog(ctx context.Context, trimPoint uint64) error {
+	if r.shard.GetEndSequence() >= trimPoint {
+		return nil
+	}
+	manifest, err := r.refreshTarget(ctx)
+	if err != nil {
+		return err
+	}
+	if manifest.GetContents().GetFlushSequence() < trimPoint {
+		directory, err := r.env.Catalog.ReadDirectory(ctx)
+		if err != nil {
+			return err
+		}
+		if manifest.GetSealed() || !slices.Contains(slices.Collect(maps.Values(directory.GetCollections())), r.selector.CollectionID) {
+			return errors.New("the shard has been split or dropped")
+		}
+	}
+	if err := r.loadTarget(ctx); err != nil {
+		return err
+	}
+	return r.shard.Apply(wal.Batch{EndSequence: trimPoint})
+}
+
+func (r *replica) catchUp(ctx context.Context) error {
+	end, err := r.env.Log.ReadIndex(ctx, r.selector.Log)
+	if err == nil {
+		err = r.shard.WaitForSequence(ctx, end)
+	}
+	// A long catch-up ends behind the log, and must be repeated.
+	if err == nil && !r.isFresh() {
+		return r.catchUp(ctx)
+	}
+	r.caughtUp.Store(err == nil)
+	return err
+}
+
+func (r *replica) isFresh() bool { return r.env.Log.IsFresh(r.selector.Log, r.shard.GetEndSequence()) }
+
+// canAnswer is false until the replica has caught up, and while it has met an unreadable object.
+func (r *replica) canAnswer() bool {
+	return r.caughtUp.Load() && !isUnreadable(r.loadError.Load()) && !isUnreadable(r.followError.Load())
+}
+
+func isUnreadable(err *error) bool {
+	return err != nil && (errors.Is(*err, format.ErrUnsupportedVersion) || errors.Is(*err, format.ErrCorrupt))
+}
+
+func (r *replica) buildReport() *seguepb.ReplicaReport {
+	report := &seguepb.ReplicaReport{
+		CollectionId: r.selector.CollectionID, Serving: r.canAnswer() && r.isFresh(), PinnedRevision: r.pinnedRevision.Load(),
+	}
+	r.shard.FillReport(report)
+	report.ShardId = r.shardID
+	for _, err := range []*error{r.followError.Load(), r.loadError.Load()} {
+		if err != nil {
+			report.Error = (*err).Error()
+		}
+	}
+	return report
+}
