@@ -1,0 +1,85 @@
+package ivf
+
+import (
+	"sync/atomic"
+
+	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/simd"
+)
+
+// Buffer indexes unflushed rows, which are numbered in the order of appending. One goroutine
+// appends while any number search without locks.
+type Buffer struct {
+	codebook *Codebook
+	lists    []atomic.Pointer[bufferList]
+	rowCount atomic.Int64
+
+	// Only the writer uses these.
+	encoder  *rowEncoder
+	assigned []uint32
+}
+
+// bufferList holds one list's rows. The first rowCount are immutable; a full list is replaced by a
+// larger copy. Its capacity, len(rows), is below 16 or a multiple of 16.
+type bufferList struct {
+	rowCount atomic.Uint32
+	codes    []byte
+	rows     []uint32
+}
+
+// initialListCapacity is small because most lists of a buffer hold a few rows.
+const initialListCapacity = 4
+
+// NewBuffer returns an empty buffer.
+func NewBuffer(codebook *Codebook) *Buffer {
+	return &Buffer{codebook: codebook, lists: make([]atomic.Pointer[bufferList], codebook.ListCount()), encoder: newRowEncoder(codebook)}
+}
+
+// Codebook returns the codebook that assigns the rows.
+func (b *Buffer) Codebook() *Codebook { return b.codebook }
+
+// RowCount returns the number of rows appended.
+func (b *Buffer) RowCount() int { return int(b.rowCount.Load()) }
+
+// Append assigns and encodes rows [b.RowCount(), rowCount) of vectors. It does not retain vectors.
+func (b *Buffer) Append(vectors column.Vectors, rowCount int) {
+	firstRow := b.RowCount()
+	if rowCount <= firstRow {
+		return
+	}
+	b.assigned = resize(b.assigned, rowCount-firstRow)
+	b.codebook.Assign(vectors, firstRow, b.assigned)
+	for index, listNumber := range b.assigned {
+		list := b.lists[listNumber].Load()
+		if list == nil || int(list.rowCount.Load()) == len(list.rows) {
+			list = b.growList(list)
+			b.lists[listNumber].Store(list)
+		}
+		count := list.rowCount.Load()
+		b.encoder.encodeRow(vectors.Row(firstRow+index), listNumber, list.codes, int(count), len(list.rows))
+		list.rows[count] = uint32(firstRow + index)
+		list.rowCount.Store(count + 1)
+	}
+	b.rowCount.Store(int64(rowCount))
+}
+
+// growList returns a larger copy of full, which may be nil.
+func (b *Buffer) growList(full *bufferList) *bufferList {
+	if full == nil {
+		full = &bufferList{}
+	}
+	count, dimension := len(full.rows), b.codebook.Dimension()
+	capacity := max(2*count, initialListCapacity)
+	// One allocation holds the rows and the codes, so that they share cache lines.
+	memory := make([]byte, 4*capacity+GetCodesSize(capacity, dimension))
+	list := &bufferList{rows: column.Cast[uint32](memory[:4*capacity]), codes: memory[4*capacity:]}
+	list.rowCount.Store(uint32(copy(list.rows, full.rows)))
+	if count >= simd.BlockRows {
+		copy(list.codes, full.codes[:count*GetCodeRowSize(dimension)])
+		return list
+	}
+	for word := range GetCodeRowSize(dimension) / 4 {
+		copy(list.codes[4*word*capacity:], full.codes[4*word*count:4*(word+1)*count])
+	}
+	return list
+}

@@ -1,0 +1,82 @@
+package ivf
+
+import (
+	"fmt"
+	"math"
+)
+
+// Calibration predicts how many lists a search must probe.
+type Calibration struct {
+	// RowCount is the collection's row count at training time.
+	RowCount uint64
+	// A query's difficulty is (MedianContrast / its contrast) ^ ContrastExponent.
+	MedianContrast, ContrastExponent float32
+	// Curve is not empty, and ascends in NeighborCount.
+	Curve []CurvePoint
+}
+
+// CurvePoint states that ProbeCount lists, times the query's difficulty, hold the target share of a
+// query's NeighborCount nearest rows.
+type CurvePoint struct{ NeighborCount, ProbeCount float32 }
+
+const (
+	minDifficulty = 0.4
+	maxDifficulty = 4
+	// curveTailExponent extends the curve past its last point.
+	curveTailExponent = 0.7
+	maxCurvePoints    = 64
+)
+
+func (c *Calibration) validate() error {
+	if c.RowCount == 0 || len(c.Curve) == 0 || len(c.Curve) > maxCurvePoints || !isFinite(c.MedianContrast) || !isFinite(c.ContrastExponent) {
+		return fmt.Errorf("calibration with %d rows, %d points, contrast %g and exponent %g is out of range", c.RowCount, len(c.Curve), c.MedianContrast, c.ContrastExponent)
+	}
+	previous := CurvePoint{NeighborCount: 1, ProbeCount: 1}
+	for _, point := range c.Curve {
+		if !(point.NeighborCount > previous.NeighborCount && point.ProbeCount >= previous.ProbeCount) || !isFinite(point.NeighborCount+point.ProbeCount) {
+			return fmt.Errorf("calibration point %v does not ascend from %v", point, previous)
+		}
+		previous = point
+	}
+	return nil
+}
+
+func computePower(base, exponent float32) float32 {
+	return float32(math.Pow(float64(base), float64(exponent)))
+}
+
+// computeExponent returns the slope from left to right on logarithmic axes.
+func computeExponent(left, right CurvePoint) float32 {
+	return float32(math.Log(float64(right.ProbeCount)/float64(left.ProbeCount)) / math.Log(float64(right.NeighborCount)/float64(left.NeighborCount)))
+}
+
+func (c *Calibration) getDifficulty(contrast float32) float32 {
+	if c.ContrastExponent == 0 {
+		return 1
+	}
+	difficulty := computePower(c.MedianContrast/contrast, c.ContrastExponent)
+	if !(difficulty < maxDifficulty) {
+		return maxDifficulty
+	}
+	return max(difficulty, minDifficulty)
+}
+
+// getProbeCount returns the lists that a query of difficulty 1 needs for neighborCount neighbors.
+// The result may exceed the list count.
+func (c *Codebook) getProbeCount(neighborCount float32) float32 {
+	calibration := &c.parameters.Calibration
+	curve := calibration.Curve
+	for len(curve) > 1 && curve[1].NeighborCount <= neighborCount {
+		curve = curve[1:]
+	}
+	count := curve[0].ProbeCount
+	if neighborCount > curve[0].NeighborCount {
+		exponent := float32(curveTailExponent)
+		if len(curve) > 1 {
+			exponent = computeExponent(curve[0], curve[1])
+		}
+		count *= computePower(neighborCount/curve[0].NeighborCount, exponent)
+	}
+	// The lists must hold several times the neighbors even for the easiest query.
+	return max(count, 4*neighborCount*float32(c.ListCount())/float32(calibration.RowCount))
+}

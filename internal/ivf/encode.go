@@ -1,0 +1,66 @@
+package ivf
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/segue-db/segue/internal/simd"
+)
+
+// GetCodeRowSize returns the bytes of one row's code, bias and scale.
+func GetCodeRowSize(dimension int) int { return GetCodeDimension(dimension)/8 + 8 }
+
+// Residual is a row in the estimate space. With q the transformed query, the row's estimate-space
+// distance is |q - Centroid|^2 + Constant - 2 * <q - Centroid, Values>.
+type Residual struct {
+	Values, Centroid []float32
+	Constant         float32
+}
+
+// rowEncoder writes 1-bit RaBitQ codes.
+type rowEncoder struct {
+	codebook *Codebook
+	// list is the list whose centroid residual holds.
+	list     uint32
+	residual Residual
+	signs    []int8
+}
+
+func newRowEncoder(c *Codebook) *rowEncoder {
+	return &rowEncoder{
+		codebook: c, list: math.MaxUint32, signs: make([]int8, c.codeDimension),
+		residual: Residual{Values: make([]float32, c.codeDimension), Centroid: make([]float32, c.codeDimension)},
+	}
+}
+
+// encodeRow writes vector as row `row` of the blocks in data, which have room for capacity rows.
+func (e *rowEncoder) encodeRow(vector []float32, list uint32, data []byte, row, capacity int) {
+	values, centroid := e.residual.Values, e.residual.Centroid
+	if list != e.list {
+		e.list = list
+		e.codebook.decodeCentroid(list, centroid)
+	}
+	normTerm := e.codebook.transformRow(vector, values)
+	blockStart := row &^ (simd.BlockRows - 1)
+	stride := 4 * min(simd.BlockRows, capacity-blockStart)
+	data = data[blockStart*GetCodeRowSize(len(values))+4*(row-blockStart):]
+	for start := 0; start < len(values); start += 32 {
+		wordValues, wordCentroid, signs := (*[32]float32)(values[start:]), (*[32]float32)(centroid[start:]), (*[32]int8)(e.signs[start:])
+		var negatives uint32
+		for bit := range wordValues {
+			value := wordValues[bit] - wordCentroid[bit]
+			signBit := math.Float32bits(value) & (1 << 31)
+			wordValues[bit], signs[bit], negatives = value, int8(int32(signBit)>>31|1), negatives>>1|signBit
+		}
+		binary.LittleEndian.PutUint32(data, ^negatives)
+		data = data[stride:]
+	}
+	// RaBitQ's unbiased estimate of 2 * <y, residual> is scale * <y, signs>.
+	squaredNorm, scale := simd.Dot(values, values), float32(0)
+	if absoluteSum := simd.DotInt8(values, e.signs); absoluteSum != 0 {
+		scale = 2 * squaredNorm / absoluteSum
+	}
+	e.residual.Constant = squaredNorm - normTerm
+	binary.LittleEndian.PutUint32(data, math.Float32bits(e.residual.Constant+scale*simd.DotInt8(centroid, e.signs)))
+	binary.LittleEndian.PutUint32(data[stride:], math.Float32bits(scale))
+}

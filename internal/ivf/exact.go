@@ -1,0 +1,68 @@
+package ivf
+
+// scanExactSources scores every matching row of exactSources.
+func (s *Searcher) scanExactSources() {
+	for _, sourceIndex := range s.exactSources {
+		source := &s.sources[sourceIndex]
+		s.rows = s.rows[:0]
+		if source.Filter != nil {
+			s.rows = source.Filter.AppendRows(s.rows)
+			s.scanRows(sourceIndex)
+			continue
+		}
+		const rowsPerBatch = 4096
+		for start := 0; start < source.RowCount; start += rowsPerBatch {
+			s.rows = resize(s.rows, min(rowsPerBatch, source.RowCount-start))
+			for index := range s.rows {
+				s.rows[index] = uint32(start + index)
+			}
+			s.scanRows(sourceIndex)
+		}
+	}
+}
+
+// scanRows scores s.rows of one source.
+func (s *Searcher) scanRows(sourceIndex uint32) {
+	source, rows := &s.sources[sourceIndex], s.rows[:0]
+	for _, row := range s.rows {
+		if int(row) < source.RowCount {
+			rows = append(rows, row)
+		}
+	}
+	if p := s.findPlan(source); p != nil && source.isRefinable() && len(rows) > 0 {
+		s.refineRows(p, sourceIndex, rows)
+		return
+	}
+	for index := -rerankPrefetchRows; index < len(rows); index++ {
+		if next := index + rerankPrefetchRows; next < len(rows) {
+			prefetchVector(source.Vectors.Row(int(rows[next])))
+		}
+		if index >= 0 {
+			s.scoreRow(hitEntry{Hit{Source: sourceIndex, Row: rows[index]}, noCodeBound})
+		}
+	}
+}
+
+// refineRows scans through the compact rows, so that a selective filter does not page float32 in.
+func (s *Searcher) refineRows(p *plan, sourceIndex uint32, rows []uint32) {
+	s.preparePlan(p)
+	const prefetchRows = 2 * rerankPrefetchRows
+	x := s.sources[sourceIndex].Index
+	pending := pendingRow{hitEntry: hitEntry{Hit{Source: sourceIndex}, noCodeBound}, refiner: x.refiner}
+	var list, start, end uint32
+	for index := -prefetchRows; index < len(rows); index++ {
+		if next := index + prefetchRows; next < len(rows) {
+			x.refiner.Prefetch(rows[next])
+		}
+		if index < 0 {
+			continue
+		}
+		row := rows[index]
+		if row < start || row >= end {
+			list, start, end = x.findList(row, list)
+			pending.listDistance = p.computeListDistance(list)
+		}
+		pending.Row, pending.position = row, row
+		s.rerankRow(p, &pending)
+	}
+}

@@ -1,0 +1,133 @@
+package simd
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
+
+// The assembly kernels take pointers, so each method here checks the bounds that its kernel reads.
+
+func detectLevel() level {
+	switch features := &cpu.X86; {
+	case !features.HasAVX2 || !features.HasFMA || !features.HasBMI2 || !features.HasPOPCNT:
+		return levelPortable
+	case features.HasAVX512F && features.HasAVX512BW && features.HasAVX512DQ && features.HasAVX512VL && features.HasAVX512VBMI && features.HasAVX512VNNI:
+		return levelAVX512
+	default:
+		return levelAVX2
+	}
+}
+
+// Prefetch starts loading data into the processor's cache. It never faults.
+func Prefetch(data []byte) { prefetchLines(unsafe.SliceData(data), len(data)) }
+
+func (l level) dot(left, right []float32) (sum float32) {
+	count := len(left) &^ 15
+	switch right = right[:len(left)]; {
+	case l == levelPortable || count == 0:
+		return dotPortable(left, right)
+	case l == levelAVX512:
+		sum = dotAVX512(&left[0], &right[0], count)
+	default:
+		sum = dotAVX2(&left[0], &right[0], count)
+	}
+	if count < len(left) {
+		sum += dotPortable(left[count:], right[count:])
+	}
+	return sum
+}
+
+func (l level) squaredL2(left, right []float32) (sum float32) {
+	count := len(left) &^ 15
+	switch right = right[:len(left)]; {
+	case l == levelPortable || count == 0:
+		return squaredL2Portable(left, right)
+	case l == levelAVX512:
+		sum = squaredL2AVX512(&left[0], &right[0], count)
+	default:
+		sum = squaredL2AVX2(&left[0], &right[0], count)
+	}
+	if count < len(left) {
+		sum += squaredL2Portable(left[count:], right[count:])
+	}
+	return sum
+}
+
+func (l level) dotInt8(left []float32, right []int8) (sum float32) {
+	count := len(left) &^ 15
+	switch right = right[:len(left)]; {
+	case l == levelPortable || count == 0:
+		return dotPortable(left, right)
+	case l == levelAVX512:
+		sum = dotInt8AVX512(&left[0], &right[0], count)
+	default:
+		sum = dotInt8AVX2(&left[0], &right[0], count)
+	}
+	if count < len(left) {
+		sum += dotPortable(left[count:], right[count:])
+	}
+	return sum
+}
+
+func (l level) dotAndNorm(left, right []float32) (dot, squaredNorm float32) {
+	count := len(left) &^ 15
+	switch right = right[:len(left)]; {
+	case l == levelPortable || count == 0:
+		return dotAndNormPortable(left, right)
+	case l == levelAVX512:
+		dot, squaredNorm = dotAndNormAVX512(&left[0], &right[0], count)
+	default:
+		dot, squaredNorm = dotAndNormAVX2(&left[0], &right[0], count)
+	}
+	tailDot, tailNorm := dotAndNormPortable(left[count:], right[count:])
+	return dot + tailDot, squaredNorm + tailNorm
+}
+
+func (l level) transformHadamard(values, factors []float32) {
+	if l == levelPortable || len(values) < 16 || len(values)&(len(values)-1) != 0 {
+		transformHadamardPortable(values, factors)
+		return
+	}
+	transformHadamardAVX2(&values[0], &factors[:len(values)][0], len(values))
+}
+
+func (l level) maskAtMost(values []float32, masks []uint64, threshold float32) int {
+	switch values = values[:64*len(masks)]; l {
+	case levelAVX512:
+		return maskAtMostAVX512(&values[0], &masks[0], len(masks), threshold)
+	case levelAVX2:
+		return maskAtMostAVX2(&values[0], &masks[0], len(masks), threshold)
+	default:
+		return maskAtMostPortable(values, masks, threshold)
+	}
+}
+
+func (l level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[TileRows]float32) float32 {
+	switch l {
+	case levelAVX512:
+		return scoreTileAVX512(&tile.words[0], &tile.sums[0], &tile.scales[0], &tile.biases[0], &query[0], len(query)/4, multiplier, &scores[0])
+	case levelAVX2:
+		return scoreTileAVX2(&tile.words[0], &tile.sums[0], &tile.scales[0], &tile.biases[0], &query[0], len(query)/4, multiplier, &scores[0])
+	default:
+		return scoreTilePortable(tile, query, multiplier, scores)
+	}
+}
+
+func (l level) scanCodes(table *CodeTable, data []byte, rowCount, lastStride int, scan *CodeScan, bounds *[ScanRows]float32) (mask uint64) {
+	wordCount, storedRows := len(table.entries)/128, rowCount
+	if rowCount%BlockRows != 0 {
+		storedRows += lastStride - rowCount%BlockRows
+	}
+	_, data = bounds[rowCount-1], data[:storedRows*4*(wordCount+2)+ScanPadding]
+	multiplier, addend := -2*table.step, table.total-scan.Margin
+	switch l {
+	case levelAVX512:
+		mask = scanCodesAVX512(&data[0], &table.entries[0], wordCount, rowCount, lastStride, multiplier, addend, scan.Base, scan.Threshold, &bounds[0])
+	case levelAVX2:
+		mask = scanCodesAVX2(&data[0], &table.entries[0], wordCount, rowCount, lastStride, multiplier, addend, scan.Base, scan.Threshold, &bounds[0])
+	default:
+		return scanCodesPortable(table, data, rowCount, lastStride, scan, bounds)
+	}
+	return mask & (^uint64(0) >> (uint(ScanRows-rowCount) % 64))
+}

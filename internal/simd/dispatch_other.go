@@ -1,0 +1,32 @@
+//go:build !amd64
+
+package simd
+
+func detectLevel() level { return levelPortable }
+
+// Prefetch does nothing on this architecture.
+func Prefetch([]byte) {}
+
+func (level) dot(left, right []float32) float32 { return dotPortable(left, right) }
+
+func (level) squaredL2(left, right []float32) float32 { return squaredL2Portable(left, right) }
+
+func (level) dotAndNorm(left, right []float32) (dot, squaredNorm float32) {
+	return dotAndNormPortable(left, right)
+}
+
+func (level) dotInt8(left []float32, right []int8) float32 { return dotPortable(left, right) }
+
+func (level) transformHadamard(values, factors []float32) { transformHadamardPortable(values, factors) }
+
+func (level) maskAtMost(values []float32, masks []uint64, threshold float32) int {
+	return maskAtMostPortable(values, masks, threshold)
+}
+
+func (level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[TileRows]float32) float32 {
+	return scoreTilePortable(tile, query, multiplier, scores)
+}
+
+func (level) scanCodes(table *CodeTable, data []byte, rowCount, lastStride int, scan *CodeScan, bounds *[ScanRows]float32) uint64 {
+	return scanCodesPortable(table, data, rowCount, lastStride, scan, bounds)
+}
