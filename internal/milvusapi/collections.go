@@ -1,0 +1,202 @@
+package milvusapi
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+func getSchema(collection *Collection) *seguepb.Schema { return collection.GetCollection().GetSchema() }
+
+func getCollectionID(collection *Collection) int64 { return int64(collection.GetCollection().GetId()) }
+
+// getSchemaTimestamp differs between collections, so a client that cached the schema of a name
+// gets ErrSchemaMismatch after the name or alias moves to another collection.
+func getSchemaTimestamp(collection *Collection) uint64 {
+	record := collection.GetCollection()
+	return makeTimestamp(record.GetCreatedUnixMs()) | record.GetId()%(1<<logicalBits)
+}
+
+// findByNameOrID finds a collection by name, or by ID if the name is empty.
+func (s *Server) findByNameOrID(ctx context.Context, name string, collectionID int64) (*Collection, error) {
+	if name != "" {
+		return s.backend.FindCollection(ctx, name)
+	}
+	for _, collection := range s.backend.GetRouting().GetCollections() {
+		if getCollectionID(collection) == collectionID {
+			return collection, nil
+		}
+	}
+	return nil, NewError(ErrCollectionNotFound, "ID %d", collectionID)
+}
+
+func (s *Server) alterByName(ctx context.Context, name string, change *seguepb.AlterCollectionRequest) (*commonpb.Status, error) {
+	collection, err := s.backend.FindCollection(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	change.CollectionId = collection.GetCollection().GetId()
+	return toStatus(s.backend.AlterCollection(ctx, change))
+}
+
+// CreateCollection succeeds also if the collection exists with the same schema, since SDKs retry it.
+func (s *Server) CreateCollection(ctx context.Context, request *milvuspb.CreateCollectionRequest) (*commonpb.Status, error) {
+	creation, err := decodeCreation(request)
+	if err != nil {
+		return nil, err
+	}
+	err = s.backend.CreateCollection(ctx, creation)
+	if !errors.Is(err, ErrAlreadyExists) {
+		return toStatus(err)
+	}
+	existing, lookupError := s.backend.FindCollection(ctx, creation.Name)
+	if lookupError != nil || existing.GetName() != creation.Name {
+		return nil, err
+	}
+	existingSchema := proto.CloneOf(getSchema(existing))
+	for _, field := range existingSchema.GetFields() {
+		field.Metric = seguepb.Metric_METRIC_UNSPECIFIED
+	}
+	if !proto.Equal(existingSchema, creation.Schema) {
+		return nil, NewError(ErrAlreadyExists, "collection %q has a different schema", creation.Name)
+	}
+	return newSuccess(), nil
+}
+
+func decodeCreation(request *milvuspb.CreateCollectionRequest) (*seguepb.CreateCollectionRequest, error) {
+	if err := checkName("collection", request.GetCollectionName()); err != nil {
+		return nil, err
+	}
+	if request.GetShardsNum() > maxShardCount {
+		return nil, newInvalidError("shards_num is %d, and the limit is %d", request.GetShardsNum(), maxShardCount)
+	}
+	source := &schemapb.CollectionSchema{}
+	if err := proto.Unmarshal(request.GetSchema(), source); err != nil {
+		return nil, newInvalidError("schema: %v", err)
+	}
+	decoded, err := decodeSchema(source)
+	if err != nil {
+		return nil, err
+	}
+	attributes := map[string][]byte{consistencyKey: []byte(request.GetConsistencyLevel().String())}
+	if description := source.GetDescription(); len(description) > maxAttributeBytes {
+		return nil, newInvalidError("the description has %d bytes, and the limit is %d", len(description), maxAttributeBytes)
+	} else if description != "" {
+		attributes[descriptionKey] = []byte(description)
+	}
+	if err := addProperties(attributes, slices.Concat(source.GetProperties(), request.GetProperties())); err != nil {
+		return nil, err
+	}
+	return &seguepb.CreateCollectionRequest{
+		Name: request.GetCollectionName(), Schema: decoded, ShardCount: uint32(max(request.GetShardsNum(), 1)), Attributes: attributes,
+	}, nil
+}
+
+// DropCollection succeeds also if the collection does not exist.
+func (s *Server) DropCollection(ctx context.Context, request *milvuspb.DropCollectionRequest) (*commonpb.Status, error) {
+	name := request.GetCollectionName()
+	if _, isAlias := s.backend.GetRouting().GetAliases()[name]; isAlias {
+		return nil, newInvalidError("%q is an alias, and a collection is dropped by its own name", name)
+	}
+	if err := s.backend.DropCollection(ctx, name); err != nil && !errors.Is(err, ErrCollectionNotFound) {
+		return nil, err
+	}
+	return newSuccess(), nil
+}
+
+// HasCollection reports whether a collection or an alias has the name.
+func (s *Server) HasCollection(ctx context.Context, request *milvuspb.HasCollectionRequest) (*milvuspb.BoolResponse, error) {
+	_, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	if err != nil && !errors.Is(err, ErrCollectionNotFound) {
+		return nil, err
+	}
+	return &milvuspb.BoolResponse{Status: newSuccess(), Value: err == nil}, nil
+}
+
+// DescribeCollection returns the schema and the settings of a collection.
+func (s *Server) DescribeCollection(ctx context.Context, request *milvuspb.DescribeCollectionRequest) (*milvuspb.DescribeCollectionResponse, error) {
+	collection, err := s.findByNameOrID(ctx, request.GetCollectionName(), request.GetCollectionID())
+	if err != nil {
+		return nil, err
+	}
+	record := collection.GetCollection()
+	return &milvuspb.DescribeCollectionResponse{
+		Status:              newSuccess(),
+		Schema:              encodeSchema(collection),
+		CollectionID:        getCollectionID(collection),
+		CollectionName:      collection.GetName(),
+		DbName:              defaultDatabase,
+		CreatedTimestamp:    makeTimestamp(record.GetCreatedUnixMs()),
+		CreatedUtcTimestamp: uint64(record.GetCreatedUnixMs()),
+		UpdateTimestamp:     getSchemaTimestamp(collection),
+		UpdateTimestampStr:  strconv.FormatUint(getSchemaTimestamp(collection), 10),
+		ShardsNum:           int32(len(record.GetShards())),
+		NumPartitions:       1,
+		Aliases:             s.findAliases(record.GetId()),
+		ConsistencyLevel:    getConsistencyLevel(collection),
+		Properties:          toPairs(decodeAttributes[string](collection, propertyPrefix)),
+	}, nil
+}
+
+// ShowCollections lists the collections.
+func (s *Server) ShowCollections(_ context.Context, request *milvuspb.ShowCollectionsRequest) (*milvuspb.ShowCollectionsResponse, error) {
+	response := &milvuspb.ShowCollectionsResponse{Status: newSuccess()}
+	names, onlyLoaded := request.GetCollectionNames(), request.GetType() == milvuspb.ShowType_InMemory //nolint:staticcheck // The Node SDK sends both.
+	for _, collection := range s.backend.GetRouting().GetCollections() {
+		if len(names) > 0 && !slices.Contains(names, collection.GetName()) || onlyLoaded && !isLoadRequested(collection) {
+			continue
+		}
+		record := collection.GetCollection()
+		response.CollectionNames = append(response.CollectionNames, collection.GetName())
+		response.CollectionIds = append(response.CollectionIds, getCollectionID(collection))
+		response.CreatedTimestamps = append(response.CreatedTimestamps, makeTimestamp(record.GetCreatedUnixMs()))
+		response.CreatedUtcTimestamps = append(response.CreatedUtcTimestamps, uint64(record.GetCreatedUnixMs()))
+		response.ShardsNum = append(response.ShardsNum, int32(len(record.GetShards())))
+		response.InMemoryPercentages = append(response.InMemoryPercentages, getLoadPercent(collection)) //nolint:staticcheck // The Node SDK reads it.
+		response.QueryServiceAvailable = append(response.QueryServiceAvailable, getLoadPercent(collection) == 100)
+	}
+	return response, nil
+}
+
+// AlterCollection sets and removes properties.
+func (s *Server) AlterCollection(ctx context.Context, request *milvuspb.AlterCollectionRequest) (*commonpb.Status, error) {
+	attributes := map[string][]byte{}
+	for _, name := range request.GetDeleteKeys() {
+		attributes[propertyPrefix+name] = nil
+	}
+	if err := addProperties(attributes, request.GetProperties()); err != nil {
+		return nil, err
+	}
+	return s.alterByName(ctx, request.GetCollectionName(), &seguepb.AlterCollectionRequest{Attributes: attributes})
+}
+
+// RenameCollection changes the name of a collection.
+func (s *Server) RenameCollection(ctx context.Context, request *milvuspb.RenameCollectionRequest) (*commonpb.Status, error) {
+	if err := errors.Join(CheckDatabase(request.GetNewDBName()), checkName("collection", request.GetNewName())); err != nil {
+		return nil, err
+	}
+	return s.alterByName(ctx, request.GetOldName(), &seguepb.AlterCollectionRequest{NewName: request.GetNewName()})
+}
+
+// GetCollectionStatistics returns the exact number of live rows.
+func (s *Server) GetCollectionStatistics(ctx context.Context, request *milvuspb.GetCollectionStatisticsRequest) (*milvuspb.GetCollectionStatisticsResponse, error) {
+	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	if err != nil {
+		return nil, err
+	}
+	rowCount, err := s.backend.Count(ctx, collection, ReadOptions{Strong: true})
+	if err != nil {
+		return nil, err
+	}
+	return &milvuspb.GetCollectionStatisticsResponse{
+		Status: newSuccess(), Stats: []*commonpb.KeyValuePair{{Key: "row_count", Value: strconv.FormatUint(rowCount, 10)}},
+	}, nil
+}

@@ -1,0 +1,44 @@
+package milvusapi
+
+import (
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+)
+
+const (
+	// eventualTimestamp is what pymilvus sends if it has written nothing to the collection.
+	eventualTimestamp = 1
+	// boundedTimestamp is the legacy way to ask for bounded staleness. Larger values are times.
+	boundedTimestamp = 2
+	// maxStaleness is the age of a write beyond which every read reflects it.
+	maxStaleness = 5 * time.Second
+)
+
+// readRequest is what searches and queries have in common.
+type readRequest interface {
+	GetConsistencyLevel() commonpb.ConsistencyLevel
+	GetUseDefaultConsistency() bool
+	GetGuaranteeTimestamp() uint64
+}
+
+// isStrong maps the five Milvus levels to Segue's two. The clock can only strengthen a read: it lets
+// a client that sends the timestamp of its last write see that write at the Bounded level.
+func isStrong(collection *Collection, request readRequest) bool {
+	level, timestamp := request.GetConsistencyLevel(), request.GetGuaranteeTimestamp()
+	if request.GetUseDefaultConsistency() {
+		level = getConsistencyLevel(collection)
+	} else if level == commonpb.ConsistencyLevel_Strong {
+		// Strong is also the value of an absent level, beside which only the timestamp counts.
+		return timestamp != eventualTimestamp && timestamp != boundedTimestamp
+	}
+	switch level {
+	case commonpb.ConsistencyLevel_Eventually:
+		return false
+	case commonpb.ConsistencyLevel_Bounded:
+		return timestamp > boundedTimestamp && time.Since(time.UnixMilli(int64(timestamp>>logicalBits))) < maxStaleness
+	case commonpb.ConsistencyLevel_Session, commonpb.ConsistencyLevel_Customized:
+		return timestamp != eventualTimestamp
+	}
+	return true
+}

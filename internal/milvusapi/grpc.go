@@ -1,0 +1,113 @@
+package milvusapi
+
+import (
+	"context"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+)
+
+// MethodPrefix starts the full gRPC name of every method of the Milvus service.
+const MethodPrefix = "/milvus.proto.milvus.MilvusService/"
+
+// GetServerOptions returns the options that a gRPC server needs to serve a Server. Interceptors
+// that are chained after these options see the errors of Server before their conversion.
+func GetServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(interceptCall),
+		grpc.UnknownServiceHandler(refuseUnknownMethod),
+		grpc.MaxRecvMsgSize(MaxRequestBytes),
+		grpc.MaxSendMsgSize(MaxResponseBytes),
+	}
+}
+
+// interceptCall applies the checks that all Milvus calls share, and converts their errors.
+func interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	method, isMilvus := strings.CutPrefix(info.FullMethod, MethodPrefix)
+	if !isMilvus {
+		return handler(ctx, request)
+	}
+	if err := checkRequest(ctx, request); err != nil {
+		return encodeError(method, err)
+	}
+	response, err := handler(ctx, request)
+	if err != nil {
+		return encodeError(method, err)
+	}
+	return response, nil
+}
+
+func checkRequest(ctx context.Context, request any) error {
+	for _, name := range metadata.ValueFromIncomingContext(ctx, "dbname") {
+		if err := CheckDatabase(name); err != nil {
+			return err
+		}
+	}
+	if named, hasName := request.(interface{ GetDbName() string }); hasName {
+		if err := CheckDatabase(named.GetDbName()); err != nil {
+			return err
+		}
+	}
+	switch request.(type) {
+	case *milvuspb.SearchRequest, *milvuspb.QueryRequest, *milvuspb.InsertRequest, *milvuspb.UpsertRequest, *milvuspb.DeleteRequest:
+		return checkKnownFields(request.(proto.Message))
+	}
+	return nil
+}
+
+// checkKnownFields refuses the fields of a newer protocol, since they could change the result.
+func checkKnownFields(message proto.Message) error {
+	reflected := message.ProtoReflect()
+	if unknown := reflected.GetUnknown(); len(unknown) > 0 {
+		number, _, _ := protowire.ConsumeTag(unknown)
+		return newUnsupportedError("field number %d of %s is not in Milvus protocol %s", number, reflected.Descriptor().Name(), protocolVersion)
+	}
+	return nil
+}
+
+// refuseUnknownMethod answers the methods that are missing from the service definition.
+func refuseUnknownMethod(_ any, stream grpc.ServerStream) error {
+	fullMethod, _ := grpc.MethodFromServerStream(stream)
+	if method, isMilvus := strings.CutPrefix(fullMethod, MethodPrefix); isMilvus {
+		return newUnsupportedMethodStatus(method)
+	}
+	return status.Errorf(codes.Unimplemented, "unknown method %s", fullMethod)
+}
+
+// newUnsupportedMethodStatus avoids Unimplemented, which the Node SDK turns into an empty success.
+func newUnsupportedMethodStatus(method string) error {
+	return status.Error(codes.InvalidArgument, newUnsupportedError("the %s call", method).Error())
+}
+
+// encodeError returns err as a gRPC status, or as a response of method that holds only a Status.
+func encodeError(method string, err error) (any, error) {
+	if status.Code(err) == codes.Unimplemented {
+		return nil, newUnsupportedMethodStatus(method)
+	}
+	errorCodes, reason := GetErrorCodes(err), strings.ToValidUTF8(err.Error(), "?")
+	if errorCodes.GRPCCode != codes.OK {
+		return nil, status.Error(errorCodes.GRPCCode, reason)
+	}
+	failure := &commonpb.Status{Code: errorCodes.Code, ErrorCode: errorCodes.LegacyCode, Reason: reason, Detail: reason}
+	output := milvuspb.File_milvus_proto.Services().ByName("MilvusService").Methods().ByName(protoreflect.Name(method)).Output()
+	if output == failure.ProtoReflect().Descriptor() {
+		return failure, nil
+	}
+	responseType, lookupError := protoregistry.GlobalTypes.FindMessageByName(output.FullName())
+	statusField := output.Fields().ByName("status")
+	if lookupError != nil || statusField == nil {
+		return nil, status.Error(codes.InvalidArgument, reason)
+	}
+	response := responseType.New()
+	response.Set(statusField, protoreflect.ValueOfMessage(failure.ProtoReflect()))
+	return response.Interface(), nil
+}

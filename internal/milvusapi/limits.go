@@ -1,0 +1,33 @@
+package milvusapi
+
+// The limits of a request. docs/clients.md lists them.
+const (
+	// MaxRequestBytes bounds an encoded request.
+	MaxRequestBytes = 64 << 20
+	// MaxResponseBytes bounds an encoded response.
+	MaxResponseBytes = 256 << 20
+	// MaxResultBytes bounds the column data of a query or a search.
+	MaxResultBytes = 100 << 20
+
+	maxNameBytes        = 255
+	maxFieldCount       = 64
+	maxVectorFieldCount = 10
+	maxShardCount       = 256
+	maxDimension        = 32768
+	maxStringBytes      = 65535
+	maxJSONBytes        = 65536
+	maxArrayCapacity    = 4096
+	maxAttributeBytes   = 16 << 10
+	maxOutputFieldCount = 1024
+	// maxWindowRows bounds offset + limit.
+	maxWindowRows = 16384
+	maxQueryCount = 16384
+	// maxResultRows bounds the hits of a search, and the rows of a query without a limit.
+	maxResultRows = 1 << 20
+	maxWriteRows  = 1 << 20
+	// maxWriteBytes bounds the decoded columns of a write, which nulls and defaults can make much
+	// larger than the request.
+	maxWriteBytes = 128 << 20
+	// deletePageRows is the number of keys that a delete by filter reads and deletes in one step.
+	deletePageRows = 100_000
+)

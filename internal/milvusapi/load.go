@@ -1,0 +1,90 @@
+package milvusapi
+
+import (
+	"context"
+	"errors"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// Query nodes hold every collection from its creation. The load state only records what clients
+// asked for, and makes reads fail between a release and the next load.
+
+func isLoadRequested(collection *Collection) bool {
+	return string(getAttribute(collection, loadStateKey)) == loadedValue
+}
+
+// getLoadPercent returns the share of the shards that have a serving replica.
+func getLoadPercent(collection *Collection) int64 {
+	servingCount := 0
+	for _, shard := range collection.GetShards() {
+		if len(shard.GetAddresses()) > 0 {
+			servingCount++
+		}
+	}
+	return int64(100 * servingCount / max(len(collection.GetShards()), 1))
+}
+
+// findReadable returns the collection of a search or a query.
+func (s *Server) findReadable(ctx context.Context, name string, partitionNames []string) (*Collection, error) {
+	collection, err := s.backend.FindCollection(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if string(getAttribute(collection, loadStateKey)) == releasedValue {
+		return nil, NewError(ErrCollectionNotLoaded, "%q was released", name)
+	}
+	return collection, checkPartitions(partitionNames...)
+}
+
+// LoadCollection marks a collection as loaded, and sets its replica count if that is above 1.
+func (s *Server) LoadCollection(ctx context.Context, request *milvuspb.LoadCollectionRequest) (*commonpb.Status, error) {
+	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	if err != nil {
+		return nil, err
+	}
+	record := collection.GetCollection()
+	change := &seguepb.AlterCollectionRequest{CollectionId: record.GetId(), Attributes: map[string][]byte{loadStateKey: []byte(loadedValue)}}
+	// Some SDKs send 1 when the application gives no count, which must not remove redundancy.
+	if count := request.GetReplicaNumber(); count > 1 && uint32(count) != record.GetReplicaCount() {
+		change.ReplicaCount = uint32(count)
+	} else if isLoadRequested(collection) {
+		return newSuccess(), nil
+	}
+	return toStatus(s.backend.AlterCollection(ctx, change))
+}
+
+// ReleaseCollection makes searches and queries fail until the next load.
+func (s *Server) ReleaseCollection(ctx context.Context, request *milvuspb.ReleaseCollectionRequest) (*commonpb.Status, error) {
+	return s.alterByName(ctx, request.GetCollectionName(), &seguepb.AlterCollectionRequest{Attributes: map[string][]byte{loadStateKey: []byte(releasedValue)}})
+}
+
+// GetLoadingProgress returns the share of the shards that have a serving replica.
+func (s *Server) GetLoadingProgress(ctx context.Context, request *milvuspb.GetLoadingProgressRequest) (*milvuspb.GetLoadingProgressResponse, error) {
+	collection, err := s.findReadable(ctx, request.GetCollectionName(), request.GetPartitionNames())
+	if err != nil {
+		return nil, err
+	}
+	percent := getLoadPercent(collection)
+	return &milvuspb.GetLoadingProgressResponse{Status: newSuccess(), Progress: percent, RefreshProgress: percent}, nil
+}
+
+// GetLoadState returns the load state of a collection.
+func (s *Server) GetLoadState(ctx context.Context, request *milvuspb.GetLoadStateRequest) (*milvuspb.GetLoadStateResponse, error) {
+	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	state := commonpb.LoadState_LoadStateLoaded
+	switch {
+	case errors.Is(err, ErrCollectionNotFound):
+		state = commonpb.LoadState_LoadStateNotExist
+	case err != nil:
+		return nil, err
+	case !isLoadRequested(collection):
+		state = commonpb.LoadState_LoadStateNotLoad
+	case getLoadPercent(collection) < 100:
+		state = commonpb.LoadState_LoadStateLoading
+	}
+	return &milvuspb.GetLoadStateResponse{Status: newSuccess(), State: state}, checkPartitions(request.GetPartitionNames()...)
+}

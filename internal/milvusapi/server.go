@@ -1,0 +1,125 @@
+package milvusapi
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+)
+
+const (
+	// protocolVersion is the Milvus release whose protocol the server follows.
+	protocolVersion  = "v2.6.18"
+	defaultDatabase  = "default"
+	defaultPartition = "_default"
+	// logicalBits is the width of the counter below the milliseconds of a Milvus timestamp.
+	logicalBits = 18
+)
+
+// Server implements the Milvus service on a Backend.
+type Server struct {
+	milvuspb.UnimplementedMilvusServiceServer
+	backend          Backend
+	lastConnectionID atomic.Int64
+}
+
+// NewServer returns a Server. A gRPC server that registers it needs the options of GetServerOptions.
+func NewServer(backend Backend) *Server { return &Server{backend: backend} }
+
+func newSuccess() *commonpb.Status { return &commonpb.Status{} }
+
+// toStatus returns the result of a call whose response is only a Status.
+func toStatus(err error) (*commonpb.Status, error) {
+	if err != nil {
+		return nil, err
+	}
+	return newSuccess(), nil
+}
+
+func makeTimestamp(unixMilliseconds int64) uint64 { return uint64(unixMilliseconds) << logicalBits }
+
+func getCurrentTimestamp() uint64 { return makeTimestamp(time.Now().UnixMilli()) }
+
+// CheckDatabase returns ErrDatabaseNotFound unless name selects the only database.
+func CheckDatabase(name string) error {
+	if name != "" && name != defaultDatabase {
+		return NewError(ErrDatabaseNotFound, "%.255q: only the database %q exists", name, defaultDatabase)
+	}
+	return nil
+}
+
+func checkPartitions(names ...string) error {
+	for _, name := range names {
+		if name != "" && name != defaultPartition {
+			return NewError(ErrPartitionNotFound, "%.255q: named partitions are not supported", name)
+		}
+	}
+	return nil
+}
+
+// Connect identifies the server to a new client.
+func (s *Server) Connect(context.Context, *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
+	return &milvuspb.ConnectResponse{
+		Status:     newSuccess(),
+		Identifier: s.lastConnectionID.Add(1),
+		ServerInfo: &commonpb.ServerInfo{BuildTags: protocolVersion, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},
+	}, nil
+}
+
+// GetVersion returns the protocol version.
+func (s *Server) GetVersion(context.Context, *milvuspb.GetVersionRequest) (*milvuspb.GetVersionResponse, error) {
+	return &milvuspb.GetVersionResponse{Status: newSuccess(), Version: protocolVersion}, nil
+}
+
+// CheckHealth reports each collection that has a shard without a serving replica.
+func (s *Server) CheckHealth(context.Context, *milvuspb.CheckHealthRequest) (*milvuspb.CheckHealthResponse, error) {
+	var reasons []string
+	for _, collection := range s.backend.GetRouting().GetCollections() {
+		if getLoadPercent(collection) < 100 {
+			reasons = append(reasons, "collection "+collection.GetName()+" has a shard without a serving replica")
+		}
+	}
+	return &milvuspb.CheckHealthResponse{Status: newSuccess(), IsHealthy: len(reasons) == 0, Reasons: reasons}, nil
+}
+
+// AllocTimestamp returns the current time. No guarantee depends on it.
+func (s *Server) AllocTimestamp(context.Context, *milvuspb.AllocTimestampRequest) (*milvuspb.AllocTimestampResponse, error) {
+	return &milvuspb.AllocTimestampResponse{Status: newSuccess(), Timestamp: getCurrentTimestamp()}, nil
+}
+
+// ListDatabases returns the only database.
+func (s *Server) ListDatabases(context.Context, *milvuspb.ListDatabasesRequest) (*milvuspb.ListDatabasesResponse, error) {
+	return &milvuspb.ListDatabasesResponse{Status: newSuccess(), DbNames: []string{defaultDatabase}, DbIds: []int64{1}, CreatedTimestamp: []uint64{0}}, nil
+}
+
+// DescribeDatabase describes the only database.
+func (s *Server) DescribeDatabase(context.Context, *milvuspb.DescribeDatabaseRequest) (*milvuspb.DescribeDatabaseResponse, error) {
+	return &milvuspb.DescribeDatabaseResponse{Status: newSuccess(), DbName: defaultDatabase, DbID: 1}, nil
+}
+
+// HasPartition reports whether the name is that of the only partition.
+func (s *Server) HasPartition(ctx context.Context, request *milvuspb.HasPartitionRequest) (*milvuspb.BoolResponse, error) {
+	if _, err := s.backend.FindCollection(ctx, request.GetCollectionName()); err != nil {
+		return nil, err
+	}
+	return &milvuspb.BoolResponse{Status: newSuccess(), Value: request.GetPartitionName() == defaultPartition}, nil
+}
+
+// ShowPartitions returns the only partition.
+func (s *Server) ShowPartitions(ctx context.Context, request *milvuspb.ShowPartitionsRequest) (*milvuspb.ShowPartitionsResponse, error) {
+	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	if err != nil {
+		return nil, err
+	}
+	createdMilliseconds := collection.GetCollection().GetCreatedUnixMs()
+	return &milvuspb.ShowPartitionsResponse{
+		Status:               newSuccess(),
+		PartitionNames:       []string{defaultPartition},
+		PartitionIDs:         []int64{getCollectionID(collection)},
+		CreatedTimestamps:    []uint64{makeTimestamp(createdMilliseconds)},
+		CreatedUtcTimestamps: []uint64{uint64(createdMilliseconds)},
+	}, nil
+}

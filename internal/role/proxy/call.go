@@ -1,0 +1,107 @@
+package proxy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/node"
+)
+
+// call is the part of a read that one query node answers. Its response merges all of its shards, so it
+// is used whole or not at all.
+type call struct {
+	read *read
+	node *queryNode
+	// shardIndexes are ascending indexes into the shards of the read's route.
+	shardIndexes []uint32
+	request      seguepb.ReadRequest
+	search       seguepb.Search
+	startTime    time.Duration
+	// duration is written before response.
+	duration time.Duration
+	response atomic.Pointer[seguepb.ReadResponse]
+
+	// Only the goroutine of the read uses these.
+	state callState
+	// rows has the columns of the read's layout once the response is validated, unless it has no row.
+	rows column.Batch
+}
+
+type callState uint8
+
+const (
+	callPending callState = iota
+	// callAccepted marks a response that is part of the result.
+	callAccepted
+	// callDiscarded marks a valid response that overlaps an accepted one.
+	callDiscarded
+	callFailed
+)
+
+// finish stores the response. To save context switches, it wakes the read only for a failure or for
+// the last response that the read awaits.
+func (c *call) finish(response *seguepb.ReadResponse) {
+	c.response.Store(response)
+	if c.read.awaitedCount.Add(-1) <= 0 || response.GetError() != seguepb.ReadError_READ_ERROR_NONE {
+		node.Notify(c.read.wake)
+	}
+}
+
+func (c *call) fail(code seguepb.ReadError, message string) {
+	c.finish(&seguepb.ReadResponse{Error: code, ErrorMessage: message})
+}
+
+func (c *call) hasShard(shardIndex int) bool {
+	return slices.Contains(c.shardIndexes, uint32(shardIndex))
+}
+
+// validateResponse checks that response covers exactly the call's hash ranges and is well-formed.
+func (c *call) validateResponse(response *seguepb.ReadResponse) error {
+	if !c.hasExactRanges(response.GetRanges()) {
+		return fmt.Errorf("the response covers the hash ranges %v instead of those of shards %v", response.GetRanges(), c.request.GetShardIds())
+	}
+	rowCount := 0
+	if columns := response.GetColumns(); len(columns) > 0 {
+		keys := column.FromProto(columns[0])
+		rowCount = keys.Len()
+	}
+	if c.read.search != nil {
+		hitCount := 0
+		for _, count := range response.GetHitCounts() {
+			hitCount += int(count)
+		}
+		if len(response.GetHitCounts()) != c.read.queryCount || hitCount != rowCount || len(response.GetDistances()) != rowCount {
+			return errors.New("the hit counts, the distances and the rows of the response disagree")
+		}
+	}
+	if rowCount == 0 {
+		return nil
+	}
+	c.rows = make(column.Batch, len(c.read.layout))
+	for index, expected := range c.read.layout {
+		found := slices.IndexFunc(response.GetColumns(), func(data *seguepb.ColumnData) bool { return data.GetFieldId() == expected.FieldID })
+		if found < 0 || int(response.GetColumns()[found].GetWidth()) != expected.Width {
+			return fmt.Errorf("the response has no column of width %d for field %d", expected.Width, expected.FieldID)
+		}
+		c.rows[index] = column.FromProto(response.GetColumns()[found])
+		if err := c.rows[index].Validate(rowCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasExactRanges reports whether ranges names the range of each of the call's shards once. It sorts ranges.
+func (c *call) hasExactRanges(ranges []*seguepb.HashRange) bool {
+	slices.SortFunc(ranges, func(left, right *seguepb.HashRange) int { return cmp.Compare(left.GetStart(), right.GetStart()) })
+	return slices.EqualFunc(ranges, c.shardIndexes, func(actual *seguepb.HashRange, shardIndex uint32) bool {
+		expected := c.read.route.shards[shardIndex].GetRange()
+		return actual.GetStart() == expected.GetStart() && actual.GetEnd() == expected.GetEnd()
+	})
+}

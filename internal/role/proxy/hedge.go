@@ -1,0 +1,73 @@
+package proxy
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// readClass separates reads whose normal durations differ, so that each is hedged after its own delay.
+type readClass int
+
+const (
+	// lightRead is a small approximate search or key lookup that is not strong.
+	lightRead readClass = iota
+	// strongRead is a lightRead that also waits for a read index.
+	strongRead
+	heavyRead
+	readClassCount
+)
+
+const (
+	minHedgeDelay = 2 * time.Millisecond
+	// One call in hedgeTailRatio is expected to exceed the delay.
+	hedgeTailRatio = 50
+	// One hedge is earned by every hedgeCost first calls, so hedging adds at most 10% load.
+	hedgeCost      = 10
+	maxSavedHedges = 256
+	// A call to a node that has been silent for minSilence is hedged even without budget.
+	minSilence = 15 * time.Millisecond
+)
+
+// getMaxHedgeDelay returns the delay of a class before any measurement, and its upper bound.
+func getMaxHedgeDelay(class readClass) time.Duration {
+	return [readClassCount]time.Duration{lightRead: 15 * time.Millisecond, strongRead: 25 * time.Millisecond, heavyRead: time.Second}[class]
+}
+
+// latencyQuantile tracks the duration that one call in hedgeTailRatio exceeds, by stepping up for a
+// slower call and stepping down hedgeTailRatio times less for a faster one. Races only lose steps.
+type latencyQuantile struct{ estimate atomic.Int64 }
+
+func (q *latencyQuantile) getDelay(class readClass) time.Duration {
+	if estimate := q.estimate.Load(); estimate != 0 {
+		return time.Duration(estimate)
+	}
+	return getMaxHedgeDelay(class)
+}
+
+func (q *latencyQuantile) addDuration(class readClass, duration time.Duration) {
+	previous := q.getDelay(class)
+	estimate := previous - previous/(16*hedgeTailRatio)
+	if duration > previous {
+		estimate = previous + previous/16
+	}
+	if estimate = min(max(estimate, minHedgeDelay), getMaxHedgeDelay(class)); estimate != previous {
+		q.estimate.Store(int64(estimate))
+	}
+}
+
+// hedgeBudget is a token bucket that first calls fill. The zero value is full.
+type hedgeBudget struct{ debt atomic.Int64 }
+
+func (b *hedgeBudget) earnTokens(callCount int) {
+	if b.debt.Load() > 0 {
+		b.debt.Add(-int64(callCount))
+	}
+}
+
+func (b *hedgeBudget) trySpend() bool {
+	if b.debt.Load() >= maxSavedHedges*hedgeCost {
+		return false
+	}
+	b.debt.Add(hedgeCost)
+	return true
+}

@@ -1,0 +1,105 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/milvusapi"
+)
+
+const leaderRetryDelay = 50 * time.Millisecond
+
+// leaderClient sends catalog calls to the leading coordinator.
+type leaderClient struct {
+	connect      func() (*grpc.ClientConn, error)
+	retryTimeout time.Duration
+}
+
+// callLeader retries across a change of leader. Every catalog call is idempotent.
+func callLeader[Request, Response any](
+	ctx context.Context, client *leaderClient,
+	method func(seguepb.CoordinatorClient, context.Context, Request, ...grpc.CallOption) (*Response, error), request Request,
+) (*Response, error) {
+	var firstFailure time.Time
+	for {
+		connection, err := client.connect()
+		if err == nil {
+			var response *Response
+			if response, err = method(seguepb.NewCoordinatorClient(connection), ctx, request); err == nil {
+				return response, nil
+			}
+			if status.Code(err) != codes.Unavailable {
+				return nil, convertLeaderError(err)
+			}
+		}
+		if firstFailure.IsZero() {
+			firstFailure = time.Now()
+		}
+		if time.Since(firstFailure) > client.retryTimeout || !sleepFor(ctx, leaderRetryDelay) {
+			return nil, milvusapi.NewError(milvusapi.ErrUnavailable, "coordinator: %v", err)
+		}
+	}
+}
+
+func convertLeaderError(err error) error {
+	message := status.Convert(err).Message()
+	switch status.Code(err) {
+	case codes.NotFound:
+		return milvusapi.NewError(milvusapi.ErrCollectionNotFound, "%s", message)
+	case codes.AlreadyExists:
+		return milvusapi.NewError(milvusapi.ErrAlreadyExists, "%s", message)
+	case codes.InvalidArgument, codes.FailedPrecondition, codes.OutOfRange, codes.ResourceExhausted:
+		return milvusapi.NewError(milvusapi.ErrInvalid, "%s", message)
+	case codes.Canceled, codes.DeadlineExceeded, codes.Aborted:
+		return milvusapi.NewError(milvusapi.ErrUnavailable, "coordinator: %s", message)
+	}
+	return errors.New("coordinator: " + message)
+}
+
+// sleepFor returns false if ctx ends before duration has passed.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+func (c *leaderClient) CreateCollection(ctx context.Context, request *seguepb.CreateCollectionRequest) error {
+	_, err := callLeader(ctx, c, seguepb.CoordinatorClient.CreateCollection, request)
+	return err
+}
+
+func (c *leaderClient) AlterCollection(ctx context.Context, request *seguepb.AlterCollectionRequest) error {
+	_, err := callLeader(ctx, c, seguepb.CoordinatorClient.AlterCollection, request)
+	return err
+}
+
+func (c *leaderClient) DropCollection(ctx context.Context, name string) error {
+	_, err := callLeader(ctx, c, seguepb.CoordinatorClient.DropCollection, &seguepb.DropCollectionRequest{Name: name})
+	return err
+}
+
+func (c *leaderClient) SetAlias(ctx context.Context, request *seguepb.SetAliasRequest) error {
+	_, err := callLeader(ctx, c, seguepb.CoordinatorClient.SetAlias, request)
+	return err
+}
+
+func (c *leaderClient) FlushCollection(ctx context.Context, collectionID uint64) (*seguepb.CollectionState, error) {
+	return callLeader(ctx, c, seguepb.CoordinatorClient.FlushCollection, &seguepb.CollectionRequest{CollectionId: collectionID})
+}
+
+func (c *leaderClient) CompactCollection(ctx context.Context, collectionID uint64) (*seguepb.CollectionState, error) {
+	return callLeader(ctx, c, seguepb.CoordinatorClient.CompactCollection, &seguepb.CollectionRequest{CollectionId: collectionID})
+}
+
+func (c *leaderClient) GetCollectionState(ctx context.Context, collectionID uint64) (*seguepb.CollectionState, error) {
+	return callLeader(ctx, c, seguepb.CoordinatorClient.GetCollectionState, &seguepb.CollectionRequest{CollectionId: collectionID})
+}

@@ -1,0 +1,90 @@
+package proxy
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/milvusapi"
+)
+
+// cursor walks the rows [row, end) that one answer has for the current query vector.
+type cursor struct {
+	rows column.Batch
+	// distances and hitCounts are empty for a query.
+	distances []float32
+	hitCounts []uint32
+	row, end  int
+}
+
+// isBefore orders the current rows of two cursors by (distance, key).
+func (c *cursor) isBefore(other *cursor) bool {
+	if len(c.distances) > 0 {
+		if order := cmp.Compare(c.distances[c.row], other.distances[other.row]); order != 0 {
+			return order < 0
+		}
+	}
+	return column.CompareKeys(c.rows.Keys(), c.row, other.rows.Keys(), other.row) < 0
+}
+
+// mergeAnswers merges sorted answers and applies the offset and the limit to each query vector. A query
+// is merged like a search for one vector without distances.
+func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
+	var cursorStorage [16]cursor
+	cursors, totalRowCount := cursorStorage[:0], 0
+	for _, answer := range answers {
+		if rowCount := answer.rows.Len(); rowCount > 0 {
+			next := cursor{rows: answer.rows}
+			if response := answer.response.Load(); plan.search != nil {
+				next.distances, next.hitCounts = response.GetDistances(), response.GetHitCounts()
+			}
+			cursors, totalRowCount = append(cursors, next), totalRowCount+rowCount
+		}
+	}
+	capacity := min(totalRowCount, plan.queryCount*plan.options.Limit)
+	result := milvusapi.SearchResult{Rows: slices.Clone(plan.layout), HitCounts: make([]uint32, plan.queryCount)}
+	for index := range result.Rows {
+		result.Rows[index].Data = make([]byte, 0, capacity*result.Rows[index].Width)
+	}
+	if plan.search != nil {
+		result.Distances = make([]float32, 0, capacity)
+	}
+	for queryIndex := range plan.queryCount {
+		for index := range cursors {
+			c := &cursors[index]
+			if c.row = c.end; plan.search != nil {
+				c.end += int(c.hitCounts[queryIndex])
+			} else {
+				c.end = c.rows.Len()
+			}
+		}
+		for rank := range plan.options.Offset + plan.options.Limit {
+			first := findFirstCursor(cursors)
+			if first == nil {
+				break
+			}
+			if rank >= plan.options.Offset {
+				for index := range result.Rows {
+					result.Rows[index].AppendRow(&first.rows[index], first.row)
+				}
+				if plan.search != nil {
+					result.Distances = append(result.Distances, first.distances[first.row])
+				}
+				result.HitCounts[queryIndex]++
+			}
+			first.row++
+		}
+	}
+	return result
+}
+
+// findFirstCursor returns the cursor with the lowest current row, or nil. A heap would not pay at the
+// usual 1 to 15 cursors.
+func findFirstCursor(cursors []cursor) (first *cursor) {
+	for index := range cursors {
+		if c := &cursors[index]; c.row < c.end && (first == nil || c.isBefore(first)) {
+			first = c
+		}
+	}
+	return first
+}

@@ -1,0 +1,95 @@
+package proxy
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/segue-db/segue/internal/milvusapi"
+)
+
+// maxSampleCount bounds the search latencies in one report.
+const maxSampleCount = 1024
+
+type metrics struct {
+	search, query, count, write      operationMetrics
+	hedges, readRetries, writtenRows prometheus.Counter
+	searchSample                     latencySample
+}
+
+type operationMetrics struct {
+	durations                                prometheus.Observer
+	overloaded, unavailable, unknown, failed prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "segue_proxy_request_duration_seconds", Help: "Duration of the admitted requests.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 17),
+	}, []string{"operation"})
+	failures := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "segue_proxy_request_failures_total", Help: "Valid requests that were refused or that failed.",
+	}, []string{"operation", "reason"})
+	newOperation := func(name string) operationMetrics {
+		return operationMetrics{
+			durations:  durations.WithLabelValues(name),
+			overloaded: failures.WithLabelValues(name, "overloaded"), unavailable: failures.WithLabelValues(name, "unavailable"),
+			unknown: failures.WithLabelValues(name, "outcome_unknown"), failed: failures.WithLabelValues(name, "other"),
+		}
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		search: newOperation("search"), query: newOperation("query"), count: newOperation("count"), write: newOperation("write"),
+		hedges:      newCounter("segue_proxy_hedged_calls_total", "Calls to a second replica because the first was slow."),
+		readRetries: newCounter("segue_proxy_failed_calls_total", "Calls to query nodes that were refused or lost."),
+		writtenRows: newCounter("segue_proxy_written_rows_total", "Rows of the acknowledged inserts, upserts and deletes."),
+	}
+}
+
+func (m *operationMetrics) recordResult(duration time.Duration, err error) {
+	m.durations.Observe(duration.Seconds())
+	switch {
+	case err == nil:
+	case errors.Is(err, milvusapi.ErrUnavailable):
+		m.unavailable.Inc()
+	case errors.Is(err, milvusapi.ErrOutcomeUnknown):
+		m.unknown.Inc()
+	default:
+		m.failed.Inc()
+	}
+}
+
+// latencySample is a uniform sample of the durations since the previous takeAll.
+type latencySample struct {
+	mutex        sync.Mutex
+	microseconds []uint32
+	count        uint64
+}
+
+func (s *latencySample) addDuration(duration time.Duration) {
+	value := uint32(min(duration.Microseconds(), math.MaxUint32))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.count++
+	if len(s.microseconds) < maxSampleCount {
+		s.microseconds = append(s.microseconds, value)
+	} else if index := rand.Uint64N(s.count); index < maxSampleCount {
+		s.microseconds[index] = value
+	}
+}
+
+func (s *latencySample) takeAll() (microseconds []uint32, count uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	microseconds, count = s.microseconds, s.count
+	s.microseconds, s.count = nil, 0
+	return microseconds, count
+}

@@ -1,0 +1,91 @@
+package proxy
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/segue-db/segue/internal/node"
+)
+
+const (
+	sweepInterval = time.Second
+	// unlistedRetention keeps the stream to a node that has left the routing for the reads in progress.
+	unlistedRetention = 10 * time.Second
+)
+
+// nodePool keeps one queryNode for each address in the routing.
+type nodePool struct {
+	peers  *node.Peers
+	logger *slog.Logger
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex   sync.Mutex
+	entries map[string]*poolEntry
+}
+
+type poolEntry struct {
+	node *queryNode
+	stop context.CancelFunc
+	// unlistedSince is zero while the routing lists the node.
+	unlistedSince time.Time
+}
+
+func newNodePool(peers *node.Peers, logger *slog.Logger) *nodePool {
+	ctx, cancel := context.WithCancel(context.Background())
+	pool := &nodePool{peers: peers, logger: logger, ctx: ctx, cancel: cancel, entries: map[string]*poolEntry{}}
+	go func() {
+		for sleepFor(ctx, sweepInterval) {
+			pool.sweepNodes()
+		}
+	}()
+	return pool
+}
+
+// getNode returns the node at address, and starts to connect to it if it is new.
+func (p *nodePool) getNode(address string) *queryNode {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	entry := p.entries[address]
+	if entry == nil {
+		ctx, stop := context.WithCancel(p.ctx)
+		entry = &poolEntry{node: newQueryNode(address), stop: stop}
+		p.entries[address] = entry
+		go entry.node.keepStream(ctx, p.peers, p.logger)
+	}
+	entry.unlistedSince = time.Time{}
+	return entry.node
+}
+
+// retainNodes marks the nodes outside listed for removal. A listed node without a stream has probably
+// just restarted, so its connection is retried now instead of after gRPC's backoff.
+func (p *nodePool) retainNodes(listed map[*queryNode]bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for address, entry := range p.entries {
+		if !listed[entry.node] && entry.unlistedSince.IsZero() {
+			entry.unlistedSince = time.Now()
+		}
+		if listed[entry.node] && !entry.node.connected.Load() {
+			if connection, err := p.peers.GetConnection(address); err == nil {
+				connection.ResetConnectBackoff()
+			}
+		}
+	}
+}
+
+func (p *nodePool) sweepNodes() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for address, entry := range p.entries {
+		entry.node.expireCalls(readClock())
+		if !entry.unlistedSince.IsZero() && time.Since(entry.unlistedSince) > unlistedRetention && entry.node.callCount.Load() == 0 {
+			entry.stop()
+			delete(p.entries, address)
+		}
+	}
+}
+
+func (p *nodePool) closeNodes() { p.cancel() }

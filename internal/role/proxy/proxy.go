@@ -1,0 +1,125 @@
+// Package proxy is the role that serves the public port. It holds no durable state: it routes writes
+// to the logs, reads to the query nodes, and catalog and operator calls to the leading coordinator.
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/node"
+)
+
+const (
+	// finishTimeout bounds the wait for running requests at a drain. It is below the node's stop timeout.
+	finishTimeout = 8 * time.Second
+	// streamWorkerCount goroutines keep their grown stacks between requests; further requests get new ones.
+	streamWorkerCount       = 64
+	maxStreamsPerConnection = 4096
+	// A fixed flow-control window turns off gRPC's bandwidth probes, which cost a ping per round trip.
+	publicWindowBytes = 4 << 20
+)
+
+// backend implements milvusapi.Backend.
+type backend struct {
+	*router
+	*leaderClient
+	*reader
+	*writer
+	*idAllocator
+}
+
+type component struct {
+	env       *node.Env
+	config    Config
+	backend   backend
+	metrics   *metrics
+	listening atomic.Bool
+}
+
+// New returns the proxy component. It opens the public port once it has received routing.
+func New(env *node.Env, config Config) (node.Component, error) {
+	config, err := config.applyDefaults()
+	if err != nil {
+		return nil, err
+	}
+	proxyMetrics := newMetrics(env.Metrics)
+	routes := newRouter(newNodePool(env.Peers, env.Logger), newCodebookCache(env.Cache, env.Logger))
+	return &component{env: env, config: config, metrics: proxyMetrics, backend: backend{
+		router:       routes,
+		leaderClient: &leaderClient{connect: env.GetLeaderConnection, retryTimeout: config.RetryTimeout},
+		reader:       newReader(routes, proxyMetrics, config),
+		writer:       newWriter(env.Log, env.Gate.AcquireWriteGeneration, env.Codecs.Records, proxyMetrics, config),
+		idAllocator:  newIDAllocator(env.Catalog, config.RetryTimeout),
+	}}, nil
+}
+
+// Register adds nothing, because no node calls a proxy.
+func (c *component) Register(grpc.ServiceRegistrar) {}
+
+func (c *component) ApplyDirective(directive *seguepb.NodeDirective) {
+	if routing := directive.GetRouting(); routing != nil {
+		c.backend.applyRouting(routing)
+	}
+}
+
+func (c *component) FillReport(report *seguepb.NodeReport) {
+	report.SearchLatenciesUs, report.SearchCount = c.metrics.searchSample.takeAll()
+}
+
+func (c *component) IsReady() bool { return c.listening.Load() }
+
+func (c *component) Run(ctx context.Context) error {
+	defer c.backend.closeRoutes()
+	select {
+	case <-c.backend.initialized:
+	case <-ctx.Done():
+		return nil
+	}
+	listener, err := net.Listen("tcp", c.config.PublicListenAddress)
+	if err != nil {
+		return fmt.Errorf("open the public port: %w", err)
+	}
+	server := c.newPublicServer()
+	defer server.Stop()
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- server.Serve(listener) }()
+	c.listening.Store(true)
+	c.env.NotifyChange()
+	c.env.Logger.Info("public port is open", "address", listener.Addr().String())
+	select {
+	case err := <-serveErrors:
+		return fmt.Errorf("serve the public port: %w", err)
+	case <-ctx.Done():
+	}
+
+	c.listening.Store(false)
+	time.Sleep(c.config.DrainDelay)
+	timer := time.AfterFunc(finishTimeout, server.Stop)
+	defer timer.Stop()
+	server.GracefulStop()
+	return nil
+}
+
+func (c *component) newPublicServer() *grpc.Server {
+	server := grpc.NewServer(append(milvusapi.GetServerOptions(),
+		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.StaticStreamWindowSize(publicWindowBytes),
+		grpc.StaticConnWindowSize(4*publicWindowBytes),
+		// The SDKs ping idle connections every 5 or 10 s.
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
+	)...)
+	milvuspb.RegisterMilvusServiceServer(server, milvusapi.NewServer(c.backend))
+	seguepb.RegisterAdminServer(server, &adminForwarder{connect: c.backend.connect})
+	return server
+}

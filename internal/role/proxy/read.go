@@ -1,0 +1,192 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/milvusapi"
+)
+
+const (
+	minReadRetryDelay = time.Millisecond
+	maxReadRetryDelay = 25 * time.Millisecond
+)
+
+// readPlan is what a read asks of every shard.
+type readPlan struct {
+	options milvusapi.ReadOptions
+	isCount bool
+	// search is nil for a query or a count.
+	search     *seguepb.Search
+	queryCount int
+	// If hasKeys is set, the filter matches the rows that have one of keys and match keyRemainder.
+	hasKeys      bool
+	keys         column.Column
+	keyRemainder *seguepb.Expression
+	// layout holds the empty columns of the result.
+	layout       column.Batch
+	class        readClass
+	requestBytes int
+}
+
+// read collects exactly one response for each shard, on the goroutine of the client's request. Other
+// goroutines use only readPlan, deadline, awaitedCount and wake.
+type read struct {
+	readPlan
+	reader   *reader
+	deadline time.Duration
+	// awaitedCount is the number of responses after which the read must wake.
+	awaitedCount atomic.Int32
+	wake         chan struct{}
+
+	route *route
+	// shards is parallel to route.shards.
+	shards []shardState
+	calls  []*call
+	// lastFailure describes the most recent failed call.
+	lastFailure string
+	// blockedTime is when a shard first had no node to try, or 0.
+	blockedTime time.Duration
+	// retryTime is when the nodes that have failed may be tried again, or 0.
+	retryTime, retryDelay time.Duration
+}
+
+type shardState struct {
+	// isSkipped marks a shard that owns none of the read's keys.
+	isSkipped bool
+	// keyRows are the rows of readPlan.keys that the shard owns.
+	keyRows []uint32
+	answer  *call
+	// chosenNode is set between the choice of nodes and the start of their calls.
+	chosenNode *queryNode
+}
+
+func (s *shardState) isOpen() bool { return !s.isSkipped && s.answer == nil }
+
+// collectAnswers returns calls whose shards cover every needed hash range exactly once.
+func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Duration) ([]*call, error) {
+	r.resetShards(initial)
+	timer := r.reader.timers.Get().(*time.Timer)
+	defer r.reader.timers.Put(timer)
+	defer timer.Stop()
+	for slices.ContainsFunc(r.shards, func(shard shardState) bool { return shard.isOpen() }) {
+		if now >= r.deadline {
+			return nil, r.newUnavailableError("timeout")
+		}
+		wakeTime, err := r.dispatchCalls(now)
+		if err != nil {
+			return nil, err
+		}
+		timer.Reset(min(wakeTime, r.deadline) - now)
+		select {
+		case <-r.wake:
+		case <-timer.C:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		// From the first wake on, every response wakes the read.
+		r.awaitedCount.Store(0)
+		now = readClock()
+		if err := r.processResponses(); err != nil {
+			return nil, err
+		}
+		if err := r.refreshRoute(); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(r.calls, func(c *call) bool { return c.state != callAccepted }), nil
+}
+
+// resetShards starts the read afresh on the shards of target. Earlier calls are ignored from now on.
+func (r *read) resetShards(target *route) {
+	r.route, r.shards, r.calls = target, make([]shardState, len(target.shards)), nil
+	if !r.hasKeys {
+		return
+	}
+	shards := target.collection.GetCollection().GetShards()
+	for row := range r.keys.Len() {
+		state := &r.shards[findShardIndex(shards, r.keys.Bytes(row))]
+		state.keyRows = append(state.keyRows, uint32(row))
+	}
+	for index := range r.shards {
+		r.shards[index].isSkipped = len(r.shards[index].keyRows) == 0
+	}
+}
+
+// refreshRoute adopts the newest routing if the read is incomplete. A split restarts the read.
+func (r *read) refreshRoute() error {
+	if !slices.ContainsFunc(r.shards, func(shard shardState) bool { return shard.isOpen() }) {
+		return nil
+	}
+	newest, err := r.reader.router.findRoute(r.route.collection)
+	if err != nil {
+		return err
+	}
+	if newest != r.route && !newest.hasSameShards(r.route) {
+		r.resetShards(newest)
+	}
+	r.route = newest
+	return nil
+}
+
+func (r *read) processResponses() error {
+	for _, c := range r.calls {
+		response := c.response.Load()
+		if response == nil || c.state != callPending {
+			continue
+		}
+		failure := response.GetErrorMessage()
+		switch response.GetError() {
+		case seguepb.ReadError_READ_ERROR_INVALID:
+			return milvusapi.NewError(milvusapi.ErrInvalid, "%s", failure)
+		case seguepb.ReadError_READ_ERROR_NONE:
+			err := c.validateResponse(response)
+			if err == nil {
+				r.route.latencies[r.class].addDuration(r.class, c.duration)
+				r.acceptCall(c)
+				continue
+			}
+			failure = err.Error()
+		}
+		c.state, r.lastFailure = callFailed, c.node.address+": "+failure
+		r.reader.metrics.readRetries.Inc()
+	}
+	return nil
+}
+
+// acceptCall makes c the answer of its shards. It replaces earlier answers that it contains, and is
+// discarded if one of them has a shard that c lacks.
+func (r *read) acceptCall(c *call) {
+	for _, index := range c.shardIndexes {
+		if !c.containsShardsOf(r.shards[index].answer) {
+			c.state = callDiscarded
+			return
+		}
+	}
+	for _, index := range c.shardIndexes {
+		if earlier := r.shards[index].answer; earlier != nil {
+			earlier.state = callDiscarded
+		}
+		r.shards[index].answer = c
+	}
+	c.state = callAccepted
+}
+
+// containsShardsOf reports whether other is nil or has only shards of c.
+func (c *call) containsShardsOf(other *call) bool {
+	return other == nil || !slices.ContainsFunc(other.shardIndexes, func(index uint32) bool { return !c.hasShard(int(index)) })
+}
+
+func (r *read) newUnavailableError(reason string) error {
+	index := slices.IndexFunc(r.shards, func(shard shardState) bool { return shard.isOpen() })
+	message := fmt.Sprintf("%s: no replica of shard %d of collection %q answered", reason, r.route.shards[index].GetId(), r.route.collection.GetName())
+	if r.lastFailure != "" {
+		message += "; last failure: " + r.lastFailure
+	}
+	return milvusapi.NewError(milvusapi.ErrUnavailable, "%s", message)
+}

@@ -1,0 +1,173 @@
+package proxy
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/filter"
+	"github.com/segue-db/segue/internal/ivf"
+	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/schema"
+)
+
+const (
+	// maxLightRowCount is the largest result of a read that is not a heavyRead.
+	maxLightRowCount = 256
+	// variableWidthBytes is the assumed size of a string, JSON or array value.
+	variableWidthBytes = 64
+)
+
+// reader answers searches, queries and counts from the query nodes.
+type reader struct {
+	router   *router
+	metrics  *metrics
+	config   Config
+	inFlight limiter
+	hedges   hedgeBudget
+	timers   sync.Pool
+}
+
+func newReader(router *router, metrics *metrics, config Config) *reader {
+	r := &reader{router: router, metrics: metrics, config: config, inFlight: limiter{capacity: int64(config.MaxConcurrentReads)}}
+	r.timers.New = func() any { return time.NewTimer(time.Hour) }
+	return r
+}
+
+func (r *reader) Search(ctx context.Context, collection *milvusapi.Collection, request *milvusapi.SearchRequest) (milvusapi.SearchResult, error) {
+	plan := planRead(collection, request.ReadOptions, request.GetQueryCount())
+	plan.search = &seguepb.Search{
+		FieldId: request.Field.GetId(), Metric: request.Metric, Vectors: column.Cast[byte](request.Vectors), Exact: request.Exact,
+		ProbeCount: uint32(request.ProbeCount), MinDistance: request.MinDistance, MaxDistance: request.MaxDistance,
+	}
+	plan.requestBytes += len(plan.search.Vectors)
+	if request.Exact {
+		plan.class = heavyRead
+	}
+	answers, err := r.executeRead(ctx, collection, &plan, &r.metrics.search)
+	if err != nil {
+		return milvusapi.SearchResult{}, err
+	}
+	return mergeAnswers(&plan, answers), nil
+}
+
+func (r *reader) Query(ctx context.Context, collection *milvusapi.Collection, options milvusapi.ReadOptions) (column.Batch, error) {
+	plan := planRead(collection, options, 1)
+	if !plan.hasKeys {
+		plan.class = heavyRead
+	}
+	answers, err := r.executeRead(ctx, collection, &plan, &r.metrics.query)
+	if err != nil {
+		return nil, err
+	}
+	return mergeAnswers(&plan, answers).Rows, nil
+}
+
+func (r *reader) Count(ctx context.Context, collection *milvusapi.Collection, options milvusapi.ReadOptions) (uint64, error) {
+	plan := planRead(collection, milvusapi.ReadOptions{Strong: options.Strong, Filter: options.Filter}, 1)
+	plan.isCount = true
+	if options.Filter != nil && !plan.hasKeys {
+		plan.class = heavyRead
+	}
+	answers, err := r.executeRead(ctx, collection, &plan, &r.metrics.count)
+	var rowCount uint64
+	for _, answer := range answers {
+		rowCount += answer.response.Load().GetCount()
+	}
+	return rowCount, err
+}
+
+func planRead(collection *milvusapi.Collection, options milvusapi.ReadOptions, queryCount int) readPlan {
+	collectionSchema := collection.GetCollection().GetSchema()
+	plan := readPlan{options: options, queryCount: queryCount, layout: make(column.Batch, 1, 1+len(options.OutputFieldIDs))}
+	plan.layout[0] = schema.NewColumn(schema.FindPrimaryKey(collectionSchema))
+	for _, fieldID := range options.OutputFieldIDs {
+		plan.layout = append(plan.layout, schema.NewColumn(schema.FindField(collectionSchema, fieldID)))
+	}
+	if options.Filter != nil {
+		plan.requestBytes = proto.Size(options.Filter)
+		if plan.keys, plan.keyRemainder, plan.hasKeys = filter.SplitKeys(collectionSchema, options.Filter); plan.hasKeys {
+			plan.options.Limit = min(options.Limit, max(plan.keys.Len(), 1))
+		}
+	}
+	if plan.getMaxRowCount() > maxLightRowCount {
+		plan.class = heavyRead
+	} else if options.Strong {
+		plan.class = strongRead
+	}
+	return plan
+}
+
+// getMaxRowCount returns the number of rows that one node can return.
+func (p *readPlan) getMaxRowCount() int { return p.queryCount * (p.options.Offset + p.options.Limit) }
+
+// getWeight returns the read's share of Config.MaxConcurrentReads.
+func (p *readPlan) getWeight() int {
+	rowBytes := 0
+	for index := range p.layout {
+		rowBytes += p.layout[index].Width
+		if p.layout[index].Width == 0 {
+			rowBytes += variableWidthBytes
+		}
+	}
+	return 1 + (p.requestBytes+min(rowBytes*p.getMaxRowCount(), milvusapi.MaxResultBytes))>>20
+}
+
+// executeRead admits a read and returns its answers, which cover every needed hash range exactly once.
+func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collection, plan *readPlan, metrics *operationMetrics) ([]*call, error) {
+	target, err := r.router.findRoute(collection)
+	if err != nil {
+		return nil, err
+	}
+	weight := plan.getWeight()
+	if !r.inFlight.tryAcquire(weight) {
+		metrics.overloaded.Inc()
+		return nil, milvusapi.NewError(milvusapi.ErrUnavailable, "overload: the proxy is at its limit of %d concurrent reads", r.config.MaxConcurrentReads)
+	}
+	defer r.inFlight.release(weight)
+	startTime := readClock()
+	operation := &read{readPlan: *plan, reader: r, deadline: startTime + r.config.ReadTimeout, wake: make(chan struct{}, 1)}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		operation.deadline = deadline.Sub(clockOrigin)
+	}
+	now := startTime
+	if plan.search != nil && !plan.search.Exact && !plan.hasKeys {
+		rankCentroids(ctx, target, plan)
+		now = readClock()
+	}
+	answers, err := operation.collectAnswers(ctx, target, now)
+	duration := readClock() - startTime
+	metrics.recordResult(duration, err)
+	// The conversion throttle reacts to this sample, so it omits the searches that are slow by nature.
+	if plan.search != nil && plan.class != heavyRead {
+		r.metrics.searchSample.addDuration(duration)
+	}
+	return answers, err
+}
+
+// rankCentroids sets the probes of plan.search, once for all shards, if the field's codebook is loaded.
+func rankCentroids(ctx context.Context, target *route, plan *readPlan) {
+	search := plan.search
+	vectors := column.Cast[float32](search.Vectors)
+	dimension := len(vectors) / plan.queryCount
+	for _, entry := range target.codebooks {
+		codebook := entry.loaded.Load()
+		if codebook == nil || entry.reference.GetFieldId() != search.FieldId || codebook.Metric() != search.Metric || codebook.Dimension() != dimension {
+			continue
+		}
+		options := ivf.RankOptions{K: plan.options.Offset + plan.options.Limit, ProbeCount: int(search.ProbeCount), Filtered: plan.options.Filter != nil}
+		probes := make([][]byte, plan.queryCount)
+		for index := range probes {
+			if index%64 == 63 && ctx.Err() != nil {
+				return
+			}
+			probes[index] = codebook.Rank(nil, vectors[index*dimension:(index+1)*dimension], options)
+		}
+		search.CodebookId, search.Probes = entry.reference.GetId(), probes
+		return
+	}
+}

@@ -1,0 +1,190 @@
+package proxy
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/schema"
+)
+
+// nameMissTimeout is how long an unknown name waits for newer routing. A catalog change returns only
+// after the connected proxies have applied it, so the wait covers just a proxy that is reconnecting.
+const nameMissTimeout = 100 * time.Millisecond
+
+// routingTable is an immutable snapshot of the routing.
+type routingTable struct {
+	source *seguepb.Routing
+	// byName includes the aliases.
+	byName map[string]*route
+	byID   map[uint64]*route
+	// replaced is closed when a newer table is installed.
+	replaced chan struct{}
+}
+
+// route is the immutable routing of one collection.
+type route struct {
+	collection *milvusapi.Collection
+	shards     []shardRoute
+	codebooks  []*codebookEntry
+	// latencies is shared by all the routes of the collection.
+	latencies *[readClassCount]latencyQuantile
+	// isComplete reports that the shards partition the hash space. Reads and writes require it.
+	isComplete bool
+}
+
+type shardRoute struct {
+	*seguepb.Shard
+	// nodes[:preferredCount] serve the shard; the others are loading it or draining.
+	nodes          []*queryNode
+	preferredCount int
+}
+
+// router holds the current routing table.
+type router struct {
+	table atomic.Pointer[routingTable]
+	// initialized is closed when the first routing has been applied.
+	initialized <-chan struct{}
+
+	mutex     sync.Mutex
+	nodes     *nodePool
+	codebooks *codebookCache
+	closed    bool
+}
+
+func newRouter(nodes *nodePool, codebooks *codebookCache) *router {
+	empty := &routingTable{replaced: make(chan struct{})}
+	r := &router{nodes: nodes, codebooks: codebooks, initialized: empty.replaced}
+	r.table.Store(empty)
+	return r
+}
+
+func (r *router) applyRouting(routing *seguepb.Routing) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.closed {
+		return
+	}
+	r.codebooks.retainActive(routing)
+	previous := r.table.Load()
+	table := &routingTable{source: routing, byName: map[string]*route{}, byID: map[uint64]*route{}, replaced: make(chan struct{})}
+	listedNodes := map[*queryNode]bool{}
+	for _, collection := range routing.GetCollections() {
+		collectionID := collection.GetCollection().GetId()
+		built := r.buildRoute(collection, previous.byID[collectionID])
+		table.byID[collectionID], table.byName[collection.GetName()] = built, built
+		for _, shard := range built.shards {
+			for _, node := range shard.nodes {
+				listedNodes[node] = true
+			}
+		}
+	}
+	for alias, collectionID := range routing.GetAliases() {
+		if target := table.byID[collectionID]; target != nil && table.byName[alias] == nil {
+			table.byName[alias] = target
+		}
+	}
+	r.nodes.retainNodes(listedNodes)
+	r.table.Store(table)
+	close(previous.replaced)
+}
+
+// buildRoute returns the route of collection. previous is nil for a new collection.
+func (r *router) buildRoute(collection *milvusapi.Collection, previous *route) *route {
+	record := collection.GetCollection()
+	built := &route{collection: collection, codebooks: r.codebooks.listActive(record), isComplete: coversHashSpace(record.GetShards())}
+	if previous != nil {
+		built.latencies = previous.latencies
+	} else {
+		built.latencies = new([readClassCount]latencyQuantile)
+	}
+	for index, shard := range record.GetShards() {
+		var addresses *seguepb.ShardRoute
+		if index < len(collection.GetShards()) {
+			addresses = collection.GetShards()[index]
+		}
+		target := shardRoute{Shard: shard, preferredCount: len(addresses.GetAddresses())}
+		for _, address := range slices.Concat(addresses.GetAddresses(), addresses.GetFallbackAddresses()) {
+			target.nodes = append(target.nodes, r.nodes.getNode(address))
+		}
+		// A coordinator that has lost contact with the replicas lists none, though they may still answer.
+		if len(target.nodes) == 0 && previous != nil && index < len(previous.shards) && previous.shards[index].GetId() == shard.GetId() {
+			target.nodes = previous.shards[index].nodes
+		}
+		built.shards = append(built.shards, target)
+	}
+	return built
+}
+
+func (r *router) closeRoutes() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.closed = true
+	r.codebooks.retainActive(nil)
+	r.nodes.closeNodes()
+}
+
+func (r *router) GetRouting() *seguepb.Routing { return r.table.Load().source }
+
+func (r *router) FindCollection(ctx context.Context, name string) (*milvusapi.Collection, error) {
+	var timeout <-chan time.Time
+	for {
+		table := r.table.Load()
+		if found := table.byName[name]; found != nil {
+			return found.collection, nil
+		}
+		if timeout == nil {
+			timeout = time.After(nameMissTimeout)
+		}
+		select {
+		case <-table.replaced:
+		case <-timeout:
+			return nil, milvusapi.NewError(milvusapi.ErrCollectionNotFound, "can't find collection %.255q", name)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// findRoute returns the newest route of a collection.
+func (r *router) findRoute(collection *milvusapi.Collection) (*route, error) {
+	found := r.table.Load().byID[collection.GetCollection().GetId()]
+	if found == nil {
+		return nil, milvusapi.NewError(milvusapi.ErrCollectionNotFound, "collection %q was dropped", collection.GetName())
+	}
+	if !found.isComplete {
+		return nil, newIncompleteError(collection)
+	}
+	return found, nil
+}
+
+func newIncompleteError(collection *milvusapi.Collection) error {
+	return milvusapi.NewError(milvusapi.ErrUnavailable, "the shards of collection %q do not partition the hash space", collection.GetName())
+}
+
+// hasSameShards reports whether both routes have the same shards at the same indexes.
+func (r *route) hasSameShards(other *route) bool {
+	return slices.EqualFunc(r.shards, other.shards, func(left, right shardRoute) bool { return left.GetId() == right.GetId() })
+}
+
+func coversHashSpace(shards []*seguepb.Shard) bool {
+	var end uint64
+	for _, shard := range shards {
+		if shard.GetRange().GetStart() != end || shard.GetRange().GetEnd() <= end {
+			return false
+		}
+		end = shard.GetRange().GetEnd()
+	}
+	return end == schema.HashSpace
+}
+
+// findShardIndex returns the index of the shard that owns key. The shards cover the hash space.
+func findShardIndex(shards []*seguepb.Shard, key []byte) int {
+	hash := schema.HashKey(key)
+	return sort.Search(len(shards), func(index int) bool { return hash < shards[index].GetRange().GetEnd() })
+}
