@@ -8,7 +8,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/schema"
 )
 
 // Table is the rows of one segment, or a prefix of the append-only unflushed rows.
@@ -61,10 +60,10 @@ func (x *Indexes) Retain(targets []IndexTarget) {
 // IndexTarget names a field, or a path in a field, that can have a scalar index.
 type IndexTarget struct{ source *reference }
 
-// GetKeyTarget returns the target of the primary key.
-func GetKeyTarget(collection *seguepb.Schema) IndexTarget {
+// GetFieldTarget returns the target of a scalar field of the collection.
+func GetFieldTarget(collection *seguepb.Schema, fieldID uint32) IndexTarget {
 	c := compiler{schema: collection}
-	return IndexTarget{c.compileReference(schema.FindPrimaryKey(collection).GetId(), nil)}
+	return IndexTarget{c.compileReference(fieldID, nil)}
 }
 
 // Equal reports whether both name the same field and path.

@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"math/bits"
+	"sync/atomic"
+)
+
+// deleteSet marks deleted rows. A copy of the struct is a snapshot, although it shares the slices:
+// each delete is numbered, and a copy ignores the numbers above its count. One goroutine may delete
+// through the original while others read copies. See journal/replica-views.md.
+type deleteSet struct {
+	bitmap []atomic.Uint64
+	// ordinals[row] is the count just after the row's delete, or 0 if no snapshot precedes it. It is
+	// written before the row's bit and read only after it.
+	ordinals []uint32
+	count    uint32
+}
+
+func newDeleteSet(capacity int) *deleteSet {
+	return &deleteSet{bitmap: make([]atomic.Uint64, (capacity+63)/64), ordinals: make([]uint32, capacity)}
+}
+
+// isMarked reports whether row is deleted in the newest state. It does not read count.
+func (d *deleteSet) isMarked(row uint32) bool { return d.bitmap[row/64].Load()>>(row%64)&1 != 0 }
+
+// isDeleted reports whether row was deleted when this copy was made.
+func (d *deleteSet) isDeleted(row uint32) bool { return d.isMarked(row) && d.ordinals[row] <= d.count }
+
+func (d *deleteSet) markDeleted(row uint32) {
+	if !d.isMarked(row) {
+		d.count++
+		d.ordinals[row] = d.count
+		d.bitmap[row/64].Or(1 << (row % 64))
+	}
+}
+
+// clone returns an independent set with every marked row. It may run concurrently with markDeleted.
+func (d *deleteSet) clone(capacity int) *deleteSet {
+	result := newDeleteSet(capacity)
+	for index := range d.bitmap {
+		word := d.bitmap[index].Load()
+		result.bitmap[index].Store(word)
+		result.count += uint32(bits.OnesCount64(word))
+	}
+	return result
+}
