@@ -1,0 +1,79 @@
+// Package emulator holds the infrastructure of a development cluster: an S3 object store with
+// adjustable conditions, an embedded etcd, a TCP balancer, and a relay that partitions nodes.
+package emulator
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// Conditions are the object store's run-time controls. The zero value is an unthrottled store.
+type Conditions struct {
+	// MiBPerSecond is shared by all clients and both directions; 0 is unlimited.
+	MiBPerSecond float64 `json:"mib_per_second"`
+	// The first byte of a response is delayed by a log-normal time with these percentiles.
+	LatencyP50Milliseconds float64 `json:"latency_p50_ms"`
+	LatencyP99Milliseconds float64 `json:"latency_p99_ms"`
+	// ErrorFraction of the requests get 503 SlowDown and are not applied.
+	ErrorFraction float64 `json:"error_fraction"`
+	// LostResponseFraction of the requests are applied, and their connection closes without a response.
+	LostResponseFraction float64 `json:"lost_response_fraction"`
+	// Outage closes the connection of every request without applying it.
+	Outage bool `json:"outage"`
+}
+
+// NewS3Conditions returns a store with the latency of S3 Standard and the given bandwidth.
+func NewS3Conditions(mibPerSecond float64) Conditions {
+	return Conditions{MiBPerSecond: mibPerSecond, LatencyP50Milliseconds: 15, LatencyP99Milliseconds: 120}
+}
+
+// Validate returns an error that names the first value outside its range.
+func (c Conditions) Validate() error {
+	switch {
+	case !(c.MiBPerSecond >= 0):
+		return fmt.Errorf("mib_per_second is %g, expected at least 0", c.MiBPerSecond)
+	case !(c.LatencyP50Milliseconds >= 0 && c.LatencyP99Milliseconds >= c.LatencyP50Milliseconds):
+		return fmt.Errorf("latency p50 is %g ms and p99 is %g ms, expected 0 <= p50 <= p99", c.LatencyP50Milliseconds, c.LatencyP99Milliseconds)
+	case c.LatencyP50Milliseconds == 0 && c.LatencyP99Milliseconds > 0:
+		return fmt.Errorf("latency p50 is 0, expected a positive value when p99 is %g ms", c.LatencyP99Milliseconds)
+	case !(c.ErrorFraction >= 0 && c.ErrorFraction <= 1):
+		return fmt.Errorf("error_fraction is %g, expected a value in [0, 1]", c.ErrorFraction)
+	case !(c.LostResponseFraction >= 0 && c.LostResponseFraction <= 1):
+		return fmt.Errorf("lost_response_fraction is %g, expected a value in [0, 1]", c.LostResponseFraction)
+	}
+	return nil
+}
+
+// normalP99 is the 99th percentile of the standard normal distribution.
+const normalP99 = 2.3263
+
+// getLatency maps a standard normal value to a first-byte latency.
+func (c Conditions) getLatency(normal float64) time.Duration {
+	if c.LatencyP50Milliseconds == 0 {
+		return 0
+	}
+	deviation := math.Log(c.LatencyP99Milliseconds/c.LatencyP50Milliseconds) / normalP99
+	return time.Duration(c.LatencyP50Milliseconds * math.Exp(deviation*normal) * float64(time.Millisecond))
+}
+
+func drawWithProbability(probability float64) bool { return rand.Float64() < probability }
+
+// Counters are totals since the store's process started.
+type Counters struct {
+	GetCount          uint64 `json:"get_count"`
+	PutCount          uint64 `json:"put_count"`
+	DeleteCount       uint64 `json:"delete_count"`
+	ListCount         uint64 `json:"list_count"`
+	ErrorCount        uint64 `json:"error_count"`
+	LostResponseCount uint64 `json:"lost_response_count"`
+	ReceivedBytes     uint64 `json:"received_bytes"`
+	SentBytes         uint64 `json:"sent_bytes"`
+}
+
+// StoreStatus is the response of the store's control endpoint.
+type StoreStatus struct {
+	Conditions Conditions `json:"conditions"`
+	Counters   Counters   `json:"counters"`
+}

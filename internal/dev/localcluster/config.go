@@ -1,0 +1,152 @@
+// Package localcluster runs a Segue cluster on one host, with a detached process for each node. All
+// state is in DIR/cluster.json, so any number of processes may operate on one cluster.
+package localcluster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"github.com/segue-db/segue/internal/dev/emulator"
+)
+
+// The server roles.
+const (
+	RoleCoordinator = "coordinator"
+	RoleProxy       = "proxy"
+	RoleQuery       = "query"
+	RoleData        = "data"
+	RoleIndex       = "index"
+	RoleStream      = "stream"
+)
+
+// The services around the servers. Each name is an ID for the methods that take a node ID.
+const (
+	ServiceStore    = "store"
+	ServiceEtcd     = "etcd"
+	ServiceBalancer = "balancer"
+	ServiceRelay    = "relay"
+)
+
+// AllRoles is the key of Config.ServerFlags that applies to every role.
+const AllRoles = "all"
+
+// The generations between which Upgrade and Rollback move a cluster.
+const (
+	OldGeneration = 1
+	NewGeneration = 2
+)
+
+type release struct {
+	binary string
+	roles  []string
+}
+
+var releases = map[uint32]release{
+	OldGeneration: {"segue-gen1", []string{RoleCoordinator, RoleProxy, RoleQuery, RoleData, RoleIndex}},
+	NewGeneration: {"segue", []string{RoleCoordinator, RoleProxy, RoleQuery, RoleData, RoleStream}},
+}
+
+func checkRole(role string, generation uint32) error {
+	if _, known := releases[generation]; !known {
+		return fmt.Errorf("generation is %d, expected one of %v", generation, slices.Sorted(maps.Keys(releases)))
+	}
+	if roles := releases[generation].roles; !slices.Contains(roles, role) {
+		return fmt.Errorf("generation %d has no role %q; its roles are %v", generation, role, roles)
+	}
+	return nil
+}
+
+// Config describes a cluster. A zero field selects its default.
+type Config struct {
+	// Generation is the generation that new nodes run. Default 2.
+	Generation uint32 `json:"generation"`
+	// Defaults: 2 nodes of each role; half as many index and stream nodes as data nodes, at least 1 and 2.
+	CoordinatorCount int `json:"coordinator_count"`
+	ProxyCount       int `json:"proxy_count"`
+	QueryNodeCount   int `json:"query_node_count"`
+	DataNodeCount    int `json:"data_node_count"`
+	IndexNodeCount   int `json:"index_node_count"`
+	StreamNodeCount  int `json:"stream_node_count"`
+	// ReplicaCount defaults to 2, or to 1 with one query node.
+	ReplicaCount int `json:"replica_count"`
+	// LogCount defaults to the servers' default.
+	LogCount int `json:"log_count,omitempty"`
+	// BasePort is the stable endpoint, and the first of the cluster's ports. Default 19530.
+	BasePort int `json:"base_port"`
+	// BinDirectory holds segue and segue-gen1. Default: the directory of DevBinary.
+	BinDirectory string `json:"bin_directory"`
+	// DevBinary is segue-dev, which runs the services. Default: this executable, so tests must set it.
+	DevBinary string `json:"dev_binary"`
+	// Relayed starts every node behind the relay, so that PartitionNode needs no restart.
+	Relayed bool `json:"relayed,omitempty"`
+	// ServerFlags are extra arguments, by role or under AllRoles.
+	ServerFlags map[string][]string `json:"server_flags,omitempty"`
+	// Environment holds extra NAME=VALUE entries for the servers.
+	Environment []string            `json:"environment,omitempty"`
+	Store       emulator.Conditions `json:"store"`
+}
+
+func (c *Config) applyDefaults() (err error) {
+	c.Generation = cmp.Or(c.Generation, NewGeneration)
+	c.CoordinatorCount, c.ProxyCount = cmp.Or(c.CoordinatorCount, 2), cmp.Or(c.ProxyCount, 2)
+	c.QueryNodeCount, c.DataNodeCount = cmp.Or(c.QueryNodeCount, 2), cmp.Or(c.DataNodeCount, 2)
+	c.IndexNodeCount = cmp.Or(c.IndexNodeCount, max(1, c.DataNodeCount/2))
+	c.StreamNodeCount = cmp.Or(c.StreamNodeCount, max(2, c.DataNodeCount/2))
+	c.ReplicaCount = cmp.Or(c.ReplicaCount, min(2, c.QueryNodeCount))
+	c.BasePort = cmp.Or(c.BasePort, 19530)
+	if c.DevBinary == "" {
+		if c.DevBinary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if c.DevBinary, err = filepath.Abs(c.DevBinary); err != nil {
+		return err
+	}
+	c.BinDirectory, err = filepath.Abs(cmp.Or(c.BinDirectory, filepath.Dir(c.DevBinary)))
+	return err
+}
+
+func (c *Config) validate() error {
+	if err := checkRole(RoleQuery, c.Generation); err != nil {
+		return err
+	}
+	nodeCount := 0
+	for role, count := range c.getNodeCounts() {
+		if count < 1 {
+			return fmt.Errorf("the number of %s nodes is %d, expected at least 1", role, count)
+		}
+		nodeCount += count
+	}
+	if c.ReplicaCount < 1 || c.ReplicaCount > c.QueryNodeCount {
+		return fmt.Errorf("the replica count is %d, expected 1 to %d (the number of query nodes)", c.ReplicaCount, c.QueryNodeCount)
+	}
+	if maxBasePort := 65536 - getPortCount(nodeCount); c.BasePort < 1024 || c.BasePort > maxBasePort {
+		return fmt.Errorf("the base port is %d, expected 1024 to %d", c.BasePort, maxBasePort)
+	}
+	for role := range c.ServerFlags {
+		if _, known := c.getNodeCounts()[role]; !known && role != AllRoles {
+			return fmt.Errorf("server flags name the unknown role %q", role)
+		}
+	}
+	return c.Store.Validate()
+}
+
+func (c *Config) getNodeCounts() map[string]int {
+	return map[string]int{
+		RoleCoordinator: c.CoordinatorCount, RoleProxy: c.ProxyCount, RoleQuery: c.QueryNodeCount,
+		RoleData: c.DataNodeCount, RoleIndex: c.IndexNodeCount, RoleStream: c.StreamNodeCount,
+	}
+}
+
+// getCoreCount returns GOMAXPROCS for a role: the host's cores divided among the role's nodes, within
+// [2, 8]. A Go runtime sized for the whole host in each of hundreds of processes wastes memory and CPU.
+func (c *Config) getCoreCount(role string) int {
+	cores := runtime.NumCPU()
+	share := (cores + c.getNodeCounts()[role] - 1) / c.getNodeCounts()[role]
+	return min(max(share, 2), 8, cores)
+}
