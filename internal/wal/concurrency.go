@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // batcher shares executions of a function between callers. Each caller gets the result of an
@@ -89,6 +91,21 @@ func runHedged[T any](ctx context.Context, delay time.Duration, primary, seconda
 		}
 	}
 	return value, err
+}
+
+// runParallel calls function for each index below count, and returns the first error.
+func runParallel(ctx context.Context, count int, function func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readConcurrency)
+	for i := range count {
+		group.Go(func() error { return function(ctx, i) })
+	}
+	return group.Wait()
+}
+
+// runAll calls the functions in parallel, and returns the first error.
+func runAll(ctx context.Context, functions ...func(context.Context) error) error {
+	return runParallel(ctx, len(functions), func(ctx context.Context, i int) error { return functions[i](ctx) })
 }
 
 // sleepFor returns after duration or when wake is ready, and reports whether ctx is still active.

@@ -164,6 +164,10 @@ func (f *feed) runStreams(ctx context.Context) {
 		streamCtx, cancel := context.WithCancel(ctx)
 		f.restartStream = cancel
 		consumers := slices.Clone(f.subscribers)
+		if from != 0 {
+			// Without a stream, the subscribers read up to the known end themselves.
+			from = f.knownEnd
+		}
 		f.mutex.Unlock()
 
 		route := f.log.route.Load()

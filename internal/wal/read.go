@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
@@ -131,16 +129,6 @@ func (b bucketLog) readSections(ctx context.Context, selector *seguepb.LogSelect
 		batch.Records = append(batch.Records, sectionRecords...)
 	}
 	return batch, err
-}
-
-// runParallel calls function for each index below count, and returns the first error.
-func runParallel(ctx context.Context, count int, function func(ctx context.Context, index int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readConcurrency)
-	for i := range count {
-		group.Go(func() error { return function(ctx, i) })
-	}
-	return group.Wait()
 }
 
 func isSelected(selector *seguepb.LogSelector, collectionID uint64, hashRange *seguepb.HashRange) bool {

@@ -1,0 +1,85 @@
+package wal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+const (
+	// tailChunkOverheadBytes approximates the memory of a tailChunk without its records.
+	tailChunkOverheadBytes = 64
+	// flushedRetention keeps a flushed chunk in memory for followers that are behind.
+	flushedRetention = 5 * time.Second
+	// One batch spans at most tailBatchChunkCount chunks, and exceeds tailBatchBytes by less than one.
+	tailBatchChunkCount = 1024
+	tailBatchBytes      = 4 << 20
+)
+
+// selectorSet groups selectors by collection ID.
+type selectorSet map[uint64][]*seguepb.LogSelector
+
+func groupSelectors(selectors ...*seguepb.LogSelector) selectorSet {
+	set := selectorSet{}
+	for _, selector := range selectors {
+		set[selector.GetCollectionId()] = append(set[selector.GetCollectionId()], selector)
+	}
+	return set
+}
+
+type tailChunk struct {
+	// records is immutable, and in position order.
+	records     []*seguepb.LogRecord
+	byteCount   int
+	committedAt time.Duration
+}
+
+// tail holds the most recent committed chunks: chunks[i] is at sequence start+i.
+type tail struct {
+	start     uint64
+	chunks    []tailChunk
+	byteCount int
+}
+
+func (t *tail) getEnd() uint64 { return t.start + uint64(len(t.chunks)) }
+
+// addChunk appends a chunk, and evicts older ones while the tail exceeds limitBytes.
+func (t *tail) addChunk(records []*seguepb.LogRecord, now time.Duration, limitBytes int) {
+	added := tailChunk{records, tailChunkOverheadBytes + getRecordsSize(records), now}
+	t.chunks = append(t.chunks, added)
+	t.byteCount += added.byteCount
+	for t.byteCount > limitBytes && len(t.chunks) > 1 {
+		t.evictFirst()
+	}
+}
+
+func (t *tail) evictFlushed(firstUnflushed uint64, now time.Duration) {
+	for len(t.chunks) > 0 && t.start < firstUnflushed && now-t.chunks[0].committedAt > flushedRetention {
+		t.evictFirst()
+	}
+}
+
+func (t *tail) evictFirst() {
+	t.byteCount -= t.chunks[0].byteCount
+	t.chunks[0] = tailChunk{}
+	t.chunks = t.chunks[1:]
+	t.start++
+}
+
+func (t *tail) readRecords(selectors selectorSet, from, end uint64) *seguepb.LogBatch {
+	from = min(max(from, t.start), t.getEnd())
+	end = min(end, t.getEnd(), from+tailBatchChunkCount)
+	batch := &seguepb.LogBatch{FromSequence: from, EndSequence: from}
+	for byteCount := 0; batch.EndSequence < end && byteCount < tailBatchBytes; batch.EndSequence++ {
+		for _, record := range t.chunks[batch.EndSequence-t.start].records {
+			if slices.ContainsFunc(selectors[record.CollectionId], func(selector *seguepb.LogSelector) bool {
+				return isSelected(selector, record.CollectionId, record.Range)
+			}) {
+				batch.Records = append(batch.Records, record)
+				byteCount += recordOverheadBytes + len(record.Data)
+			}
+		}
+	}
+	return batch
+}
