@@ -1208,6 +1208,7 @@ type Snapshot struct {
 	Collection    *CollectionRecord `protobuf:"bytes,3,opt,name=collection,proto3" json:"collection,omitempty"`
 	CreatedUnixMs int64             `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	Complete      bool              `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	SizeBytes     uint64            `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1276,13 @@ func (x *Snapshot) GetComplete() bool {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *Snapshot) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
 }
 
 // A counter that never decreases: a log's trim point or the automatic ID allocator.
@@ -1446,7 +1454,7 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x11flushed_row_count\x18\x14 \x01(\x04R\x0fflushedRowCount\x1aR\n" +
 	"\x0eSnapshotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.segue.ShardContentsR\x05value:\x028\x01\"\xc0\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.segue.ShardContentsR\x05value:\x028\x01\"\xdf\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x0fcollection_name\x18\x02 \x01(\tR\x0ecollectionName\x127\n" +
@@ -1454,7 +1462,9 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"collection\x18\x03 \x01(\v2\x17.segue.CollectionRecordR\n" +
 	"collection\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12\x1a\n" +
-	"\bcomplete\x18\x05 \x01(\bR\bcomplete\"R\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\"R\n" +
 	"\rCounterRecord\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value*\x85\x01\n" +

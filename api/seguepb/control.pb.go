@@ -1287,6 +1287,199 @@ func (x *CollectionState) GetCompacting() bool {
 	return false
 }
 
+// The leading coordinator's decisions. It keeps them in etcd for its successor.
+type Assignment struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds []string               `protobuf:"bytes,1,rep,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	Shards  []*ShardAssignment     `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Node IDs, indexed by log number.
+	LogOwners     []string       `protobuf:"bytes,3,rep,name=log_owners,json=logOwners,proto3" json:"log_owners,omitempty"`
+	Drains        []*DrainRecord `protobuf:"bytes,4,rep,name=drains,proto3" json:"drains,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_seguepb_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Assignment) GetNodeIds() []string {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *Assignment) GetShards() []*ShardAssignment {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Assignment) GetLogOwners() []string {
+	if x != nil {
+		return x.LogOwners
+	}
+	return nil
+}
+
+func (x *Assignment) GetDrains() []*DrainRecord {
+	if x != nil {
+		return x.Drains
+	}
+	return nil
+}
+
+type ShardAssignment struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// Possibly the parent of a split, which the collection's record no longer lists.
+	Shard *Shard `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Indexes into Assignment.node_ids.
+	NodeIndexes   []uint32 `protobuf:"varint,3,rep,packed,name=node_indexes,json=nodeIndexes,proto3" json:"node_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardAssignment) Reset() {
+	*x = ShardAssignment{}
+	mi := &file_seguepb_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardAssignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardAssignment) ProtoMessage() {}
+
+func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
+func (*ShardAssignment) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ShardAssignment) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *ShardAssignment) GetShard() *Shard {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *ShardAssignment) GetNodeIndexes() []uint32 {
+	if x != nil {
+		return x.NodeIndexes
+	}
+	return nil
+}
+
+// The drain request or permit of one process.
+type DrainRecord struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Registration      *NodeRegistration      `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	OperatorRequested bool                   `protobuf:"varint,2,opt,name=operator_requested,json=operatorRequested,proto3" json:"operator_requested,omitempty"`
+	Permitted         bool                   `protobuf:"varint,3,opt,name=permitted,proto3" json:"permitted,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *DrainRecord) Reset() {
+	*x = DrainRecord{}
+	mi := &file_seguepb_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainRecord) ProtoMessage() {}
+
+func (x *DrainRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
+func (*DrainRecord) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DrainRecord) GetRegistration() *NodeRegistration {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
+func (x *DrainRecord) GetOperatorRequested() bool {
+	if x != nil {
+		return x.OperatorRequested
+	}
+	return false
+}
+
+func (x *DrainRecord) GetPermitted() bool {
+	if x != nil {
+		return x.Permitted
+	}
+	return false
+}
+
 var File_seguepb_control_proto protoreflect.FileDescriptor
 
 const file_seguepb_control_proto_rawDesc = "" +
@@ -1424,7 +1617,22 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x17pending_index_row_count\x18\x02 \x01(\x04R\x14pendingIndexRowCount\x12\x1e\n" +
 	"\n" +
 	"compacting\x18\x03 \x01(\bR\n" +
-	"compacting2\xe6\x04\n" +
+	"compacting\"\xa2\x01\n" +
+	"\n" +
+	"Assignment\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\tR\anodeIds\x12.\n" +
+	"\x06shards\x18\x02 \x03(\v2\x16.segue.ShardAssignmentR\x06shards\x12\x1d\n" +
+	"\n" +
+	"log_owners\x18\x03 \x03(\tR\tlogOwners\x12*\n" +
+	"\x06drains\x18\x04 \x03(\v2\x12.segue.DrainRecordR\x06drains\"}\n" +
+	"\x0fShardAssignment\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\"\n" +
+	"\x05shard\x18\x02 \x01(\v2\f.segue.ShardR\x05shard\x12!\n" +
+	"\fnode_indexes\x18\x03 \x03(\rR\vnodeIndexes\"\x97\x01\n" +
+	"\vDrainRecord\x12;\n" +
+	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
+	"\x12operator_requested\x18\x02 \x01(\bR\x11operatorRequested\x12\x1c\n" +
+	"\tpermitted\x18\x03 \x01(\bR\tpermitted2\xe6\x04\n" +
 	"\vCoordinator\x123\n" +
 	"\x04Sync\x12\x11.segue.NodeReport\x1a\x14.segue.NodeDirective(\x010\x01\x12<\n" +
 	"\rAcquireBudget\x12\x14.segue.BudgetRequest\x1a\x15.segue.BudgetResponse\x12H\n" +
@@ -1448,7 +1656,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 	return file_seguepb_control_proto_rawDescData
 }
 
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_seguepb_control_proto_goTypes = []any{
 	(*VersionRange)(nil),            // 0: segue.VersionRange
 	(*NodeRegistration)(nil),        // 1: segue.NodeRegistration
@@ -1468,70 +1676,78 @@ var file_seguepb_control_proto_goTypes = []any{
 	(*CatalogChange)(nil),           // 15: segue.CatalogChange
 	(*CollectionRequest)(nil),       // 16: segue.CollectionRequest
 	(*CollectionState)(nil),         // 17: segue.CollectionState
-	nil,                             // 18: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 19: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 20: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 21: segue.Routing.AliasesEntry
-	nil,                             // 22: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 23: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 24: segue.AlterCollectionRequest.MetricsEntry
-	(*LogReport)(nil),               // 25: segue.LogReport
-	(*ClusterRecord)(nil),           // 26: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 27: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 28: segue.CollectionRecord
-	(*Manifest)(nil),                // 29: segue.Manifest
-	(*Schema)(nil),                  // 30: segue.Schema
-	(*Segment)(nil),                 // 31: segue.Segment
-	(Metric)(0),                     // 32: segue.Metric
+	(*Assignment)(nil),              // 18: segue.Assignment
+	(*ShardAssignment)(nil),         // 19: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 20: segue.DrainRecord
+	nil,                             // 21: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 22: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 23: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 24: segue.Routing.AliasesEntry
+	nil,                             // 25: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 26: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 27: segue.AlterCollectionRequest.MetricsEntry
+	(*LogReport)(nil),               // 28: segue.LogReport
+	(*ClusterRecord)(nil),           // 29: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 30: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 31: segue.CollectionRecord
+	(*Manifest)(nil),                // 32: segue.Manifest
+	(*Schema)(nil),                  // 33: segue.Schema
+	(*Segment)(nil),                 // 34: segue.Segment
+	(*Shard)(nil),                   // 35: segue.Shard
+	(Metric)(0),                     // 36: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
-	18, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	19, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	21, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	22, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	1,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	3,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	25, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
-	20, // 5: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	26, // 6: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	27, // 7: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	28, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
+	23, // 5: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	29, // 6: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	30, // 7: segue.NodeDirective.logs:type_name -> segue.LogAssignment
 	5,  // 8: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
 	6,  // 9: segue.NodeDirective.routing:type_name -> segue.Routing
-	28, // 10: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	29, // 11: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	31, // 10: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	32, // 11: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
 	7,  // 12: segue.Routing.collections:type_name -> segue.CollectionRoute
-	21, // 13: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	28, // 14: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	24, // 13: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	31, // 14: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
 	8,  // 15: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	30, // 16: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	22, // 17: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	23, // 18: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	24, // 19: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	31, // 20: segue.CollectionState.segments:type_name -> segue.Segment
-	0,  // 21: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	0,  // 22: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	32, // 23: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	2,  // 24: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	9,  // 25: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	11, // 26: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	12, // 27: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	13, // 28: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	14, // 29: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	16, // 30: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	16, // 31: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	16, // 32: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	4,  // 33: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	10, // 34: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	15, // 35: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	15, // 36: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	15, // 37: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	15, // 38: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	17, // 39: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	17, // 40: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	17, // 41: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	33, // [33:42] is the sub-list for method output_type
-	24, // [24:33] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	33, // 16: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	25, // 17: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	26, // 18: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	27, // 19: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	34, // 20: segue.CollectionState.segments:type_name -> segue.Segment
+	19, // 21: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	20, // 22: segue.Assignment.drains:type_name -> segue.DrainRecord
+	35, // 23: segue.ShardAssignment.shard:type_name -> segue.Shard
+	1,  // 24: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	0,  // 25: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	0,  // 26: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	36, // 27: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	2,  // 28: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	9,  // 29: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	11, // 30: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	12, // 31: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	13, // 32: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	14, // 33: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	16, // 34: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	16, // 35: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	16, // 36: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	4,  // 37: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	10, // 38: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	15, // 39: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	15, // 40: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	15, // 41: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	15, // 42: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	17, // 43: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	17, // 44: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	17, // 45: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	37, // [37:46] is the sub-list for method output_type
+	28, // [28:37] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -1548,7 +1764,7 @@ func file_seguepb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -186,6 +186,9 @@ func (p *planner) planCodebooks() {
 			for shardID, manifest := range p.Manifests {
 				revisions[codebookID][shardID] = manifest.GetHeader().GetRevision()
 			}
+			// A task may have started with the codebook after Tasks was copied. The next input has that task.
+			p.plan.Pending = true
+			continue
 		}
 		isPinned := false
 		for shardID, revision := range revisions[codebookID] {

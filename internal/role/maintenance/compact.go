@@ -1,0 +1,120 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/compaction"
+	"github.com/segue-db/segue/internal/node"
+)
+
+// conversionSlotDivisor gives conversion a quarter of the slots even while other work waits.
+const conversionSlotDivisor = 4
+
+type candidate struct {
+	shard *shardState
+	task  *compaction.Task
+	// rank is the number of the shard's tasks that run or come first. It interleaves the shards.
+	rank int
+}
+
+func (m *Manager) scheduleCompactionsLocked() {
+	slotCount, freeCount := m.pool.countBackgroundSlots()
+	var candidates []candidate
+	conversionCount := 0
+	for _, collection := range m.collections {
+		for _, attempt := range collection.attempts {
+			if attempt.task.GetConversion() {
+				conversionCount++
+				if m.cluster.GetConversionPaused() {
+					attempt.cancel(errCancelled)
+				}
+			}
+		}
+		for _, shard := range collection.shards {
+			if freeCount <= 0 || collection.training.running || shard.manual != shard.options.manual {
+				continue
+			}
+			for index, task := range shard.planned {
+				if index < freeCount || task.Trigger == compaction.TriggerConversion {
+					candidates = append(candidates, candidate{shard, task, len(shard.running) + index})
+				}
+			}
+		}
+	}
+	slices.SortFunc(candidates, func(left, right candidate) int {
+		return cmp.Or(cmp.Compare(left.task.Trigger, right.task.Trigger), cmp.Compare(left.rank, right.rank))
+	})
+	if first := slices.IndexFunc(candidates, func(c candidate) bool { return c.task.Trigger == compaction.TriggerConversion }); first > 0 {
+		end := min(first+max(max(slotCount/conversionSlotDivisor, 1)-conversionCount, 0), len(candidates))
+		candidates = slices.Concat(candidates[first:end], candidates[:first], candidates[end:])
+	}
+	for _, candidate := range candidates {
+		if freeCount <= 0 {
+			return
+		}
+		request := workerRequest{capability: getCapability(candidate.task), inputs: candidate.task.Inputs, lastResortID: candidate.shard.failedNodeID}
+		if worker := m.pool.selectWorker(request); worker != nil {
+			m.startCompactionLocked(candidate.shard, worker, candidate.task)
+			freeCount--
+		}
+	}
+}
+
+func getCapability(task *compaction.Task) string {
+	if task.Reassigns {
+		return node.CapabilityIndex
+	}
+	return node.CapabilityCompact
+}
+
+func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeRegistration, planned *compaction.Task) {
+	isPlanned := func(task *compaction.Task) bool { return task == planned }
+	shard.planned, shard.running = slices.DeleteFunc(shard.planned, isPlanned), append(shard.running, planned)
+	task := &seguepb.Task{
+		Inputs: planned.Inputs, TargetSegmentBytes: planned.TargetSegmentBytes, Conversion: planned.Trigger == compaction.TriggerConversion,
+		Operation: &seguepb.Task_Rewrite{Rewrite: &seguepb.RewriteTask{}},
+	}
+	if planned.MergeTombstones != nil {
+		task.Operation = &seguepb.Task_MergeTombstones{MergeTombstones: planned.MergeTombstones}
+	}
+	startTime := time.Now()
+	m.startAttemptLocked(shard.collection, shard, worker, task, func(ctx context.Context, result *seguepb.TaskResult) error {
+		m.prefetchResult(ctx, task, result)
+		return m.commitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
+			return compaction.CommitTask(manifest, planned, result, task.GetAttemptId())
+		})
+	}, func(err error) {
+		shard.running, shard.isStale = slices.DeleteFunc(shard.running, isPlanned), true
+		if err == nil {
+			shard.manual = shard.manual && planned.Trigger != compaction.TriggerManual
+			m.logger.Info("compaction committed", "collection", shard.collection.id, "shard", task.GetShard().GetId(), "trigger", planned.Trigger.String(),
+				"input_count", len(planned.ListInputIDs()), "node", worker.GetId(), "duration", time.Since(startTime))
+		} else if !isTransient(err) {
+			for _, inputID := range listSuspectInputs(planned, err) {
+				shard.failures[inputID] = cmp.Or(shard.failures[inputID], &backoff{})
+				shard.failures[inputID].record(err)
+			}
+		}
+	})
+}
+
+// listSuspectInputs returns the inputs that err names a file of, or else all inputs.
+func listSuspectInputs(task *compaction.Task, err error) (inputIDs []string) {
+	for _, segment := range task.Inputs.GetSegments() {
+		if task.MergeTombstones == nil && slices.ContainsFunc(catalog.ListSegmentFiles(segment), func(file *seguepb.FileReference) bool {
+			return strings.Contains(err.Error(), file.GetKey())
+		}) {
+			inputIDs = append(inputIDs, segment.GetId())
+		}
+	}
+	if len(inputIDs) == 0 {
+		return task.ListInputIDs()
+	}
+	return inputIDs
+}

@@ -1,0 +1,169 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/compaction"
+	"github.com/segue-db/segue/internal/node"
+)
+
+const (
+	maxAdvanceCount = 32
+	// idleIntervalPerShard limits the swaps of all idle shards together to 5 per second.
+	idleIntervalPerShard = 200 * time.Millisecond
+	// maxLogBacklog is the unflushed volume of one log, in multiples of FlushBytes, above which its
+	// larger shards are flushed early.
+	maxLogBacklog = 6
+)
+
+type flushState struct {
+	running bool
+	backoff backoff
+	// requiredSequence is the highest read index that a caller has waited for.
+	requiredSequence uint64
+	// changeTime is when the flush sequence last changed. dirtyTime is when the shard was first seen
+	// with possible records after that, or zero.
+	changeTime, dirtyTime time.Time
+}
+
+type plannedFlush struct {
+	shard       *shardState
+	endSequence uint64
+}
+
+func (m *Manager) scheduleFlushesLocked(now time.Time) {
+	urgentBytes := make([]uint64, len(m.logs))
+	for log, state := range m.logs {
+		urgentBytes[log] = m.getUrgentBytes(state.report)
+	}
+	var flushes []plannedFlush
+	for _, collection := range m.collections {
+		for _, shard := range collection.shards {
+			if shard.flush.running || shard.flush.backoff.isWaiting(now) || shard.Manifest.GetSealed() {
+				continue
+			}
+			log := shard.Shard.Shard.GetLog()
+			input := compaction.FlushInput{
+				FlushSequence: shard.getFlushSequence(), TrimPoint: m.logs[log].trimPoint, Log: m.logs[log].report, State: shard.logState,
+				RequiredSequence: max(shard.flush.requiredSequence, m.getConversionSequenceLocked(log, now)),
+				IdleAge:          now.Sub(shard.flush.changeTime),
+				Urgent:           collection.training.needsFlush || shard.logState.GetUnflushedBytes() >= urgentBytes[log],
+				FlushBytes:       m.config.FlushBytes, FlushInterval: m.config.FlushInterval,
+				IdleInterval: max(m.config.FlushInterval, time.Duration(m.shardCount)*idleIntervalPerShard),
+			}
+			if input.IsIdle() || input.Log.GetEndSequence() <= input.FlushSequence {
+				shard.flush.dirtyTime = time.Time{}
+			} else {
+				shard.flush.dirtyTime = cmp.Or(shard.flush.dirtyTime, now)
+				input.Age = now.Sub(shard.flush.dirtyTime)
+			}
+			switch action, endSequence := compaction.PlanFlush(input); {
+			case action == compaction.FlushRecords:
+				flushes = append(flushes, plannedFlush{shard, endSequence})
+			case action == compaction.FlushAdvance && m.advanceCount < maxAdvanceCount:
+				m.startAdvanceLocked(shard, endSequence)
+			}
+		}
+	}
+	slices.SortFunc(flushes, func(left, right plannedFlush) int {
+		return left.shard.flush.changeTime.Compare(right.shard.flush.changeTime)
+	})
+	for _, flush := range flushes {
+		// The log's owner has the records in memory.
+		worker := m.pool.selectWorker(workerRequest{
+			capability: node.CapabilityFlush, preferredID: m.host.GetLogOwner(flush.shard.Shard.Shard.GetLog()), lastResortID: flush.shard.failedNodeID,
+		})
+		if worker == nil {
+			return
+		}
+		m.startFlushLocked(flush.shard, worker, flush.endSequence)
+	}
+}
+
+// getUrgentBytes returns the unflushed volume at which a shard of the log is flushed. It is below
+// FlushBytes while the log's shards together hold too much.
+func (m *Manager) getUrgentBytes(report *seguepb.LogReport) uint64 {
+	var totalBytes uint64
+	for _, shard := range report.GetShards() {
+		totalBytes += shard.GetUnflushedBytes()
+	}
+	if totalBytes > 0 && (report.GetBackpressure() || totalBytes >= maxLogBacklog*m.config.FlushBytes) {
+		return max(totalBytes/uint64(len(report.GetShards())), 1)
+	}
+	return m.config.FlushBytes
+}
+
+func (m *Manager) startAdvanceLocked(shard *shardState, endSequence uint64) {
+	shard.flush.running = true
+	m.advanceCount++
+	collectionID, shardID := shard.collection.id, shard.Shard.Shard.GetId()
+	m.startJob(func() error {
+		return m.updateManifest(m.ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error {
+			if manifest.GetSealed() || manifest.GetContents().GetFlushSequence() >= endSequence {
+				return catalog.ErrUnchanged
+			}
+			manifest.Contents = cmp.Or(manifest.GetContents(), &seguepb.ShardContents{})
+			manifest.Contents.FlushSequence = endSequence
+			return nil
+		})
+	}, func(err error) {
+		m.advanceCount--
+		shard.flush.running = false
+		shard.flush.backoff.record(err)
+	})
+}
+
+func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegistration, endSequence uint64) {
+	shard.flush.running = true
+	fromSequence := shard.getFlushSequence()
+	task := &seguepb.Task{
+		Inputs:             &seguepb.ShardContents{FlushSequence: fromSequence},
+		TargetSegmentBytes: m.config.SegmentBytes,
+		Operation:          &seguepb.Task_Flush{Flush: &seguepb.FlushTask{EndSequence: endSequence}},
+	}
+	m.startAttemptLocked(shard.collection, shard, worker, task, func(ctx context.Context, result *seguepb.TaskResult) error {
+		return m.commitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
+			return compaction.CommitFlush(manifest, fromSequence, endSequence, result, task.GetAttemptId())
+		})
+	}, func(err error) {
+		shard.flush.running = false
+		shard.flush.backoff.recordOutcome(err)
+	})
+}
+
+// flushCollection returns when every write acknowledged before the call is in a segment.
+func (m *Manager) flushCollection(ctx context.Context, collectionID uint64) error {
+	readIndexes := map[uint32]uint64{}
+	err := m.waitForCollection(ctx, collectionID, func(collection *collectionState) bool {
+		for _, shard := range collection.record.GetShards() {
+			readIndexes[shard.GetLog()] = 0
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for log := range readIndexes {
+		if readIndexes[log], err = m.logClient.ReadIndex(ctx, log); err != nil {
+			return err
+		}
+	}
+	// A split may replace shards meanwhile. The children keep the log.
+	return m.waitForCollection(ctx, collectionID, func(collection *collectionState) bool {
+		isFlushed := true
+		for _, shard := range collection.shards {
+			readIndex := readIndexes[shard.Shard.Shard.GetLog()]
+			isFlushed = isFlushed && shard.getFlushSequence() >= readIndex
+			if shard.flush.requiredSequence < readIndex {
+				shard.flush.requiredSequence = readIndex
+				node.Notify(m.wake)
+			}
+		}
+		return isFlushed
+	})
+}
