@@ -42,9 +42,11 @@ type Node struct {
 	Capabilities []string
 	Reads        VersionSet
 	// Live is false for a node that has stopped or is unreachable.
-	Live   bool
-	Ready  bool
-	Leader bool
+	Live bool
+	// Reconnecting marks a node that is not live and is expected to connect within moments.
+	Reconnecting bool
+	Ready        bool
+	Leader       bool
 	// DrainRequested is set from the request until the process exits.
 	DrainRequested bool
 	// Permitted is set from the grant of a drain permit until the next process with this ID connects.

@@ -189,7 +189,7 @@ func (p *replicaPlanner) replaceUnusableReplica(shard *shardPlan) {
 	if len(shard.holders) == 0 {
 		return
 	}
-	if !slices.ContainsFunc(shard.holders, func(node *queryNode) bool { return node.Live }) {
+	if !slices.ContainsFunc(shard.holders, func(node *queryNode) bool { return node.Live || node.Reconnecting }) {
 		if target := p.findTarget(shard); target != nil {
 			shard.holders = append(shard.holders, target)
 			target.load += shard.weight

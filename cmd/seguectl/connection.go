@@ -1,0 +1,154 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/objstore"
+)
+
+const defaultEndpoint = "127.0.0.1:19530"
+
+// connectionFlags selects a cluster. A flag overrides DIR/cluster.json, which overrides the environment.
+type connectionFlags struct {
+	endpoint, directory, token string
+	useTLS                     bool
+	caFile                     string
+	timeout                    time.Duration
+	s3                         objstore.S3Config
+}
+
+// clusterFile is the part of a local cluster's cluster.json that seguectl needs.
+type clusterFile struct {
+	Endpoint    string `json:"endpoint"`
+	Token       string `json:"token"`
+	ObjectStore struct {
+		Endpoint  string `json:"endpoint"`
+		Bucket    string `json:"bucket"`
+		AccessKey string `json:"access_key"`
+		SecretKey string `json:"secret_key"`
+	} `json:"object_store"`
+}
+
+func (f *connectionFlags) addTo(root *cobra.Command) {
+	flags := root.PersistentFlags()
+	flags.StringVar(&f.endpoint, "endpoint", "", "HOST:PORT of any proxy (SEGUE_ENDPOINT; default "+defaultEndpoint+")")
+	flags.StringVar(&f.directory, "dir", "", "directory of a local cluster, which holds cluster.json")
+	flags.StringVar(&f.token, "token", "", "operator token (SEGUE_TOKEN)")
+	flags.BoolVar(&f.useTLS, "tls", false, "connect to the proxy with TLS")
+	flags.StringVar(&f.caFile, "tls-ca", "", "PEM file of the certificate authorities to trust; implies --tls")
+	flags.DurationVar(&f.timeout, "timeout", 0, "fail after this duration (default none)")
+}
+
+func (f *connectionFlags) addStoreFlagsTo(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.s3.Endpoint, "s3-endpoint", "", "URL of the object store (SEGUE_S3_ENDPOINT)")
+	flags.StringVar(&f.s3.Bucket, "s3-bucket", "", "bucket name (SEGUE_S3_BUCKET)")
+	flags.StringVar(&f.s3.Region, "s3-region", "", "bucket region (SEGUE_S3_REGION)")
+	flags.StringVar(&f.s3.AccessKey, "s3-access-key", "", "access key (SEGUE_S3_ACCESS_KEY)")
+	flags.StringVar(&f.s3.SecretKey, "s3-secret-key", "", "secret key (SEGUE_S3_SECRET_KEY)")
+}
+
+func (f *connectionFlags) readClusterFile() (file clusterFile, err error) {
+	if f.directory == "" {
+		return file, nil
+	}
+	path := filepath.Join(f.directory, "cluster.json")
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return file, fmt.Errorf("--dir: %w", err)
+	}
+	if err := json.Unmarshal(data, &file); err != nil {
+		return file, fmt.Errorf("decode %s: %w", path, err)
+	}
+	return file, nil
+}
+
+func (f *connectionFlags) loadTLSConfig() (*tls.Config, error) {
+	if !f.useTLS && f.caFile == "" {
+		return nil, nil
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if f.caFile != "" {
+		certificates, err := os.ReadFile(f.caFile)
+		if err != nil {
+			return nil, fmt.Errorf("--tls-ca: %w", err)
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("--tls-ca: %s holds no PEM certificate", f.caFile)
+		}
+	}
+	return config, nil
+}
+
+func (f *connectionFlags) newContext(command *cobra.Command) (context.Context, context.CancelFunc) {
+	if f.timeout > 0 {
+		return context.WithTimeout(command.Context(), f.timeout)
+	}
+	return context.WithCancel(command.Context())
+}
+
+// clientAction is the body of a command that calls the cluster.
+type clientAction func(ctx context.Context, client *admin.Client, command *cobra.Command, arguments []string) error
+
+// runWithClient adapts action to cobra.Command.RunE.
+func (f *connectionFlags) runWithClient(action clientAction) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		file, err := f.readClusterFile()
+		if err != nil {
+			return err
+		}
+		tlsConfig, err := f.loadTLSConfig()
+		if err != nil {
+			return err
+		}
+		client, err := admin.Dial(admin.Config{
+			Endpoint: cmp.Or(f.endpoint, file.Endpoint, os.Getenv("SEGUE_ENDPOINT"), defaultEndpoint),
+			Token:    cmp.Or(f.token, file.Token, os.Getenv("SEGUE_TOKEN")),
+			TLS:      tlsConfig,
+		})
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		ctx, cancel := f.newContext(command)
+		defer cancel()
+		return action(ctx, client, command, arguments)
+	}
+}
+
+func (f *connectionFlags) openStore() (objstore.Store, error) {
+	file, err := f.readClusterFile()
+	if err != nil {
+		return nil, err
+	}
+	config := objstore.S3Config{
+		Endpoint:  cmp.Or(f.s3.Endpoint, file.ObjectStore.Endpoint, os.Getenv("SEGUE_S3_ENDPOINT")),
+		Bucket:    cmp.Or(f.s3.Bucket, file.ObjectStore.Bucket, os.Getenv("SEGUE_S3_BUCKET")),
+		Region:    cmp.Or(f.s3.Region, os.Getenv("SEGUE_S3_REGION")),
+		AccessKey: cmp.Or(f.s3.AccessKey, file.ObjectStore.AccessKey, os.Getenv("SEGUE_S3_ACCESS_KEY")),
+		SecretKey: cmp.Or(f.s3.SecretKey, file.ObjectStore.SecretKey, os.Getenv("SEGUE_S3_SECRET_KEY")),
+	}
+	if config.Bucket == "" {
+		return nil, errors.New("no bucket is selected; pass --dir or --s3-bucket")
+	}
+	if config.Endpoint != "" && !strings.Contains(config.Endpoint, "://") {
+		return nil, fmt.Errorf("the object store endpoint is %q, expected a URL such as https://HOST:PORT", config.Endpoint)
+	}
+	if config.TLS, err = f.loadTLSConfig(); err != nil {
+		return nil, err
+	}
+	return objstore.NewS3(config)
+}

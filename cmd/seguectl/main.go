@@ -1,0 +1,68 @@
+// Command seguectl operates a Segue cluster. docs/seguectl.md describes it.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/status"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "seguectl:", formatError(err))
+		os.Exit(1)
+	}
+}
+
+// formatError omits the "rpc error: code = ... desc =" prefix of an error that the cluster returned.
+func formatError(err error) string {
+	var remote interface{ GRPCStatus() *status.Status }
+	if errors.As(err, &remote) && errors.Unwrap(err) == nil {
+		return fmt.Sprintf("%s (%s)", remote.GRPCStatus().Message(), remote.GRPCStatus().Code())
+	}
+	return err.Error()
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{Use: "seguectl", Short: "Operate a Segue cluster", SilenceUsage: true, SilenceErrors: true}
+	connection := &connectionFlags{}
+	connection.addTo(root)
+	root.AddCommand(
+		newStatusCommand(connection),
+		newUpgradeCommand(connection),
+		newNodeCommand(connection),
+		newConversionCommand(connection),
+		newSnapshotCommand(connection),
+		newInspectCommand(connection),
+		newCheckCommand(connection),
+	)
+	return root
+}
+
+// newGroupCommand returns a command that fails without a known subcommand, so a script notices a typo.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		return errors.Join(fmt.Errorf("%s needs a subcommand", name), command.Usage())
+	}}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+func printJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+func formatMiB(byteCount uint64) string { return fmt.Sprintf("%.1f MiB", float64(byteCount)/(1<<20)) }

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/segue-db/segue/internal/admin"
+)
+
+func newStatusCommand(connection *connectionFlags) *cobra.Command {
+	var asJSON, watch bool
+	command := &cobra.Command{
+		Use: "status", Short: "Show the gate, the nodes and the progress of conversion", Args: cobra.NoArgs,
+		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
+			output := command.OutOrStdout()
+			for {
+				cluster, err := client.GetStatus(ctx)
+				if watch && ctx.Err() != nil {
+					return nil
+				} else if err != nil {
+					return err
+				}
+				switch report := admin.NewReport(cluster); {
+				case asJSON && watch:
+					err = json.NewEncoder(output).Encode(report)
+				case asJSON:
+					err = printJSON(output, report)
+				case watch:
+					fmt.Fprintf(output, "\n%s\n", time.Now().Format(time.TimeOnly))
+					fallthrough
+				default:
+					err = printStatus(output, report)
+				}
+				if err != nil || !watch {
+					return err
+				}
+				select {
+				case <-ctx.Done():
+					return nil
+				case <-time.After(time.Second):
+				}
+			}
+		}),
+	}
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON; with --watch, one object per line")
+	command.Flags().BoolVar(&watch, "watch", false, "print the status every second until interrupted")
+	return command
+}
+
+func printStatus(output io.Writer, report admin.Report) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "cluster\t%s\n", report.ClusterID)
+	fmt.Fprintf(table, "gate\t%s, writing generation %d\n", report.Gate, report.WriteGeneration)
+	fmt.Fprintf(table, "rollback allowed\t%t\n", report.RollbackAllowed)
+	fmt.Fprintf(table, "serving\t%t (%d under-replicated shards, search p99 %.1f ms)\n", report.Serving, report.UnderReplicatedShardCount, report.SearchP99Milliseconds)
+	for _, version := range slices.Sorted(maps.Keys(report.Segments)) {
+		fmt.Fprintf(table, "format v%d\t%d segments, %s\n", version, report.Segments[version], formatMiB(report.BytesByVersion[version]))
+	}
+	fmt.Fprintf(table, "conversion\t%s\n", formatConversion(report.Conversion))
+	for _, blocker := range report.Conversion.Blockers {
+		fmt.Fprintf(table, "\tblocked: %s\n", blocker)
+	}
+	fmt.Fprintf(table, "background\t%d tasks, %s unflushed, %s unreferenced, budget %s/s\n\n", report.RunningTaskCount,
+		formatMiB(report.UnflushedBytes), formatMiB(report.UnreferencedBytes), formatMiB(report.Conversion.BudgetBytesPerSecond))
+	fmt.Fprintln(table, "NODE\tROLE\tGENERATION\tADDRESS\tREPLICAS\tLOGS\tSTATE")
+	for _, node := range report.Nodes {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d\t%d\t%s\n", node.ID, node.Role, node.Generation, node.Address, node.ReplicaCount, len(node.Logs), formatNodeState(node))
+	}
+	return table.Flush()
+}
+
+func formatConversion(conversion admin.ConversionReport) string {
+	text := formatMiB(conversion.RemainingBytes) + " left"
+	switch {
+	case conversion.Paused:
+		text += ", paused"
+	case conversion.Converted:
+		text = "no old-format file remains"
+	case conversion.BytesPerSecond > 0:
+		text += fmt.Sprintf(", %s/s, about %s", formatMiB(conversion.BytesPerSecond), time.Duration(conversion.RemainingBytes/conversion.BytesPerSecond)*time.Second)
+	}
+	if conversion.LimitBytesPerSecond > 0 {
+		text += fmt.Sprintf(" (limit %s/s)", formatMiB(conversion.LimitBytesPerSecond))
+	}
+	return text
+}
+
+func formatNodeState(node admin.NodeReport) string {
+	states := []string{"not ready"}
+	if node.Ready {
+		states[0] = "ready"
+	}
+	if node.Leader {
+		states = append(states, "leader")
+	}
+	if node.DrainPermitted {
+		states = append(states, "may stop")
+	} else if node.DrainRequested {
+		states = append(states, strings.TrimSuffix("draining: "+node.DrainBlocker, ": "))
+	}
+	return strings.Join(states, ", ")
+}

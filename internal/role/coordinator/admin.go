@@ -1,0 +1,118 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// operatorCallTimeout bounds an operator's change to the cluster record.
+const operatorCallTimeout = 20 * time.Second
+
+// callOperator runs action once the scheduler has settled, and returns the status afterwards.
+func (c *coordinator) callOperator(ctx context.Context, action func(context.Context, *term) error) (*seguepb.ClusterStatus, error) {
+	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.ClusterStatus, error) {
+		if err := t.scheduler.waitUntilSettled(ctx); err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, operatorCallTimeout)
+		defer cancel()
+		if err := action(ctx, t); err != nil {
+			return nil, err
+		}
+		return t.getStatus(), nil
+	})
+}
+
+func (t *term) getStatus() *seguepb.ClusterStatus {
+	result := t.scheduler.getStatus()
+	result.Storage = t.maintainer.GetStorageStatus()
+	return result
+}
+
+// GetStatus implements seguepb.AdminServer.
+func (c *coordinator) GetStatus(ctx context.Context, _ *seguepb.GetStatusRequest) (*seguepb.ClusterStatus, error) {
+	return c.callOperator(ctx, func(ctx context.Context, t *term) error {
+		t.upgrader.refreshArmedGate(ctx)
+		return nil
+	})
+}
+
+// FinalizeUpgrade implements seguepb.AdminServer.
+func (c *coordinator) FinalizeUpgrade(ctx context.Context, request *seguepb.FinalizeUpgradeRequest) (*seguepb.ClusterStatus, error) {
+	return c.callOperator(ctx, func(ctx context.Context, t *term) error { return t.upgrader.finalizeUpgrade(ctx, request.GetDryRun()) })
+}
+
+// CancelUpgrade implements seguepb.AdminServer.
+func (c *coordinator) CancelUpgrade(ctx context.Context, _ *seguepb.CancelUpgradeRequest) (*seguepb.ClusterStatus, error) {
+	return c.callOperator(ctx, func(ctx context.Context, t *term) error { return t.upgrader.cancelUpgrade(ctx) })
+}
+
+// DrainNodes implements seguepb.AdminServer.
+func (c *coordinator) DrainNodes(ctx context.Context, request *seguepb.DrainNodesRequest) (*seguepb.ClusterStatus, error) {
+	if len(request.GetNodeIds()) == 0 {
+		return nil, status.Error(codes.InvalidArgument, "node_ids is empty")
+	}
+	return c.callOperator(ctx, func(_ context.Context, t *term) error {
+		return t.scheduler.setDrainRequests(request.GetNodeIds(), !request.GetCancel())
+	})
+}
+
+// SetConversion implements seguepb.AdminServer.
+func (c *coordinator) SetConversion(ctx context.Context, request *seguepb.SetConversionRequest) (*seguepb.ClusterStatus, error) {
+	return c.callOperator(ctx, func(ctx context.Context, t *term) error {
+		cluster, err := c.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
+			if request.Paused != nil {
+				cluster.ConversionPaused = request.GetPaused()
+			}
+			if request.LimitBytesPerSecond != nil {
+				cluster.ConversionLimitBytesPerSecond = request.GetLimitBytesPerSecond()
+			}
+			return nil
+		})
+		if err == nil {
+			t.scheduler.setCluster(cluster)
+		}
+		return err
+	})
+}
+
+// CreateSnapshot implements seguepb.AdminServer.
+func (c *coordinator) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+	return callMaintainer(ctx, c, maintainer.CreateSnapshot, request)
+}
+
+// ListSnapshots implements seguepb.AdminServer.
+func (c *coordinator) ListSnapshots(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+	return callMaintainer(ctx, c, maintainer.ListSnapshots, request)
+}
+
+// DropSnapshot implements seguepb.AdminServer.
+func (c *coordinator) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+	return callMaintainer(ctx, c, maintainer.DropSnapshot, request)
+}
+
+// RestoreSnapshot implements seguepb.AdminServer. It returns once the new collection is served.
+func (c *coordinator) RestoreSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+	if err := validateName("collection", request.GetCollectionName()); err != nil {
+		return nil, err
+	}
+	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.SnapshotList, error) {
+		// The restore may reuse the name of a collection whose drop was interrupted.
+		if err := t.editor.runExclusively(ctx, t.editor.finishDrops); err != nil {
+			return nil, err
+		}
+		list, err := t.maintainer.RestoreSnapshot(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if err := t.editor.waitForServing(ctx, t.mirror.GetDirectory().GetCollections()[request.GetCollectionName()], restoreServingTimeout); err != nil {
+			return nil, err
+		}
+		return list, t.editor.waitForProxies(ctx)
+	})
+}

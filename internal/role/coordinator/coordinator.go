@@ -1,0 +1,216 @@
+// Package coordinator is the role that assigns shards and logs to nodes, grants drain permits, changes
+// the catalog, runs the version gate's procedures and hosts the maintenance loop. It is off the data
+// path: nodes keep their last directive while no coordinator leads.
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/gate"
+	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/role/maintenance"
+)
+
+// campaignDelay lets a standby win the election after this node has stopped leading.
+const campaignDelay = time.Second
+
+// Config configures a coordinator. A zero field selects its default.
+type Config struct {
+	// ReplicaCount applies to each collection that does not set its own. Default: 2.
+	ReplicaCount int
+	// CrashGracePeriod is how long an unreachable node keeps its replicas. Default: 15 s.
+	CrashGracePeriod time.Duration
+	// RestartTimeout is how long a node keeps its replicas after its drain permit. Default: 2 min.
+	RestartTimeout time.Duration
+	Maintenance    maintenance.Config
+}
+
+func (c Config) withDefaults() Config {
+	c.ReplicaCount = cmp.Or(c.ReplicaCount, 2)
+	c.CrashGracePeriod = cmp.Or(c.CrashGracePeriod, 15*time.Second)
+	c.RestartTimeout = cmp.Or(c.RestartTimeout, 2*time.Minute)
+	return c
+}
+
+// Validate returns an error that names the first invalid field.
+func (c Config) Validate() error {
+	if c.ReplicaCount < 0 || c.ReplicaCount > maxReplicaCount {
+		return fmt.Errorf("the replica count is %d, expected 1 to %d", c.ReplicaCount, maxReplicaCount)
+	}
+	if c.CrashGracePeriod < 0 || c.RestartTimeout < 0 {
+		return fmt.Errorf("the crash grace period (%s) and the restart timeout (%s) must not be negative", c.CrashGracePeriod, c.RestartTimeout)
+	}
+	return c.Maintenance.Validate()
+}
+
+// registry is the part of membership.Client that the coordinator uses.
+type registry interface {
+	Campaign(ctx context.Context, address string) (term context.Context, resign func(), err error)
+	ListNodes(ctx context.Context) ([]*seguepb.NodeRegistration, error)
+	GetValue(ctx context.Context, name string) ([]byte, error)
+	PutValue(ctx context.Context, name string, value []byte) error
+}
+
+// maintainer is the part of maintenance.Manager that the coordinator uses.
+type maintainer interface {
+	Run(ctx context.Context) error
+	ObserveReport(report *seguepb.NodeReport)
+	GetStorageStatus() *seguepb.StorageStatus
+	AcquireBudget(context.Context, *seguepb.BudgetRequest) (*seguepb.BudgetResponse, error)
+	FlushCollection(context.Context, *seguepb.CollectionRequest) (*seguepb.CollectionState, error)
+	CompactCollection(context.Context, *seguepb.CollectionRequest) (*seguepb.CollectionState, error)
+	GetCollectionState(context.Context, *seguepb.CollectionRequest) (*seguepb.CollectionState, error)
+	CreateSnapshot(context.Context, *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error)
+	ListSnapshots(context.Context, *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error)
+	RestoreSnapshot(context.Context, *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error)
+	DropSnapshot(context.Context, *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error)
+}
+
+// coordinator campaigns for leadership, and runs one term each time that it wins.
+type coordinator struct {
+	seguepb.UnimplementedCoordinatorServer
+	seguepb.UnimplementedAdminServer
+
+	config       Config
+	registration *seguepb.NodeRegistration
+	logger       *slog.Logger
+	catalog      *catalog.Catalog
+	keeper       *gate.Keeper
+	registry     registry
+	// newMaintainer creates the maintenance loop of one term.
+	newMaintainer func(*catalog.Mirror, maintenance.Host) (maintainer, error)
+	// refreshLogDirectory returns when a log refuses appends to the collections dropped before the call.
+	refreshLogDirectory func(ctx context.Context, log uint32) error
+	clusterChanges      chan struct{}
+
+	mutex sync.Mutex
+	// term is nil on a standby. loading is not nil from an election until its term has started or failed.
+	term    *term
+	loading chan struct{}
+}
+
+// New returns the coordinator's component.
+func New(env *node.Env, config Config) (node.Component, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	c := newCoordinator(env, config, env.Membership)
+	c.refreshLogDirectory = env.Log.RefreshDirectory
+	c.newMaintainer = func(mirror *catalog.Mirror, host maintenance.Host) (maintainer, error) {
+		return maintenance.New(env, mirror, host, config.Maintenance)
+	}
+	if env.Metrics != nil {
+		if err := env.Metrics.Register(prometheus.CollectorFunc(c.collectMetrics)); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+func newCoordinator(env *node.Env, config Config, registry registry) *coordinator {
+	c := &coordinator{
+		config:         config.withDefaults(),
+		registration:   env.Registration,
+		logger:         env.Logger,
+		catalog:        env.Catalog,
+		keeper:         env.Gate,
+		registry:       registry,
+		clusterChanges: make(chan struct{}, 1),
+	}
+	c.keeper.Subscribe(func() { node.Notify(c.clusterChanges) })
+	return c
+}
+
+// Register implements node.Component.
+func (c *coordinator) Register(server grpc.ServiceRegistrar) {
+	seguepb.RegisterCoordinatorServer(server, c)
+	seguepb.RegisterAdminServer(server, c)
+}
+
+// ApplyDirective implements node.Component.
+func (c *coordinator) ApplyDirective(*seguepb.NodeDirective) {}
+
+// FillReport implements node.Component.
+func (c *coordinator) FillReport(*seguepb.NodeReport) {}
+
+// IsReady implements node.Component. A standby is ready, because it holds no state.
+func (c *coordinator) IsReady() bool { return true }
+
+// Run implements node.Component.
+func (c *coordinator) Run(ctx context.Context) error {
+	for {
+		termContext, resign, err := c.registry.Campaign(ctx, c.registration.GetAddress())
+		if err == nil {
+			err = c.lead(termContext, resign)
+		}
+		if errors.Is(err, gate.ErrRefused) {
+			return err
+		}
+		if ctx.Err() == nil {
+			c.logger.Info("not leading", "cause", err)
+		}
+		if !sleepContext(ctx, campaignDelay) {
+			return nil
+		}
+	}
+}
+
+// lead runs one term, and returns why it ended.
+func (c *coordinator) lead(ctx context.Context, resign func()) error {
+	defer resign()
+	loading := make(chan struct{})
+	c.setTerm(nil, loading)
+	current, err := c.startTerm(ctx)
+	c.setTerm(current, nil)
+	close(loading)
+	if err != nil {
+		return err
+	}
+	<-current.ctx.Done()
+	c.setTerm(nil, nil)
+	// The successor's epoch fences whatever this term still does, so it need not wait.
+	resign()
+	current.running.Wait()
+	return context.Cause(current.ctx)
+}
+
+func (c *coordinator) setTerm(current *term, loading chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.term, c.loading = current, loading
+}
+
+var errNotLeader = status.Error(codes.Unavailable, "this coordinator is not the leader")
+
+// getTerm returns the running term. A call that arrives just after the election waits for its start.
+func (c *coordinator) getTerm(ctx context.Context) (*term, error) {
+	for {
+		c.mutex.Lock()
+		current, loading := c.term, c.loading
+		c.mutex.Unlock()
+		if current != nil {
+			return current, nil
+		}
+		if loading == nil {
+			return nil, errNotLeader
+		}
+		select {
+		case <-loading:
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/internal/placement"
+)
+
+const (
+	// Requests are decided together after drainBatchDelay without a new one, so that a log is not handed
+	// to a node whose SIGTERM is about to arrive. maxDrainBatchDelay bounds the total delay.
+	drainBatchDelay    = 100 * time.Millisecond
+	maxDrainBatchDelay = 500 * time.Millisecond
+	// handoverTimeout bounds the wait for new log owners and proxies between a grant and its delivery.
+	handoverTimeout = 5 * time.Second
+)
+
+// drainState follows one process from its request to its permit. A grant takes the node out of the
+// routing and moves its logs. Delivery tells the node that it may stop.
+type drainState struct {
+	operatorRequested bool
+	granted           bool
+	grantTime         time.Time
+	// grantRevision is the first pass whose directives and assignment reflect the grant.
+	grantRevision uint64
+	delivered     bool
+	blocker       string
+}
+
+func (s *scheduler) recordDrainRequestLocked(now time.Time) {
+	if now.Sub(s.lastDrainRequestTime) > drainBatchDelay {
+		s.firstDrainRequestTime = now
+	}
+	s.lastDrainRequestTime = now
+}
+
+// setDrainRequests adds or withdraws an operator's requests. It changes nothing if a node is unknown.
+func (s *scheduler) setDrainRequests(nodeIDs []string, requested bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range nodeIDs {
+		if node := s.nodes[id]; node != nil && node.report != nil {
+			continue
+		} else if node != nil || s.registrations[id] != nil {
+			return status.Errorf(codes.Unavailable, "node %q has not reported to the coordinator", id)
+		}
+		return status.Errorf(codes.NotFound, "node %q is not in the cluster", id)
+	}
+	for _, id := range nodeIDs {
+		node := s.nodes[id]
+		if requested && !node.drain.operatorRequested {
+			s.recordDrainRequestLocked(time.Now())
+		}
+		node.drain.operatorRequested = requested
+		// A node that has received SIGTERM keeps its permit, because it may be exiting already.
+		if !node.isDrainRequested() {
+			node.drain = drainState{}
+		}
+	}
+	s.requestPass()
+	return nil
+}
+
+// grantPermitsLocked grants what placement.PlanDrains allows, and marks those nodes in nodes.
+func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placement.Shard, now time.Time) {
+	if now.Sub(s.lastDrainRequestTime) < drainBatchDelay && now.Sub(s.firstDrainRequestTime) < maxDrainBatchDelay {
+		s.timerPending = true
+		return
+	}
+	plan := placement.PlanDrains(nodes, shards, s.replicas, s.listLogOwnersLocked())
+	for id, blocker := range plan.Blockers {
+		s.nodes[id].drain.blocker = blocker
+	}
+	for _, id := range plan.Granted {
+		node := s.nodes[id]
+		switch {
+		// A node that stops now cannot start again, since it needs both etcd and the bucket for that.
+		case s.storeFailed:
+			node.drain.blocker = "etcd is unavailable"
+		case !s.bucketReachable:
+			node.drain.blocker = "the bucket is unavailable"
+		default:
+			s.logger.Info("granting drain permit", "node_id", id)
+			node.drain = drainState{operatorRequested: node.drain.operatorRequested, granted: true, grantTime: now, grantRevision: s.revision}
+			s.recordDisruptionLocked(node, now)
+		}
+	}
+	for index := range nodes {
+		nodes[index].Permitted = s.nodes[nodes[index].ID].drain.granted
+	}
+}
+
+// deliverPermitsLocked delivers each permit whose handover has finished. The leader's own permit is
+// delivered by its successor.
+func (s *scheduler) deliverPermitsLocked(now time.Time) {
+	pendingCount := 0
+	proxiesApplied := map[uint64]bool{}
+	for _, id := range s.nodeIDs {
+		node := s.nodes[id]
+		if !node.drain.granted || node.drain.delivered || !node.live || id == s.leaderID {
+			continue
+		}
+		if s.storeFailed && s.storedRevision < node.drain.grantRevision {
+			node.drain = drainState{operatorRequested: node.drain.operatorRequested, blocker: "etcd is unavailable"}
+			s.requestPass()
+			continue
+		}
+		revision := node.drain.grantRevision
+		if _, checked := proxiesApplied[revision]; !checked {
+			// The directives of this pass are not queued yet.
+			proxiesApplied[revision] = revision < s.revision && s.haveProxiesAppliedLocked(revision)
+		}
+		if node.drain.blocker = s.findHandoverBlockerLocked(node, proxiesApplied[revision], now); node.drain.blocker == "" {
+			node.drain.delivered = true
+		} else {
+			pendingCount++
+			s.timerPending = true
+		}
+	}
+	if leader := s.nodes[s.leaderID]; leader != nil && leader.drain.granted {
+		s.requestHandoverLocked(leader, pendingCount)
+	}
+}
+
+func (s *scheduler) findHandoverBlockerLocked(node *nodeState, proxiesApplied bool, now time.Time) string {
+	if s.storedRevision < node.drain.grantRevision {
+		return "the permit is being stored"
+	}
+	if now.Sub(node.drain.grantTime) > handoverTimeout {
+		return ""
+	}
+	if node.hasCapability(placement.CapabilityLog) {
+		for log := range s.logs {
+			if node.findLogReport(log).GetActive() || !s.isLogActiveLocked(log) {
+				return fmt.Sprintf("log %d is being handed over", log)
+			}
+		}
+	}
+	if !proxiesApplied {
+		return "a proxy still routes requests to the node"
+	}
+	return ""
+}
+
+// requestHandoverLocked ends the term once the leader's permit is stored, no other handover is running,
+// and a standby can take over.
+func (s *scheduler) requestHandoverLocked(leader *nodeState, pendingCount int) {
+	if leader.drain.delivered {
+		return
+	}
+	leader.drain.blocker = "leadership is being handed over"
+	if pendingCount > 0 || s.storedRevision < leader.drain.grantRevision {
+		return
+	}
+	for _, node := range s.nodes {
+		if node.live && !node.drain.granted && node.hasCapability(placement.CapabilityCoordinate) {
+			select {
+			case <-s.handoverRequested:
+			default:
+				close(s.handoverRequested)
+			}
+			return
+		}
+	}
+	// The standby has failed since the grant, so the request is decided again.
+	leader.drain = drainState{operatorRequested: leader.drain.operatorRequested}
+	s.requestPass()
+}

@@ -1,0 +1,403 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/placement"
+)
+
+const (
+	livenessCheckInterval = 50 * time.Millisecond
+	// idlePassInterval bounds the delay of a decision that depends only on a long timer.
+	idlePassInterval = 500 * time.Millisecond
+	minPassInterval  = 2 * time.Millisecond
+	// maxSettlingPeriod is how long a new leader waits for reports before its first decision.
+	maxSettlingPeriod = 1500 * time.Millisecond
+	// rebalanceDelay is how long the set of nodes must be stable before replicas or logs move for balance.
+	rebalanceDelay = 3 * time.Second
+	// logActivationTimeout is how long an owner may take to activate a log before another node gets it.
+	logActivationTimeout = 30 * time.Second
+)
+
+// logState is the assignment of one log.
+type logState struct {
+	ownerID string
+	shards  []*seguepb.ShardLogState
+	// activeTime is when the log was last assigned or seen active.
+	activeTime time.Time
+	// assignment goes to every node, and ownerAssignment, which adds the shards, to the owner.
+	assignment, ownerAssignment *seguepb.LogAssignment
+}
+
+// scheduler holds the state of one leadership term. It does no I/O: it turns reports and the mirror's
+// records into directives, and into an Assignment for the caller to store. A pass takes time linear in
+// the nodes and replicas, and any number of events between two passes costs one pass.
+type scheduler struct {
+	config    Config
+	logger    *slog.Logger
+	leaderID  string
+	mirror    *catalog.Mirror
+	startTime time.Time
+
+	passRequested  chan struct{}
+	catalogChanged atomic.Bool
+	// assignmentChanged receives a value when getAssignment has a new result.
+	assignmentChanged chan struct{}
+	// handoverRequested is closed when the leader should resign, because it holds a drain permit.
+	handoverRequested chan struct{}
+
+	mutex sync.Mutex
+	// passFinished is closed and replaced after each pass.
+	passFinished chan struct{}
+	// revision is the number of the latest pass, and the revision of the directives that it queued.
+	// It is 0 until the settling period has ended.
+	revision uint64
+	// timerPending requests a pass at each liveness check, because a decision waits for a short timer.
+	timerPending bool
+
+	cluster         *seguepb.ClusterRecord
+	bucketReachable bool
+	directory       *seguepb.Directory
+	collections     map[uint64]*collectionState
+	collectionIDs   []uint64
+	routing         *seguepb.Routing
+
+	// registrationList is the latest listing of etcd, and registrations has one entry of it for each ID.
+	registrationList []*seguepb.NodeRegistration
+	registrations    map[string]*seguepb.NodeRegistration
+	nodes            map[string]*nodeState
+	// nodeIDs is the sorted keys of nodes.
+	nodeIDs []string
+	// reporters lists the nodes whose latest report names a shard.
+	reporters map[placement.ShardKey][]string
+
+	replicas placement.Replicas
+	// logs has a constant length, which may be read without the mutex.
+	logs []logState
+	persistence
+
+	queryDisruptionTime, logDisruptionTime      time.Time
+	livenessCheckTime, resumeTime               time.Time
+	firstDrainRequestTime, lastDrainRequestTime time.Time
+}
+
+func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *catalog.Mirror, cluster *seguepb.ClusterRecord) *scheduler {
+	now := time.Now()
+	s := &scheduler{
+		config:            config,
+		logger:            logger,
+		leaderID:          leaderID,
+		mirror:            mirror,
+		startTime:         now,
+		livenessCheckTime: now,
+		passRequested:     make(chan struct{}, 1),
+		assignmentChanged: make(chan struct{}, 1),
+		handoverRequested: make(chan struct{}),
+		passFinished:      make(chan struct{}),
+		cluster:           cluster,
+		bucketReachable:   true,
+		nodes:             map[string]*nodeState{},
+		reporters:         map[placement.ShardKey][]string{},
+		replicas:          placement.Replicas{},
+		logs:              make([]logState, cluster.GetLogCount()),
+	}
+	mirror.Subscribe(func(uint64) {
+		s.catalogChanged.Store(true)
+		s.requestPass()
+	})
+	s.refreshCollectionsLocked(now)
+	return s
+}
+
+func (s *scheduler) requestPass() { node.Notify(s.passRequested) }
+
+// setCluster records the latest cluster record.
+func (s *scheduler) setCluster(cluster *seguepb.ClusterRecord) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if cluster.GetHeader().GetRevision() > s.cluster.GetHeader().GetRevision() {
+		s.cluster = cluster
+		s.requestPass()
+	}
+}
+
+// setBucketReachable suspends, while the bucket is down, the moves that a new holder could not finish.
+func (s *scheduler) setBucketReachable(reachable bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.bucketReachable = reachable
+}
+
+// runPasses runs the scheduler until ctx ends.
+func (s *scheduler) runPasses(ctx context.Context) {
+	ticker := time.NewTicker(livenessCheckInterval)
+	defer ticker.Stop()
+	var passTime time.Time
+	timerPending := true
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.passRequested:
+		case <-ticker.C:
+			s.checkLiveness()
+			if !timerPending && time.Since(passTime) < idlePassInterval {
+				continue
+			}
+		}
+		passTime = time.Now()
+		timerPending = s.runPass()
+		// The pause lets events accumulate, and leaves the mutex free for at least half of the time.
+		sleepContext(ctx, max(minPassInterval, time.Since(passTime)))
+	}
+}
+
+// sleepContext returns false if ctx ends first.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer.C:
+		return true
+	}
+}
+
+// runPass makes every pending decision, and returns whether one waits for a short timer.
+func (s *scheduler) runPass() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if s.revision == 0 && !s.isSettledLocked(now) {
+		return true
+	}
+	s.revision++
+	s.timerPending = false
+	if s.catalogChanged.Swap(false) {
+		s.refreshCollectionsLocked(now)
+	}
+	releasedParents := s.finishSplitsLocked(now)
+	shards, states := s.listPlacementShardsLocked()
+	s.adoptReportsLocked(shards, now)
+
+	nodes := s.listPlacementNodesLocked(now)
+	s.grantPermitsLocked(nodes, shards, now)
+	previous := s.replicas
+	s.replicas = placement.PlanReplicas(nodes, shards, previous, s.bucketReachable && now.Sub(s.queryDisruptionTime) > rebalanceDelay)
+	s.releaseReplicasLocked(previous, slices.Concat(states, releasedParents), now)
+	s.assignLogsLocked(nodes, now)
+	s.updateAssignmentLocked(states)
+
+	s.updateRoutingLocked()
+	s.deliverPermitsLocked(now)
+	s.queueDirectivesLocked(states)
+	close(s.passFinished)
+	s.passFinished = make(chan struct{})
+	return s.timerPending
+}
+
+// isSettledLocked reports whether a new leader knows enough to decide. Before that it sends no
+// directive, and the nodes keep those of its predecessor.
+func (s *scheduler) isSettledLocked(now time.Time) bool {
+	if now.Sub(s.startTime) >= maxSettlingPeriod {
+		return true
+	}
+	// Without a stored assignment, etcd may have been wiped, and nodes may serve that are not registered yet.
+	if !s.restored {
+		return false
+	}
+	for id, registration := range s.registrations {
+		// The previous leader may have crashed, and no decision waits for a coordinator.
+		onlyCoordinates := slices.Equal(registration.GetCapabilities(), []string{placement.CapabilityCoordinate})
+		if node := s.nodes[id]; !onlyCoordinates && (node == nil || node.report == nil && !node.drain.granted) {
+			return false
+		}
+	}
+	for _, node := range s.nodes {
+		if node.report == nil && !node.drain.granted {
+			return false
+		}
+	}
+	return true
+}
+
+// adoptReportsLocked adds to the assignment what the first report of each session shows to be in use.
+// The stored assignment can be missing or stale, and the reports are current.
+func (s *scheduler) adoptReportsLocked(shards []placement.Shard, now time.Time) {
+	var known map[placement.ShardKey]bool
+	for _, id := range s.nodeIDs {
+		node := s.nodes[id]
+		if node.adopted || !node.live {
+			continue
+		}
+		node.adopted = true
+		if node.report.GetDrainPermitted() && !node.drain.delivered {
+			node.drain = drainState{operatorRequested: !node.report.GetDrainRequested(), granted: true, delivered: true, grantTime: now}
+		}
+		if known == nil {
+			known = make(map[placement.ShardKey]bool, len(shards))
+			for index := range shards {
+				known[shards[index].Key] = true
+			}
+		}
+		for key := range node.serving {
+			holders := s.replicas[key]
+			if !known[key] || slices.Contains(holders, id) || node.releasing[key] != nil {
+				continue
+			}
+			index := 0
+			for index < len(holders) && s.nodes[holders[index]] != nil && s.nodes[holders[index]].serving[key] {
+				index++
+			}
+			s.replicas[key] = slices.Insert(slices.Clone(holders), index, id)
+		}
+		for _, report := range node.report.GetLogs() {
+			// After the first pass, a reported log that is assigned elsewhere is that of a fenced owner.
+			if log := int(report.GetLog()); log < len(s.logs) && report.GetActive() && s.revision == 1 && !s.isLogActiveLocked(log) {
+				s.logs[log].ownerID = id
+			}
+		}
+	}
+}
+
+func (s *scheduler) isLogActiveLocked(log int) bool {
+	owner := s.nodes[s.logs[log].ownerID]
+	return owner != nil && owner.live && owner.findLogReport(log).GetActive()
+}
+
+func (s *scheduler) areLogsActiveLocked() bool {
+	for log := range s.logs {
+		if !s.isLogActiveLocked(log) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *scheduler) listLogOwnersLocked() []string {
+	ownerIDs := make([]string, len(s.logs))
+	for log := range s.logs {
+		ownerIDs[log] = s.logs[log].ownerID
+	}
+	return ownerIDs
+}
+
+func (s *scheduler) assignLogsLocked(nodes []placement.Node, now time.Time) {
+	for log := range s.logs {
+		state := &s.logs[log]
+		if s.isLogActiveLocked(log) || !s.bucketReachable || state.activeTime.IsZero() {
+			state.activeTime = now
+		} else if now.Sub(state.activeTime) > logActivationTimeout {
+			// The owner reports to the coordinator and cannot write its fence, so its bucket connection may be down.
+			nodes = slices.DeleteFunc(slices.Clone(nodes), func(node placement.Node) bool { return node.ID == state.ownerID })
+		}
+	}
+	rebalance := s.bucketReachable && now.Sub(s.logDisruptionTime) > rebalanceDelay && s.areLogsActiveLocked()
+	for log, ownerID := range placement.PlanLogs(nodes, s.listLogOwnersLocked(), rebalance) {
+		state := &s.logs[log]
+		// Without a successor the previous owner stays: it may be cut off from the coordinator alone.
+		if ownerID != "" && ownerID != state.ownerID {
+			s.logger.Info("assigning log", "log", log, "owner_id", ownerID, "previous_owner_id", state.ownerID)
+			state.ownerID, state.activeTime = ownerID, now
+		}
+		address := state.assignment.GetOwnerAddress()
+		if owner := s.nodes[state.ownerID]; owner != nil && owner.registration.GetAddress() != "" {
+			address = owner.registration.GetAddress()
+		}
+		if state.assignment == nil || state.assignment.GetOwnerId() != state.ownerID || state.assignment.GetOwnerAddress() != address {
+			state.assignment = &seguepb.LogAssignment{Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address}
+			state.ownerAssignment = nil
+		}
+		if state.ownerAssignment == nil {
+			state.ownerAssignment = &seguepb.LogAssignment{Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address, Shards: state.shards}
+		}
+	}
+}
+
+// waitUntil returns when a pass that began after the call leaves conditionLocked true, or when ctx ends.
+func (s *scheduler) waitUntil(ctx context.Context, conditionLocked func() bool) error {
+	s.mutex.Lock()
+	passFinished := s.passFinished
+	s.mutex.Unlock()
+	s.requestPass()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-passFinished:
+		}
+		s.mutex.Lock()
+		done := conditionLocked()
+		passFinished = s.passFinished
+		s.mutex.Unlock()
+		if done {
+			return nil
+		}
+	}
+}
+
+// haveProxiesAppliedLocked reports whether every live proxy has applied the decisions of pass revision.
+func (s *scheduler) haveProxiesAppliedLocked(revision uint64) bool {
+	for _, node := range s.nodes {
+		if node.live && node.hasCapability(placement.CapabilityProxy) && !node.hasApplied(revision) {
+			return false
+		}
+	}
+	return true
+}
+
+// waitForProxies returns when every live proxy has applied every change made before the call.
+func (s *scheduler) waitForProxies(ctx context.Context) error {
+	var revision uint64
+	return s.waitUntil(ctx, func() bool {
+		if revision == 0 {
+			revision = s.revision
+		}
+		return s.haveProxiesAppliedLocked(revision)
+	})
+}
+
+// waitForServing returns when each shard of a collection has a serving replica, or has no node at all.
+func (s *scheduler) waitForServing(ctx context.Context, collectionID uint64) error {
+	return s.waitUntil(ctx, func() bool {
+		collection := s.collections[collectionID]
+		return collection == nil || !slices.ContainsFunc(collection.routedShards, func(shard *shardState) bool {
+			return len(s.replicas[shard.key]) > 0 && s.countServingLocked(shard.key) == 0
+		})
+	})
+}
+
+// chooseShardLogs returns the log of each shard of a new collection, and a lower bound of each log's end.
+func (s *scheduler) chooseShardLogs(shardCount int) (logs []uint32, endSequences []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	shardCountByLog := make([]int, len(s.logs))
+	endSequences = make([]uint64, len(s.logs))
+	for log := range s.logs {
+		shardCountByLog[log], endSequences[log] = len(s.logs[log].shards), 1
+		if s.isLogActiveLocked(log) {
+			endSequences[log] = max(1, s.nodes[s.logs[log].ownerID].findLogReport(log).GetEndSequence())
+		}
+	}
+	return placement.ChooseLogs(shardCountByLog, shardCount), endSequences
+}
+
+// waitUntilSettled returns when the first pass has run.
+func (s *scheduler) waitUntilSettled(ctx context.Context) error {
+	s.mutex.Lock()
+	settled := s.revision > 0
+	s.mutex.Unlock()
+	if settled {
+		return nil
+	}
+	return s.waitUntil(ctx, func() bool { return true })
+}

@@ -1,0 +1,63 @@
+package coordinator
+
+import (
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/gate"
+	"github.com/segue-db/segue/internal/placement"
+)
+
+// getStatus returns the cluster's status without its storage part.
+func (s *scheduler) getStatus() *seguepb.ClusterStatus {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	result := &seguepb.ClusterStatus{
+		ClusterId:                     s.cluster.GetClusterId(),
+		Gate:                          gate.FormatState(s.cluster.GetGate()),
+		WriteGeneration:               s.cluster.GetGate().GetGeneration(),
+		RollbackAllowed:               s.cluster.GetGate().GetState() != gate.Committed,
+		Serving:                       s.areLogsActiveLocked(),
+		ConversionPaused:              s.cluster.GetConversionPaused(),
+		ConversionLimitBytesPerSecond: s.cluster.GetConversionLimitBytesPerSecond(),
+		FinalizeBlockers:              s.listFinalizeBlockersLocked(),
+	}
+	replicaCounts := map[string]uint32{}
+	for _, nodeIDs := range s.replicas {
+		for _, id := range nodeIDs {
+			replicaCounts[id]++
+		}
+	}
+	logsByOwner := map[string][]uint32{}
+	for log := range s.logs {
+		logsByOwner[s.logs[log].ownerID] = append(logsByOwner[s.logs[log].ownerID], uint32(log))
+	}
+	for _, node := range s.listMembersLocked() {
+		id := node.registration.GetId()
+		result.Nodes = append(result.Nodes, &seguepb.NodeStatus{
+			Registration:   node.registration,
+			Ready:          node.live && node.report.GetReady(),
+			Leader:         id == s.leaderID,
+			DrainRequested: node.isDrainRequested(),
+			DrainPermitted: node.drain.delivered,
+			DrainBlocker:   node.drain.blocker,
+			ReplicaCount:   replicaCounts[id],
+			Logs:           logsByOwner[id],
+		})
+	}
+	s.visitRoutedShardsLocked(func(key placement.ShardKey, servingCount, expectedCount int) {
+		result.Serving = result.Serving && servingCount > 0
+		if servingCount < expectedCount {
+			result.UnderReplicatedShardCount++
+		}
+	})
+	return result
+}
+
+// visitRoutedShardsLocked passes each shard's serving replicas, and as many as the query nodes can hold.
+func (s *scheduler) visitRoutedShardsLocked(visit func(key placement.ShardKey, servingCount, expectedCount int)) {
+	for _, id := range s.collectionIDs {
+		collection := s.collections[id]
+		for _, shard := range collection.routedShards {
+			visit(shard.key, s.countServingLocked(shard.key), max(1, min(s.getReplicaCount(collection), len(s.replicas[shard.key]))))
+		}
+	}
+}

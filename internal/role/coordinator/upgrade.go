@@ -1,0 +1,172 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/gate"
+	"github.com/segue-db/segue/internal/placement"
+)
+
+// maxShardBlockers bounds the shards that a refusal names. It names every node.
+const maxShardBlockers = 10
+
+// findTargetGenerationLocked returns the generation that a finalization leads to, or 0 if there is none.
+func (s *scheduler) findTargetGenerationLocked() format.Generation {
+	current := s.cluster.GetGate()
+	if gate.IsPending(current) {
+		return current.GetTargetGeneration()
+	}
+	target := current.GetGeneration()
+	for _, node := range s.listMembersLocked() {
+		target = max(target, node.registration.GetGeneration())
+	}
+	if target > current.GetGeneration() {
+		return target
+	}
+	if _, known := format.Generations[target+1]; known {
+		return target + 1
+	}
+	return 0
+}
+
+// listFinalizeBlockersLocked returns what blocks the next finalization, by the latest listing of etcd.
+func (s *scheduler) listFinalizeBlockersLocked() []string {
+	target := s.findTargetGenerationLocked()
+	if target == 0 {
+		return nil
+	}
+	return s.listBlockersLocked(s.registrationList, target)
+}
+
+// listBlockersLocked checks target against every registration, with or without its gate check.
+func (s *scheduler) listBlockersLocked(registrations []*seguepb.NodeRegistration, target format.Generation) []string {
+	registrations = slices.Clone(registrations)
+	for _, node := range s.nodes {
+		// etcd may have been wiped, so a node with a stream counts even if it is not registered.
+		if node.session != nil {
+			registrations = append(registrations, node.registration)
+		}
+	}
+	nodeBlockers := map[string]bool{}
+	for _, registration := range registrations {
+		if registration.GetGeneration() < target || !gate.CanReadGeneration(registration, target) {
+			nodeBlockers[fmt.Sprintf("node %s (%s, generation %d) cannot read generation %d",
+				registration.GetId(), registration.GetRole(), registration.GetGeneration(), target)] = true
+		}
+	}
+	blockers := slices.Sorted(maps.Keys(nodeBlockers))
+	shardCount := 0
+	s.visitRoutedShardsLocked(func(key placement.ShardKey, servingCount, expectedCount int) {
+		if servingCount >= expectedCount {
+			return
+		}
+		if shardCount++; shardCount <= maxShardBlockers {
+			blockers = append(blockers, fmt.Sprintf("shard %d of collection %q has %d of %d serving replicas (assigned to: %s)",
+				key.ShardID, s.collections[key.CollectionID].name, servingCount, expectedCount, strings.Join(s.replicas[key], ", ")))
+		}
+	})
+	if shardCount > maxShardBlockers {
+		blockers = append(blockers, fmt.Sprintf("%d more shards lack serving replicas", shardCount-maxShardBlockers))
+	}
+	return blockers
+}
+
+// upgrader runs the gate's procedures for an operator.
+type upgrader struct {
+	keeper    *gate.Keeper
+	scheduler *scheduler
+	// listRegistrations is a linearizable read of etcd.
+	listRegistrations func(context.Context) ([]*seguepb.NodeRegistration, error)
+}
+
+// applyTransition stores a gate transition, and passes the result to the scheduler.
+func (u *upgrader) applyTransition(ctx context.Context, transition func(*seguepb.Gate) bool) (*seguepb.Gate, error) {
+	stored, err := u.keeper.Apply(ctx, transition)
+	if err != nil {
+		return nil, status.Errorf(codes.Unavailable, "update the gate: %v", err)
+	}
+	u.scheduler.setCluster(u.keeper.GetCluster())
+	return stored, nil
+}
+
+// checkNodes lists the registered nodes and returns FAILED_PRECONDITION if anything blocks target.
+func (u *upgrader) checkNodes(ctx context.Context, target format.Generation) error {
+	registered, err := u.listRegistrations(ctx)
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "list the registered nodes: %v", err)
+	}
+	u.scheduler.mutex.Lock()
+	blockers := u.scheduler.listBlockersLocked(registered, target)
+	u.scheduler.mutex.Unlock()
+	if len(blockers) > 0 {
+		return status.Errorf(codes.FailedPrecondition, "cannot finalize generation %d: %s", target, strings.Join(blockers, "; "))
+	}
+	return nil
+}
+
+// finalizeUpgrade arms the gate. It stores proposed first and lists the nodes second, while a node
+// registers first and reads the gate second. So an old node is in the listing, or it sees the proposal
+// and cancels it, and then Arm fails because the proposal number no longer matches.
+func (u *upgrader) finalizeUpgrade(ctx context.Context, dryRun bool) error {
+	current, err := u.applyTransition(ctx, func(*seguepb.Gate) bool { return false })
+	if err != nil {
+		return err
+	}
+	u.scheduler.mutex.Lock()
+	target := u.scheduler.findTargetGenerationLocked()
+	u.scheduler.mutex.Unlock()
+	if target == 0 || current.GetState() == gate.Armed {
+		return nil
+	}
+	// This check only avoids a proposal that is certain to be refused. Safety rests on the second one.
+	if err := u.checkNodes(ctx, target); err != nil || dryRun {
+		return err
+	}
+	proposed, err := u.applyTransition(ctx, func(g *seguepb.Gate) bool { return gate.Propose(g, target) })
+	if err != nil || proposed.GetState() != gate.Proposed {
+		return err
+	}
+	number := proposed.GetProposalNumber()
+	if refusal := u.checkNodes(ctx, proposed.GetTargetGeneration()); refusal != nil {
+		// If this swap fails, the gate stays proposed, which permits nothing.
+		_, _ = u.applyTransition(ctx, func(g *seguepb.Gate) bool {
+			return g.GetState() == gate.Proposed && g.GetProposalNumber() == number && gate.Cancel(g)
+		})
+		return refusal
+	}
+	stored, err := u.applyTransition(ctx, func(g *seguepb.Gate) bool { return gate.Arm(g, number) })
+	if err == nil && stored.GetState() != gate.Armed && stored.GetGeneration() < target {
+		return status.Errorf(codes.FailedPrecondition,
+			"cannot finalize generation %d: an old binary started, or an operator cancelled the upgrade; the gate is %s", target, gate.FormatState(stored))
+	}
+	return err
+}
+
+// cancelUpgrade reopens a proposed or armed gate.
+func (u *upgrader) cancelUpgrade(ctx context.Context) error {
+	stored, err := u.applyTransition(ctx, gate.Cancel)
+	if err == nil && stored.GetState() == gate.Committed {
+		return status.Errorf(codes.FailedPrecondition, "cannot cancel: the cluster has committed to generation %d", stored.GetGeneration())
+	}
+	return err
+}
+
+// refreshArmedGate reads the gate if it is armed. Any node can then commit it, and a status must not
+// offer a rollback after a write of the new generation has been acknowledged.
+func (u *upgrader) refreshArmedGate(ctx context.Context) {
+	if u.keeper.GetCluster().GetGate().GetState() == gate.Armed {
+		ctx, cancel := context.WithTimeout(ctx, clusterPollTimeout)
+		defer cancel()
+		_ = u.keeper.Check(ctx) // While the bucket is down, the last known gate is the best answer.
+	}
+	u.scheduler.setCluster(u.keeper.GetCluster())
+}
