@@ -28,8 +28,13 @@ func (p *threadPool) runJob(ctx context.Context, job func() error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	return p.runWithoutSlot(job)
+}
+
+// runWithoutSlot runs job at the pool's priority. Unlike other jobs, it may wait for the pool.
+func (p *threadPool) runWithoutSlot(job func() error) error {
 	result := make(chan error, 1)
-	p.startThread(func() { result <- job() })
+	go runAtLowerPriority(p.niceIncrement, func() { result <- job() })
 	return <-result
 }
 
@@ -40,8 +45,14 @@ func (p *threadPool) runJobs(ctx context.Context, count int, job func(index int)
 	})
 }
 
-// startThread runs job at the pool's priority without taking a slot.
-func (p *threadPool) startThread(job func()) { go runAtLowerPriority(p.niceIncrement, job) }
+// startJob waits for a slot, then runs job in the background.
+func (p *threadPool) startJob(job func()) {
+	p.slots <- struct{}{}
+	go runAtLowerPriority(p.niceIncrement, func() {
+		defer func() { <-p.slots }()
+		job()
+	})
+}
 
 // runConcurrently calls run for each index in [0, count), at most limit at a time. It stops at the
 // first error, and returns after every started call has.

@@ -121,7 +121,7 @@ func (a *attempt) trainCodebook(ctx context.Context) (*seguepb.TaskResult, error
 	}
 	config := ivf.TrainConfig{
 		Dimension: int(field.GetDimension()), Metric: field.GetMetric(), CollectionRowCount: max(int(train.GetCollectionRowCount()), 1),
-		Seed: a.task.GetCollection().GetId()<<32 ^ train.GetCodebookId(), Parallelism: cap(a.threads.slots),
+		Seed: a.task.GetCollection().GetId()<<32 ^ train.GetCodebookId(), Parallelism: cap(a.threads.slots), Go: a.threads.startJob,
 	}
 	sampleCount := min(ivf.GetSampleRowCount(config.CollectionRowCount, config.Dimension), inputRowCount)
 	sample, err := a.readSample(ctx, field, sampleCount, rand.New(rand.NewPCG(config.Seed, 0)))
@@ -130,7 +130,7 @@ func (a *attempt) trainCodebook(ctx context.Context) (*seguepb.TaskResult, error
 	}
 	reference := &seguepb.CodebookReference{Id: train.GetCodebookId(), FieldId: field.GetId(), Metric: config.Metric, TrainedRowCount: train.GetCollectionRowCount()}
 	var file output
-	err = a.threads.runJob(ctx, func() error {
+	err = a.threads.runWithoutSlot(func() error {
 		trained, err := ivf.Train(ctx, sample, config)
 		if err == nil {
 			file = a.newOutput(fmt.Sprintf("field-%d.codebook", field.GetId()), format.KindCodebook, codebook.Version, codebook.Encode(trained))
