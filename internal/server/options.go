@@ -1,0 +1,90 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/role/coordinator"
+	"github.com/segue-db/segue/internal/role/proxy"
+)
+
+const maxLogCount = 256
+
+var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// options holds the flags of one role.
+type options struct {
+	node        node.Config
+	logLevel    slog.Level
+	proxy       proxy.Config
+	coordinator coordinator.Config
+}
+
+func (o *options) hasCapability(capabilities ...string) bool {
+	return slices.ContainsFunc(capabilities, func(capability string) bool { return slices.Contains(o.node.Capabilities, capability) })
+}
+
+func (o *options) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.node.ID, "id", "", "node ID, unique in the cluster and kept across restarts (default HOSTNAME-ROLE)")
+	flags.StringVar(&o.node.ListenAddress, "listen", "127.0.0.1:0", "address of the internal port")
+	flags.StringVar(&o.node.AdvertiseAddress, "advertise-address", "", "internal port as other nodes reach it (default: the --listen address)")
+	flags.StringVar(&o.node.HTTPListenAddress, "http-listen", "127.0.0.1:0", "address of /metrics, /healthz and /readyz")
+	flags.StringVar(&o.node.DialProxyAddress, "dial-proxy", "", "HOST:PORT of an HTTP CONNECT proxy for all outbound connections")
+	flags.StringVar(&o.node.CacheDirectory, "cache-dir", "", "directory of this node's file cache (default: segue/ID in the user's cache directory)")
+	flags.StringSliceVar(&o.node.Etcd.Endpoints, "etcd", []string{"127.0.0.1:2379"}, "etcd endpoints")
+	flags.StringVar(&o.node.S3.Endpoint, "s3-endpoint", "", "URL of the object store (default: Amazon S3)")
+	flags.StringVar(&o.node.S3.Bucket, "s3-bucket", "", "bucket that holds the cluster (required)")
+	flags.StringVar(&o.node.S3.Region, "s3-region", "us-east-1", "region of the bucket")
+	flags.StringVar(&o.node.S3.AccessKey, "s3-access-key", "", "access key (default: the AWS credential chain)")
+	flags.StringVar(&o.node.S3.SecretKey, "s3-secret-key", "", "secret key; prefer the variable, since flags are visible to other users")
+	flags.Uint32Var(&o.node.LogCount, "log-count", 4, "number of write logs; applies only when the cluster is created")
+	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	o.addComponentFlags(flags)
+}
+
+// complete applies the environment and the computed defaults, and validates the result.
+func (o *options) complete(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		name := "SEGUE_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value, isSet := os.LookupEnv(name); isSet && !flag.Changed {
+			if setErr := flag.Value.Set(value); setErr != nil {
+				err = errors.Join(err, fmt.Errorf("%s: %w", name, setErr))
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if o.node.ID == "" {
+		hostname, err := os.Hostname()
+		if err != nil {
+			return fmt.Errorf("--id is required: %w", err)
+		}
+		o.node.ID = hostname + "-" + o.node.Role
+	}
+	if o.node.CacheDirectory == "" {
+		directory, err := os.UserCacheDir()
+		if err != nil {
+			return fmt.Errorf("--cache-dir is required: %w", err)
+		}
+		o.node.CacheDirectory = filepath.Join(directory, "segue", o.node.ID)
+	}
+	switch {
+	case !nodeIDPattern.MatchString(o.node.ID):
+		return fmt.Errorf("--id %q does not match %s", o.node.ID, nodeIDPattern)
+	case o.node.S3.Bucket == "":
+		return errors.New("--s3-bucket is required")
+	case o.node.LogCount < 1 || o.node.LogCount > maxLogCount:
+		return fmt.Errorf("--log-count %d is outside [1, %d]", o.node.LogCount, maxLogCount)
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+// Package server is the command line of the server binaries. A main package lists its generation, its
+// codecs and its roles; everything else is shared.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/codec"
+	"github.com/segue-db/segue/internal/gate"
+	"github.com/segue-db/segue/internal/node"
+)
+
+// ExitRefused is the exit status of a binary that the version gate refuses (EX_CONFIG).
+const ExitRefused = 78
+
+const standaloneRole = "standalone"
+
+// Binary describes a server binary.
+type Binary struct {
+	Name       string
+	Generation format.Generation
+	Codecs     codec.Set
+	// Roles maps each role's name to its capabilities.
+	Roles map[string][]string
+}
+
+// Main runs the command line and exits.
+func Main(binary Binary) {
+	root := &cobra.Command{
+		Use:           binary.Name,
+		Short:         fmt.Sprintf("Segue vector database server, generation %d", binary.Generation),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	var allCapabilities []string
+	for role, capabilities := range binary.Roles {
+		root.AddCommand(newRoleCommand(binary, role, capabilities))
+		allCapabilities = append(allCapabilities, capabilities...)
+	}
+	slices.Sort(allCapabilities)
+	root.AddCommand(newRoleCommand(binary, standaloneRole, slices.Compact(allCapabilities)))
+	if err := root.Execute(); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", binary.Name, err)
+		if errors.Is(err, gate.ErrRefused) {
+			os.Exit(ExitRefused)
+		}
+		os.Exit(1)
+	}
+}
+
+func newRoleCommand(binary Binary, role string, capabilities []string) *cobra.Command {
+	options := &options{node: node.Config{Role: role, Generation: binary.Generation, Codecs: binary.Codecs, Capabilities: capabilities}}
+	command := &cobra.Command{
+		Use:   role,
+		Short: "Run a node with the capabilities: " + strings.Join(capabilities, ", "),
+		Long:  "Each flag also has a variable: --s3-bucket is SEGUE_S3_BUCKET.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.complete(command.Flags()); err != nil {
+				return err
+			}
+			return runUntilSignal(options)
+		},
+	}
+	options.addFlags(command.Flags())
+	return command
+}
+
+// runUntilSignal drains on the first SIGTERM and stops without a permit on any other signal. A
+// standalone node has nowhere to move its work, so it never waits for a permit.
+func runUntilSignal(options *options) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT)
+	drainRequested := make(chan struct{})
+	go func() {
+		if <-signals == syscall.SIGTERM && options.node.Role != standaloneRole {
+			close(drainRequested)
+			<-signals
+		}
+		cancel()
+	}()
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: options.logLevel})).With("node", options.node.ID)
+	options.node.NewComponents = options.newComponents
+	return node.Run(ctx, options.node, drainRequested, logger)
+}
