@@ -39,7 +39,7 @@ type component struct {
 // New returns the query component.
 func New(env *node.Env) node.Component {
 	c := &component{
-		env: env, codebooks: &shard.CodebookCache{},
+		env: env, codebooks: shard.NewCodebookCache(),
 		searchQueue: make(chan *read, maxQueuedReads), scanQueue: make(chan *read, maxQueuedReads),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
