@@ -32,7 +32,7 @@ type ErrorCodes struct {
 	// Code is the Milvus error code.
 	Code int32
 	// LegacyCode is the older code, which the Node SDK reads.
-	LegacyCode commonpb.ErrorCode
+	LegacyCode commonpb.ErrorCode //nolint:staticcheck // Deprecated, but still on the wire.
 	// GRPCCode is OK for an error that travels in the Status field of the response.
 	GRPCCode codes.Code
 }

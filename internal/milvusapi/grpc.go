@@ -97,7 +97,7 @@ func encodeError(method string, err error) (any, error) {
 	if errorCodes.GRPCCode != codes.OK {
 		return nil, status.Error(errorCodes.GRPCCode, reason)
 	}
-	failure := &commonpb.Status{Code: errorCodes.Code, ErrorCode: errorCodes.LegacyCode, Reason: reason, Detail: reason}
+	failure := &commonpb.Status{Code: errorCodes.Code, ErrorCode: errorCodes.LegacyCode, Reason: reason, Detail: reason} //nolint:staticcheck // The Node SDK reads ErrorCode.
 	output := milvuspb.File_milvus_proto.Services().ByName("MilvusService").Methods().ByName(protoreflect.Name(method)).Output()
 	if output == failure.ProtoReflect().Descriptor() {
 		return failure, nil

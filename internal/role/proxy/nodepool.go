@@ -59,19 +59,13 @@ func (p *nodePool) getNode(address string) *queryNode {
 	return entry.node
 }
 
-// retainNodes marks the nodes outside listed for removal. A listed node without a stream has probably
-// just restarted, so its connection is retried now instead of after gRPC's backoff.
+// retainNodes marks the nodes outside listed for removal.
 func (p *nodePool) retainNodes(listed map[*queryNode]bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for address, entry := range p.entries {
+	for _, entry := range p.entries {
 		if !listed[entry.node] && entry.unlistedSince.IsZero() {
 			entry.unlistedSince = time.Now()
-		}
-		if listed[entry.node] && !entry.node.connected.Load() {
-			if connection, err := p.peers.GetConnection(address); err == nil {
-				connection.ResetConnectBackoff()
-			}
 		}
 	}
 }

@@ -1,0 +1,202 @@
+package proxy
+
+import (
+	"cmp"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/filter"
+	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/schema"
+)
+
+const (
+	// The mock nodes hold the keys [0, testRowCount).
+	testRowCount = 200
+	testTimeout  = 20 * time.Second
+)
+
+func makeSchema() *seguepb.Schema {
+	return &seguepb.Schema{Fields: []*seguepb.Field{
+		{Id: 100, Name: "id", Type: seguepb.DataType_DATA_TYPE_INT64, PrimaryKey: true},
+		{Id: 101, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: 1, Metric: seguepb.Metric_METRIC_L2},
+	}}
+}
+
+// makeShard returns shard index of shardCount equal shards. The ID encodes both numbers.
+func makeShard(shardCount, index int) *seguepb.Shard {
+	getBound := func(index int) uint64 { return schema.HashSpace * uint64(index) / uint64(shardCount) }
+	return &seguepb.Shard{Id: uint32(100*shardCount + index), Log: uint32(index % 2), Range: &seguepb.HashRange{Start: getBound(index), End: getBound(index + 1)}}
+}
+
+// makeCollection returns a collection with one shard for each list of replicas.
+func makeCollection(replicas ...[]*mockNode) *milvusapi.Collection {
+	collection := &milvusapi.Collection{Name: "products", Collection: &seguepb.CollectionRecord{Id: 1, Schema: makeSchema()}}
+	for index, nodes := range replicas {
+		collection.Collection.Shards = append(collection.Collection.Shards, makeShard(len(replicas), index))
+		shardRoute := &seguepb.ShardRoute{}
+		for _, mock := range nodes {
+			shardRoute.Addresses = append(shardRoute.Addresses, mock.address)
+		}
+		collection.Shards = append(collection.Shards, shardRoute)
+	}
+	return collection
+}
+
+func encodeKey(key int64) []byte { return column.Cast[byte]([]int64{key}) }
+
+// computeDistance has many ties, so that the order of keys matters.
+func computeDistance(key int64, query float32) float32 {
+	difference := float32(key%40) - query
+	return difference * difference
+}
+
+func sortByDistance(keys []int64, query float32) {
+	slices.SortFunc(keys, func(left, right int64) int {
+		return cmp.Or(cmp.Compare(computeDistance(left, query), computeDistance(right, query)), cmp.Compare(left, right))
+	})
+}
+
+func listAllKeys() []int64 {
+	keys := make([]int64, testRowCount)
+	for index := range keys {
+		keys[index] = int64(index)
+	}
+	return keys
+}
+
+// responseHook may delay or modify a response, or return nil to drop it.
+type responseHook func(*seguepb.ReadResponse) *seguepb.ReadResponse
+
+func dropResponse(*seguepb.ReadResponse) *seguepb.ReadResponse { return nil }
+
+func refuseWith(code seguepb.ReadError) responseHook {
+	return func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
+		return &seguepb.ReadResponse{RequestId: response.RequestId, Error: code, ErrorMessage: "injected refusal"}
+	}
+}
+
+// mockNode is a query node on a loopback port that answers for any shard of makeShard.
+type mockNode struct {
+	seguepb.UnimplementedQueryServer
+	address      string
+	server       *grpc.Server
+	hook         atomic.Pointer[responseHook]
+	requestCount atomic.Int64
+	lastRequest  atomic.Pointer[seguepb.ReadRequest]
+}
+
+func startNodes(t testing.TB, count int) (nodes []*mockNode) {
+	for range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		mock := &mockNode{address: listener.Addr().String(), server: node.NewServer()}
+		seguepb.RegisterQueryServer(mock.server, mock)
+		go func() { _ = mock.server.Serve(listener) }()
+		t.Cleanup(mock.server.Stop)
+		nodes = append(nodes, mock)
+	}
+	return nodes
+}
+
+func (n *mockNode) setHook(hook responseHook) { n.hook.Store(&hook) }
+
+func (n *mockNode) Read(stream seguepb.Query_ReadServer) error {
+	var sendMutex sync.Mutex
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		for _, request := range batch.Requests {
+			n.lastRequest.Store(request)
+			n.requestCount.Add(1)
+			go func() {
+				response := computeResponse(request)
+				if hook := n.hook.Load(); hook != nil {
+					response = (*hook)(response)
+				}
+				if response != nil {
+					sendMutex.Lock()
+					defer sendMutex.Unlock()
+					_ = stream.Send(&seguepb.ReadResponseBatch{Responses: []*seguepb.ReadResponse{response}})
+				}
+			}()
+		}
+	}
+}
+
+func computeResponse(request *seguepb.ReadRequest) *seguepb.ReadResponse {
+	response := &seguepb.ReadResponse{RequestId: request.RequestId}
+	for _, shardID := range request.ShardIds {
+		response.Ranges = append(response.Ranges, makeShard(int(shardID/100), int(shardID%100)).Range)
+	}
+	keys := listAllKeys()
+	if listed, _, found := filter.SplitKeys(makeSchema(), request.Filter); found {
+		keys = slices.Clone(column.Cast[int64](listed.Data))
+	}
+	keys = slices.DeleteFunc(keys, func(key int64) bool {
+		return !slices.ContainsFunc(response.Ranges, func(hashRange *seguepb.HashRange) bool {
+			return schema.ContainsHash(hashRange, schema.HashKey(encodeKey(key)))
+		})
+	})
+	if request.Count {
+		response.Count = uint64(len(keys))
+		return response
+	}
+	rowCount := min(len(keys), int(request.Limit))
+	resultKeys := keys[:rowCount]
+	if request.Search != nil {
+		resultKeys = nil
+		for _, query := range column.Cast[float32](request.Search.Vectors) {
+			sortByDistance(keys, query)
+			for _, key := range keys[:rowCount] {
+				resultKeys, response.Distances = append(resultKeys, key), append(response.Distances, computeDistance(key, query))
+			}
+			response.HitCounts = append(response.HitCounts, uint32(rowCount))
+		}
+	}
+	response.Columns = []*seguepb.ColumnData{{FieldId: 100, Width: 8, Data: column.Cast[byte](resultKeys)}}
+	return response
+}
+
+// newTestReader returns a reader that is connected to every node of collection.
+func newTestReader(t testing.TB, config Config, collection *milvusapi.Collection) *reader {
+	config, err := config.applyDefaults()
+	require.NoError(t, err)
+	peers, logger := node.NewPeers(), slog.New(slog.DiscardHandler)
+	t.Cleanup(peers.Close)
+	routes := newRouter(newNodePool(peers, logger), newCodebookCache(nil, logger))
+	t.Cleanup(routes.closeRoutes)
+	routes.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection}})
+	for _, shard := range routes.table.Load().byID[1].shards {
+		for _, listed := range shard.nodes {
+			require.Eventually(t, listed.connected.Load, testTimeout, time.Millisecond)
+		}
+	}
+	return newReader(routes, newMetrics(nil), config)
+}
+
+func makeSearch(offset, limit int, queries ...float32) *milvusapi.SearchRequest {
+	return &milvusapi.SearchRequest{
+		ReadOptions: milvusapi.ReadOptions{Offset: offset, Limit: limit}, Field: makeSchema().Fields[1], Metric: seguepb.Metric_METRIC_L2, Vectors: queries,
+	}
+}
+
+func requireExactCount(t *testing.T, r *reader, collection *milvusapi.Collection) {
+	t.Helper()
+	rowCount, err := r.Count(t.Context(), collection, milvusapi.ReadOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, testRowCount, rowCount)
+}
