@@ -17,6 +17,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/segue-db/segue/internal/column"
 )
@@ -77,11 +78,26 @@ func AppendBlock(buffer []byte, values *column.Column) []byte {
 	sections := [...][]byte{values.Data, column.Cast[byte](values.Offsets), values.Nulls}
 	var padding [8]byte
 	for index, length := range header.getSectionLengths() {
-		buffer = append(buffer, sections[index][:length]...)
+		buffer = AppendInParts(buffer, sections[index][:length])
 		buffer = append(buffer, padding[:alignLength(length)-length]...)
 	}
 	return buffer
 }
+
+// AppendInParts is append for a large data. A copy cannot be preempted, so a single one would stall
+// the garbage collector, and with it every goroutine of the process.
+func AppendInParts(buffer, data []byte) []byte {
+	buffer = slices.Grow(buffer, len(data))
+	for part := range slices.Chunk(data, 1<<20) {
+		buffer = appendPart(buffer, part)
+	}
+	return buffer
+}
+
+// appendPart is not inlined, because its entry is the preemption point.
+//
+//go:noinline
+func appendPart(buffer, part []byte) []byte { return append(buffer, part...) }
 
 // ParseBlockHeader decodes the start of a column block.
 func ParseBlockHeader(data []byte) (BlockHeader, error) {

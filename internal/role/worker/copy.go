@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"path"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/columnar"
 )
 
 // copyFiles runs a CopyTask. A copy has the bytes, and so the format version, of its verified input.
@@ -21,7 +21,7 @@ func (a *attempt) copyFiles(ctx context.Context) (*seguepb.TaskResult, error) {
 			return err
 		}
 		// A cancelled request can read its body after Put has returned, so the body must not be a mapping.
-		data := slices.Clone(file.Data)
+		data := columnar.AppendInParts(nil, file.Data)
 		a.env.Cache.Remove(inputs[index])
 		file.Close()
 		copies[index] = proto.CloneOf(inputs[index])

@@ -22,8 +22,9 @@ import (
 	"github.com/segue-db/segue/internal/wal"
 )
 
-// The increments of the nice value of the threads that do a task's CPU work. They are moderate
-// because the garbage collector waits for every running thread; see journal/worker-scheduling.md.
+// The increments of the nice value of the threads that do a task's CPU work. The garbage collector
+// waits for every running thread, and 19 protects searches no better than 10. See
+// journal/worker-scheduling.md.
 const (
 	flushNiceIncrement      = 5
 	backgroundNiceIncrement = 10

@@ -3,8 +3,11 @@ package segmentv2
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"io"
 	"math"
+	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -85,6 +88,25 @@ func TestAParquetSegmentOfALaterVersionIsUnsupported(t *testing.T) {
 	_, err := Codec{}.Open(schema, [][]byte{bytes.Replace(data, []byte(text), future, 1)})
 	require.ErrorIs(t, err, format.ErrUnsupportedVersion)
 	require.NotErrorIs(t, err, format.ErrCorrupt)
+}
+
+func TestAMalformedFooterIsCorruptAndNeedsLittleMemory(t *testing.T) {
+	const maxLength = "\xff\xff\xff\xff\x07"
+	for name, footer := range map[string]string{
+		"long list":      "\x59\xfc" + maxLength,
+		"long string":    "\x59\x1c\x18" + maxLength,
+		"long directory": directoryKey + valueFieldHeader + maxLength,
+		"nested structs": strings.Repeat("\x1c", maxFooterBytes),
+		"nested lists":   strings.Repeat("\x19", maxFooterBytes),
+	} {
+		data := append(binary.LittleEndian.AppendUint32([]byte(segment.ParquetMagic+footer), uint32(len(footer))), segment.ParquetMagic...)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Codec{}.Open(columnartest.NewSmallSchema(3), [][]byte{data})
+		runtime.ReadMemStats(&after)
+		require.ErrorIs(t, err, format.ErrCorrupt, name)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc+after.StackInuse, uint64(32<<20), name)
+	}
 }
 
 func TestTheFileFitsItsEstimate(t *testing.T) {

@@ -100,7 +100,8 @@ func decodeScalarPage(body []byte, entry *columnEntry, rowCount int) (column.Col
 		}
 	}
 	if values.Width == 0 {
-		return values, decodeByteArrays(&values, body, rowCount)
+		err := decodeByteArrays(&values, body, rowCount)
+		return values, err
 	}
 	expectedLength := valueCount * values.Width
 	if values.Width == 1 {

@@ -2,10 +2,6 @@ package segmentv2
 
 import (
 	"encoding/binary"
-	"slices"
-
-	"github.com/parquet-go/parquet-go/encoding/thrift"
-	parquetformat "github.com/parquet-go/parquet-go/format"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
@@ -14,7 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/format/segment"
 )
 
-// maxFooterBytes bounds the input of the Thrift decoder. A page adds about 11 bytes to the footer.
+// maxFooterBytes bounds the read of a footer. A page adds about 11 bytes to the footer.
 const maxFooterBytes = 1 << 20
 
 type reader struct {
@@ -22,11 +18,6 @@ type reader struct {
 	layout    column.Batch
 	object    segment.Object
 	directory *directory
-}
-
-// footerMetadata is the part of Parquet's FileMetaData that the reader decodes.
-type footerMetadata struct {
-	KeyValues []parquetformat.KeyValue `thrift:"5,optional"`
 }
 
 func openReader(schema *seguepb.Schema, object segment.Object) (*reader, error) {
@@ -46,16 +37,12 @@ func openReader(schema *seguepb.Schema, object segment.Object) (*reader, error) 
 	if err != nil {
 		return nil, err
 	}
-	var metadata footerMetadata
-	if err := thrift.Unmarshal(new(thrift.CompactProtocol), footer, &metadata); err != nil {
-		return nil, newCorruptError("footer: %v", err)
-	}
-	index := slices.IndexFunc(metadata.KeyValues, func(pair parquetformat.KeyValue) bool { return pair.Key == directoryKey })
-	if index < 0 {
+	_, directoryText, found := findMetadataValue(footer, directoryKey)
+	if !found {
 		return nil, newCorruptError("footer has no key %s", directoryKey)
 	}
 	result := &reader{schema: schema, layout: segment.NewBatch(schema), object: object}
-	result.directory, err = parseDirectory(metadata.KeyValues[index].Value, schema, result.layout, footerOffset)
+	result.directory, err = parseDirectory(string(directoryText), schema, result.layout, footerOffset)
 	return result, err
 }
 

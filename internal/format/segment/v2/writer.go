@@ -1,7 +1,6 @@
 package segmentv2
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -182,7 +181,7 @@ func (w *writer) writePage(entry *columnEntry, valueCount int, levels, body []by
 	w.data = append(append(w.data, byte(paddingLength)), make([]byte, paddingLength+1)...)
 	w.data = append(w.data, levels...)
 	entry.pages = append(entry.pages, extent{len(w.data), len(body)})
-	w.data = append(w.data, body...)
+	w.data = columnar.AppendInParts(w.data, body)
 	w.checksum, w.checksumEnd = format.UpdateChecksum(w.checksum, w.data[w.checksumEnd:]), len(w.data)
 	return nil
 }
@@ -197,17 +196,4 @@ func (w *writer) writeFooter(metadata *parquetformat.FileMetaData) ([]byte, erro
 	offset, digits, _ := computeFileChecksum(w.checksum, w.data[w.checksumEnd:])
 	copy(w.data[w.checksumEnd+offset:], digits)
 	return w.data, nil
-}
-
-// computeFileChecksum returns the offset in tail and the expected content of checksumKey's value.
-// tail ends the file and contains the footer; prefixChecksum covers the bytes before it.
-func computeFileChecksum(prefixChecksum uint32, tail []byte) (offset int, digits string, found bool) {
-	keyOffset := bytes.LastIndex(tail, []byte(checksumKey))
-	// Thrift puts a field header and a length, one byte each, between the key and the value.
-	offset = keyOffset + len(checksumKey) + 2
-	if keyOffset < 0 || offset+checksumDigitCount > len(tail) {
-		return 0, "", false
-	}
-	checksum := format.UpdateChecksum(format.UpdateChecksum(prefixChecksum, tail[:offset]), tail[offset+checksumDigitCount:])
-	return offset, fmt.Sprintf("%08x", checksum), true
 }
