@@ -6,6 +6,7 @@ package filter
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -291,18 +292,34 @@ func (p *parser) parsePrimary() operand {
 func (p *parser) parseList(offset int) operand {
 	list := operand{offset: offset, kind: kindArray}
 	for p.token.kind != tokenEnd && !p.isSymbol("]") {
-		element := p.parseBinary(precedenceOr)
-		if element.expression != nil {
-			p.fail(element.offset, "a list element must be a constant, found %s", element.describe())
+		p.countValues(p.token.offset, 1)
+		if len(list.elements) == cap(list.elements) {
+			list.elements = slices.Grow(list.elements, len(list.elements)+4)
 		}
-		p.countValues(element.offset, 1)
-		list.elements = append(list.elements, element.toValue())
+		list.elements = append(list.elements, p.parseElement())
 		if !p.acceptSymbol(",") {
 			break
 		}
 	}
 	p.expectSymbol("]")
 	return list
+}
+
+func (p *parser) parseElement() value {
+	// A lone literal skips the precedence levels, which take most of the time of a long key list.
+	if p.offset < len(p.text) && p.text[p.offset] == ',' {
+		switch p.token.kind {
+		case tokenNumber:
+			return p.convertNumber(p.advance(), false)
+		case tokenString:
+			return makeString(p.advance().text)
+		}
+	}
+	element := p.parseBinary(precedenceOr)
+	if element.expression != nil {
+		p.fail(element.offset, "a list element must be a constant, found %s", element.describe())
+	}
+	return element.toValue()
 }
 
 func (p *parser) convertTemplate(name token, template any, depth int) operand {

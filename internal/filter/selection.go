@@ -165,6 +165,10 @@ func (s *Selection) EstimateCount() int {
 	}
 	s.ensurePlan()
 	count := countRows(s.spans)
+	if !s.isExact && count > s.rowCount/4 {
+		// Wide spans can overlap, and a sample of the table is accurate for so many rows.
+		return s.estimateMatches(s.rowCount, func(offset int) uint32 { return uint32(offset) })
+	}
 	if !s.isExact && count > 0 {
 		count = s.estimateMatches(count, func(offset int) uint32 {
 			span := 0

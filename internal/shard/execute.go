@@ -16,7 +16,7 @@ import (
 )
 
 // MaxResponseBytes bounds the values in one response.
-const MaxResponseBytes = 128 << 20
+const MaxResponseBytes = 100 << 20
 
 // errInvalidRequest marks a request that no replica can answer.
 var errInvalidRequest = errors.New("invalid read request")
