@@ -17,8 +17,8 @@ const (
 	// idleIntervalPerShard limits the swaps of all idle shards together to 5 per second.
 	idleIntervalPerShard = 200 * time.Millisecond
 	// maxLogBacklog is the unflushed volume of one log, in multiples of FlushBytes, above which its
-	// larger shards are flushed early.
-	maxLogBacklog = 6
+	// larger shards are flushed early, while the owner still has their records in memory.
+	maxLogBacklog = 3
 )
 
 type flushState struct {
