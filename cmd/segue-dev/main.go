@@ -24,7 +24,7 @@ func main() {
 	}
 	root.PersistentFlags().String("dir", "segue-cluster", "the cluster's directory")
 	root.AddCommand(
-		newUpCommand(), newDownCommand(), newUpgradeCommand(), newRollbackCommand(), newNodeCommand(), newStoreCommand(),
+		newUpCommand(), newDownCommand(), newUpgradeCommand(), newRollbackCommand(), newNodeCommand(), newStoreCommand(), newBenchCommand(),
 		newServeStoreCommand(), newServeEtcdCommand(), newServeBalancerCommand(), newServeRelayCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)

@@ -38,10 +38,10 @@ func addConditionFlags(flags *pflag.FlagSet, conditions *emulator.Conditions) {
 	flags.Float64Var(&conditions.LostResponseFraction, "lost-response-fraction", conditions.LostResponseFraction, "fraction of the store's requests that are applied without a response")
 }
 
-// copyChangedFlags sets, in target, each flag that the user gave in source.
+// copyChangedFlags sets, in target, each single-valued flag that the user gave in source.
 func copyChangedFlags(target, source *pflag.FlagSet) (err error) {
 	source.Visit(func(flag *pflag.Flag) {
-		if err == nil && target.Lookup(flag.Name) != nil {
+		if repeatable := flag.Name == "server-flag" || flag.Name == "server-env"; err == nil && !repeatable && target.Lookup(flag.Name) != nil {
 			err = target.Set(flag.Name, flag.Value.String())
 		}
 	})

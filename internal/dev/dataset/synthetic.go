@@ -13,7 +13,7 @@ const (
 	// directionCount directions are shared by all clusters, so that the clusters' subspaces intersect.
 	directionCount = 96
 	// Each cluster is a Gaussian along latentDimension of the directions. A multiple of 4.
-	latentDimension = 40
+	latentDimension = 48
 	// The norms of a center and of the isotropic noise, relative to a cluster's radius.
 	centerNorm = 0.8
 	noiseNorm  = 0.25

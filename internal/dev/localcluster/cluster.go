@@ -224,3 +224,11 @@ func (c *Cluster) updateRelay(ctx context.Context) error {
 		return emulator.SetRelayedNodes(ctx, relay.Address, nodes)
 	})
 }
+
+// Destroy kills every process, and deletes the bucket, the caches and the state. The logs remain.
+func (c *Cluster) Destroy() error {
+	if err := c.Down(); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(c.GetDataDirectory("")), os.Remove(filepath.Join(c.directory, StateFileName)))
+}

@@ -150,3 +150,13 @@ func (c *Config) getCoreCount(role string) int {
 	share := (cores + c.getNodeCounts()[role] - 1) / c.getNodeCounts()[role]
 	return min(max(share, 2), 8, cores)
 }
+
+// GetMaxNodeCount returns an upper bound of the number of nodes, also during an upgrade, for ReservePorts.
+func (c Config) GetMaxNodeCount() int {
+	_ = c.applyDefaults()
+	total := 0
+	for _, count := range c.getNodeCounts() {
+		total += count + 1
+	}
+	return total
+}

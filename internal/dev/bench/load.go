@@ -1,0 +1,195 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/dev/dataset"
+)
+
+const (
+	loadBatchBytes = 2 << 20
+	// settledDuration is how long no background task must run before the measurement starts.
+	settledDuration = 2 * time.Second
+	// driftDuration is the time in which the clusters of the written rows move by their radius.
+	driftDuration = 30 * time.Minute
+)
+
+// buildModels gives each collection its own synthetic distribution, or its own part of the data file.
+func (r *run) buildModels() error {
+	s := &r.scenario
+	var fileSource dataset.Source
+	if s.DataFile != "" {
+		matrix, err := dataset.ReadFile(s.DataFile)
+		if err != nil {
+			return err
+		}
+		if fileSource, err = dataset.NewMatrixSource(matrix); err != nil {
+			return err
+		}
+		s.Dimension = matrix.Dimension
+	}
+	rowCount := int64(s.RowCount / s.CollectionCount)
+	for i := range s.CollectionCount {
+		m := newModel(fmt.Sprintf("bench_%d_%d", time.Now().UnixMilli(), i), rowCount)
+		offset := uint64(i) * uint64(rowCount)
+		if m.source = fileSource; fileSource == nil {
+			offset = 0
+			m.source = dataset.NewSynthetic(dataset.SyntheticConfig{
+				Dimension: s.Dimension, Seed: s.Seed + uint64(i),
+				DriftStart: uint64(rowCount), DriftRowCount: uint64(s.WriteRate * driftDuration.Seconds() / float64(s.CollectionCount)),
+			})
+		}
+		m.fillVector = func(version int64, vector []float32) { m.source.FillRow(offset+uint64(version), vector) }
+		r.models = append(r.models, m)
+	}
+	return nil
+}
+
+func (r *run) createCollection(ctx context.Context, name string) error {
+	schema := &schemapb.CollectionSchema{Name: name}
+	for _, field := range []string{keyField, rankField, bucketField, versionField} {
+		schema.Fields = append(schema.Fields, &schemapb.FieldSchema{Name: field, DataType: schemapb.DataType_Int64, IsPrimaryKey: field == keyField})
+	}
+	schema.Fields = append(schema.Fields, &schemapb.FieldSchema{
+		Name: vectorField, DataType: schemapb.DataType_FloatVector,
+		TypeParams: []*commonpb.KeyValuePair{{Key: "dim", Value: strconv.Itoa(r.scenario.Dimension)}},
+	})
+	encodedSchema, err := proto.Marshal(schema)
+	if err == nil {
+		_, _, err = callWithRetry(ctx, r.client, time.Minute, milvuspb.MilvusServiceClient.CreateCollection, &milvuspb.CreateCollectionRequest{
+			CollectionName: name, Schema: encodedSchema, ShardsNum: int32(r.scenario.ShardCount), ConsistencyLevel: commonpb.ConsistencyLevel_Bounded,
+		})
+	}
+	if err == nil {
+		_, _, err = callWithRetry(ctx, r.client, time.Minute, milvuspb.MilvusServiceClient.CreateIndex, &milvuspb.CreateIndexRequest{
+			CollectionName: name, FieldName: vectorField,
+			ExtraParams: []*commonpb.KeyValuePair{{Key: "index_type", Value: "AUTOINDEX"}, {Key: "metric_type", Value: "L2"}},
+		})
+	}
+	if err == nil {
+		_, _, err = callWithRetry(ctx, r.client, time.Minute, milvuspb.MilvusServiceClient.LoadCollection, &milvuspb.LoadCollectionRequest{CollectionName: name})
+	}
+	if err != nil {
+		return fmt.Errorf("create collection %s: %w", name, err)
+	}
+	return nil
+}
+
+func (r *run) dropCollections(ctx context.Context) {
+	for _, m := range r.models {
+		if _, _, err := callWithRetry(ctx, r.client, requestTimeout, milvuspb.MilvusServiceClient.DropCollection, &milvuspb.DropCollectionRequest{CollectionName: m.name}); err != nil {
+			r.printf("drop collection %s: %v", m.name, err)
+		}
+	}
+}
+
+// loadRows creates and fills the collections. It returns when their rows are indexed and compaction is idle.
+func (r *run) loadRows(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.scenario.Timeout)
+	defer cancel()
+	for _, m := range r.models {
+		if err := r.createCollection(ctx, m.name); err != nil {
+			return err
+		}
+	}
+	start := time.Now()
+	if err := r.insertRows(ctx); err != nil {
+		return fmt.Errorf("load rows: %w", err)
+	}
+	for _, m := range r.models {
+		count, err := r.client.countRows(ctx, m.name, "", true)
+		if err != nil {
+			return fmt.Errorf("count the loaded rows: %w", err)
+		}
+		r.checker.checkCount(0, m.name+": the count after loading", count, m.loadedCount, m.loadedCount)
+		r.result.RowCount += int(m.loadedCount)
+	}
+	r.result.LoadSeconds = time.Since(start).Seconds()
+	r.result.LoadRate = float64(r.result.RowCount) / r.result.LoadSeconds
+	r.printf("loaded %d rows in %.1f s (%.0f rows/s); waiting for indexing", r.result.RowCount, r.result.LoadSeconds, r.result.LoadRate)
+	err := r.waitUntilSettled(ctx)
+	r.result.SettleSeconds = time.Since(start).Seconds() - r.result.LoadSeconds
+	return err
+}
+
+func (r *run) insertRows(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(min(2*runtime.NumCPU(), 32))
+	batchRowCount := int64(max(loadBatchBytes/(4*r.scenario.Dimension+32), 1))
+	var insertedCount atomic.Int64
+	reportedAt := time.Now()
+	for first := int64(0); first < r.models[0].loadedCount && groupContext.Err() == nil; first += batchRowCount {
+		for _, m := range r.models {
+			group.Go(func() error {
+				batch := writeBatch{kind: insertWrite, keys: make([]int64, min(batchRowCount, m.loadedCount-first)), firstVersion: first}
+				for i := range batch.keys {
+					batch.keys[i] = first + int64(i)
+				}
+				_, err := r.client.write(groupContext, r.scenario.Timeout, m, batch)
+				insertedCount.Add(int64(len(batch.keys)))
+				return err
+			})
+		}
+		if time.Since(reportedAt) > 5*time.Second {
+			reportedAt = time.Now()
+			r.printf("loading: %d of %d rows", insertedCount.Load(), r.scenario.RowCount)
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (r *run) waitUntilSettled(ctx context.Context) error {
+	for _, m := range r.models {
+		if _, _, err := callWithRetry(ctx, r.client, r.scenario.Timeout, milvuspb.MilvusServiceClient.Flush, &milvuspb.FlushRequest{CollectionNames: []string{m.name}}); err != nil {
+			return fmt.Errorf("flush %s: %w", m.name, err)
+		}
+	}
+	busyAt, reportedAt := time.Now(), time.Now()
+	for time.Since(busyAt) < settledDuration {
+		if work := r.describePendingWork(ctx); work != "" {
+			if busyAt = time.Now(); time.Since(reportedAt) > 5*time.Second {
+				reportedAt = busyAt
+				r.printf("indexing: %s", work)
+			}
+		}
+		if err := sleepContext(ctx, 200*time.Millisecond); err != nil {
+			return fmt.Errorf("wait for indexing: %w", err)
+		}
+	}
+	return nil
+}
+
+// describePendingWork returns "" if nothing is pending. It needs only the client API, but also uses the
+// operator's status if the endpoint offers it.
+func (r *run) describePendingWork(ctx context.Context) string {
+	var pendingRowCount int64
+	for _, m := range r.models {
+		response, _, err := callWithRetry(ctx, r.client, requestTimeout, milvuspb.MilvusServiceClient.DescribeIndex, &milvuspb.DescribeIndexRequest{CollectionName: m.name})
+		if err != nil {
+			return err.Error()
+		}
+		for _, index := range response.GetIndexDescriptions() {
+			pendingRowCount += index.GetPendingIndexRows()
+		}
+	}
+	status := r.getStatus(ctx)
+	taskCount, shardCount := status.GetStorage().GetRunningTaskCount(), status.GetUnderReplicatedShardCount()
+	if pendingRowCount == 0 && taskCount == 0 && shardCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d rows pending, %d tasks running, %d shards under-replicated %v", pendingRowCount, taskCount, shardCount, status.GetStorage().GetBlockers())
+}

@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/segue-db/segue/internal/simd"
+)
+
+const recallSamplesPerStage = 500
+
+// recallSample is a search whose answer has versions, and therefore verified scores.
+type recallSample struct {
+	*answer
+	filter rankRange
+	recall float64
+}
+
+// reservoir keeps a uniform sample of a stage's searches.
+type reservoir struct {
+	offeredCount int
+	samples      []*recallSample
+}
+
+func (r *reservoir) offer(sample *recallSample) {
+	if r.offeredCount++; len(r.samples) < recallSamplesPerStage {
+		r.samples = append(r.samples, sample)
+	} else if index := rand.IntN(r.offeredCount); index < len(r.samples) {
+		r.samples[index] = sample
+	}
+}
+
+// insertDistance keeps the topK lowest distances in ascending order.
+func insertDistance(nearest []float32, distance float32) []float32 {
+	index, _ := slices.BinarySearch(nearest, distance)
+	nearest = slices.Insert(nearest, index, distance)
+	return nearest[:min(len(nearest), topK)]
+}
+
+// computeRecall sets each sample's recall by an exact search of the rows that were live during it.
+// A returned row is a hit if it is no farther than the last true neighbor, so ties do not matter.
+func computeRecall(ctx context.Context, m *model, samples []*recallSample) {
+	if len(samples) == 0 {
+		return
+	}
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	versionCount, workerCount := m.loadedCount+int64(m.events.length), int64(runtime.GOMAXPROCS(0))
+	results := make([][][]float32, workerCount)
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			results[worker] = findNearest(ctx, m, samples, versionCount*worker/workerCount, versionCount*(worker+1)/workerCount)
+		})
+	}
+	workers.Wait()
+	for i, sample := range samples {
+		var nearest []float32
+		for _, result := range results {
+			for _, distance := range result[i] {
+				nearest = insertDistance(nearest, distance)
+			}
+		}
+		if sample.recall = 1; len(nearest) > 0 {
+			hitCount, _ := slices.BinarySearch(sample.scores, nearest[len(nearest)-1]*(1+1e-5)+1e-9)
+			sample.recall = float64(min(hitCount, len(nearest))) / float64(len(nearest))
+		}
+	}
+}
+
+// findNearest returns, for each sample, its lowest distances to the live versions in [first, end).
+func findNearest(ctx context.Context, m *model, samples []*recallSample, first, end int64) [][]float32 {
+	// A block stays in the processor's cache while every query passes over it.
+	const blockRowCount = 48
+	type row struct {
+		key, version, rank int64
+		vector             []float32
+	}
+	dimension := len(samples[0].query)
+	nearest := make([][]float32, len(samples))
+	vectors, block := make([]float32, blockRowCount*dimension), make([]row, 0, blockRowCount)
+	for version := first; version < end && ctx.Err() == nil; {
+		for block = block[:0]; len(block) < blockRowCount && version < end; version++ {
+			if key, isPut := m.getKeyLocked(version); isPut {
+				vector := vectors[len(block)*dimension:][:dimension]
+				m.fillVector(version, vector)
+				block = append(block, row{key, version, m.getRank(key), vector})
+			}
+		}
+		for i, sample := range samples {
+			for j := range block {
+				candidate := &block[j]
+				if !sample.filter.contains(candidate.rank) {
+					continue
+				}
+				distance := simd.SquaredL2(sample.query, candidate.vector)
+				if (len(nearest[i]) < topK || distance < nearest[i][topK-1]) && m.isLiveLocked(candidate.key, candidate.version, sample.read) {
+					nearest[i] = insertDistance(nearest[i], distance)
+				}
+			}
+		}
+	}
+	return nearest
+}

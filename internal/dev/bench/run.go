@@ -1,0 +1,302 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/dev/emulator"
+	"github.com/segue-db/segue/internal/dev/localcluster"
+)
+
+// The stages of a run.
+const (
+	stageWarmup     = "warmup"
+	stageBaseline   = "baseline"
+	stageWithWrites = "writes"
+	stageRestart    = "restart"
+	stageConversion = "conversion"
+	stageTail       = "upgraded"
+)
+
+// Target is the cluster under test.
+type Target struct {
+	Endpoint, Token string
+	// Cluster is nil unless the cluster is local. A run needs it to set the store's conditions, to
+	// measure the processes and to drive the upgrade.
+	Cluster *localcluster.Cluster
+	// WatchUpgrade, without Cluster, keeps the load on until someone else's upgrade has finished.
+	WatchUpgrade bool
+	// DropCollections removes the run's collections at its end.
+	DropCollections bool
+}
+
+// stage is a period of the run.
+type stage struct {
+	name      string
+	start     time.Duration
+	serverCPU time.Duration
+	reservoir reservoir
+}
+
+type run struct {
+	scenario Scenario
+	cluster  *localcluster.Cluster
+	client   *client
+	operator *admin.Client
+	models   []*model
+	checker  checker
+	meter    usageMeter
+	traffic  *traffic
+	result   *Result
+
+	mutex    sync.Mutex
+	progress io.Writer
+	stages   []*stage
+}
+
+func (r *run) printf(message string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	fmt.Fprintf(r.progress, message+"\n", arguments...)
+}
+
+func (r *run) addEvent(description string) {
+	r.printf("      %s", description)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.Events = append(r.result.Events, Event{r.traffic.getTime().Seconds(), description})
+}
+
+func (r *run) beginStage(name string) {
+	next := &stage{name: name, start: r.traffic.getTime(), serverCPU: r.meter.measure().serverCPU}
+	r.traffic.mutex.Lock()
+	r.traffic.reservoir = &next.reservoir
+	r.traffic.mutex.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stages = append(r.stages, next)
+}
+
+func (r *run) getStageName() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.stages[len(r.stages)-1].name
+}
+
+// Run loads a running cluster and measures it. If the run fails after the traffic has begun, Run
+// returns the result so far with the error.
+func Run(ctx context.Context, scenario Scenario, target Target, progress io.Writer) (result *Result, err error) {
+	if err := scenario.Validate(); err != nil {
+		return nil, err
+	}
+	if scenario.Seed == 0 {
+		scenario.Seed = uint64(rand.Uint32())
+	}
+	r := &run{scenario: scenario, cluster: target.Cluster, progress: progress, result: &Result{}}
+	r.meter = usageMeter{cluster: target.Cluster, byProcess: map[localcluster.Process]time.Duration{}, byRole: map[string]time.Duration{}}
+	if r.client, err = dialClient(target.Endpoint, target.Token, scenario.ConnectionCount); err != nil {
+		return nil, err
+	}
+	defer r.client.close()
+	if r.operator, err = admin.Dial(admin.Config{Endpoint: target.Endpoint, Token: target.Token}); err != nil {
+		return nil, err
+	}
+	defer r.operator.Close()
+	if err := r.buildModels(); err != nil {
+		return nil, err
+	}
+	if target.DropCollections {
+		defer r.dropCollections(context.WithoutCancel(ctx))
+	}
+	if err := r.prepareCluster(ctx); err != nil {
+		return nil, err
+	}
+	err = r.runTraffic(ctx, target.WatchUpgrade)
+	r.printf("computing recall by exact search")
+	r.summarize(ctx, err)
+	return r.result, err
+}
+
+func (r *run) prepareCluster(ctx context.Context) error {
+	setConditions := func(conditions emulator.Conditions) error {
+		if r.cluster == nil {
+			return nil
+		}
+		return r.cluster.SetStoreConditions(ctx, conditions)
+	}
+	if err := setConditions(emulator.Conditions{}); err != nil {
+		return err
+	}
+	if err := r.loadRows(ctx); err != nil {
+		return err
+	}
+	if err := setConditions(r.scenario.Store); err != nil {
+		return err
+	}
+	before := r.meter.measure()
+	if r.result.ProcessCount = before.serverCount; r.cluster == nil {
+		r.result.ProcessCount = len(r.getStatus(ctx).GetNodes())
+	}
+	if r.scenario.IdleDuration > 0 {
+		if err := sleepContext(ctx, r.scenario.IdleDuration); err != nil {
+			return err
+		}
+		after := r.meter.measure()
+		r.result.IdleCores = (after.serverCPU - before.serverCPU).Seconds() / after.takenAt.Sub(before.takenAt).Seconds()
+		r.result.IdleMaxRSSMiB = float64(after.maxServerRSSBytes) / (1 << 20)
+	}
+	return nil
+}
+
+func (r *run) runTraffic(ctx context.Context, watchUpgrade bool) error {
+	// The ballast is never touched. It makes collections rare, and each is short because the heap has few pointers.
+	ballast := make([]byte, min(runtime.NumCPU(), 32)*(16<<20))
+	defer runtime.KeepAlive(ballast)
+	runtime.GC()
+	r.traffic = &traffic{
+		ctx: ctx, scenario: &r.scenario, client: r.client, checker: &r.checker, models: r.models, origin: time.Now(),
+		offeredRows: map[int]int{}, acknowledgedRows: map[int]int{},
+	}
+	r.client.retryCount.Store(0)
+	r.beginStage(stageWarmup)
+	generatorContext, stopGenerators := context.WithCancel(ctx)
+	var generators sync.WaitGroup
+	generators.Go(func() { r.result.Timeline = r.monitorCluster(generatorContext) })
+	generators.Go(func() { r.traffic.runSearches(generatorContext) })
+	generators.Go(func() { r.traffic.runProbes(generatorContext) })
+	err := r.runStages(ctx, watchUpgrade, func() { generators.Go(func() { r.traffic.runWrites(generatorContext) }) })
+	// The last stage ends where this one begins.
+	r.beginStage(r.getStageName())
+	stopGenerators()
+	generators.Wait()
+	for _, m := range r.models {
+		if err == nil {
+			if err = errors.Join(r.traffic.probeTotalCount(m), r.traffic.probeRetainedCount(m, true)); err != nil {
+				err = fmt.Errorf("final count of %s: %w", m.name, err)
+			}
+		}
+	}
+	return err
+}
+
+func (r *run) runStages(ctx context.Context, watchUpgrade bool, startWrites func()) error {
+	saturated := r.scenario.Concurrency > 0
+	if !saturated {
+		startWrites()
+	}
+	if err := sleepContext(ctx, r.scenario.WarmupDuration); err != nil {
+		return err
+	}
+	r.beginStage(stageBaseline)
+	if err := sleepContext(ctx, r.scenario.BaselineDuration); err != nil {
+		return err
+	}
+	if saturated && r.scenario.WriteRate > 0 {
+		startWrites()
+		r.beginStage(stageWithWrites)
+		if err := sleepContext(ctx, r.scenario.BaselineDuration); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.scenario.Timeout)
+	defer cancel()
+	if r.cluster == nil && watchUpgrade {
+		return r.watchUpgrade(ctx)
+	}
+	if r.cluster == nil {
+		return nil
+	}
+	if state, err := r.cluster.ReadState(); err != nil || state.Config.Generation == localcluster.NewGeneration {
+		return err
+	}
+	return r.driveUpgrade(ctx)
+}
+
+func (r *run) driveUpgrade(ctx context.Context) error {
+	var faults errgroup.Group
+	options := r.scenario.Upgrade
+	options.OnProgress = func(message string) { r.printf("      %s", message) }
+	options.OnStage = func(reached localcluster.Stage) {
+		switch reached {
+		case localcluster.StageStarted:
+			r.beginStage(stageRestart)
+		case localcluster.StageDraining:
+			if r.scenario.InjectFaults {
+				faults.Go(func() error { return r.injectRestartFaults(ctx) })
+			}
+		case localcluster.StageRestarted:
+			r.beginStage(stageConversion)
+		case localcluster.StageFinalized:
+			if r.addEvent("finalized"); r.scenario.InjectFaults {
+				faults.Go(func() error { return r.injectConversionFaults(ctx) })
+			}
+		case localcluster.StageConverted:
+			r.result.Converted = true
+			r.beginStage(stageTail)
+		}
+	}
+	err := r.cluster.Upgrade(ctx, options)
+	if err == nil && r.result.Converted {
+		err = r.findOldFiles(ctx)
+	}
+	if faultsErr := faults.Wait(); err != nil || faultsErr != nil {
+		return errors.Join(err, faultsErr)
+	}
+	return sleepContext(ctx, r.scenario.TailDuration)
+}
+
+func (r *run) findOldFiles(ctx context.Context) error {
+	state, err := r.cluster.ReadState()
+	if err != nil {
+		return err
+	}
+	store, err := state.ObjectStore.Connect()
+	if err != nil {
+		return err
+	}
+	keys, err := FindOldFiles(ctx, store, localcluster.NewGeneration)
+	if r.result.OldFileCount = len(keys); len(keys) > 0 {
+		r.checker.addViolation(r.traffic.getTime(), "the cluster reports the conversion as finished, but %d old files remain, such as %s", len(keys), keys[0])
+	}
+	return err
+}
+
+// watchUpgrade derives the stages from the cluster's status.
+func (r *run) watchUpgrade(ctx context.Context) error {
+	r.printf("waiting for the upgrade to begin")
+	countNodes := func(status *seguepb.ClusterStatus, generation uint32) (count int) {
+		for _, node := range status.GetNodes() {
+			if node.GetRegistration().GetGeneration() == generation {
+				count++
+			}
+		}
+		return count
+	}
+	for _, next := range []struct {
+		name    string
+		reached func(*seguepb.ClusterStatus) bool
+	}{
+		{stageRestart, func(s *seguepb.ClusterStatus) bool { return countNodes(s, localcluster.NewGeneration) > 0 }},
+		{stageConversion, func(s *seguepb.ClusterStatus) bool { return countNodes(s, localcluster.OldGeneration) == 0 }},
+		{stageTail, func(s *seguepb.ClusterStatus) bool {
+			return s.GetWriteGeneration() >= localcluster.NewGeneration && s.GetStorage().GetConverted()
+		}},
+	} {
+		if _, err := r.operator.WaitForStatus(ctx, next.reached); err != nil {
+			return fmt.Errorf("wait for the stage %s: %w", next.name, err)
+		}
+		r.beginStage(next.name)
+	}
+	r.result.Converted = true
+	return sleepContext(ctx, r.scenario.TailDuration)
+}

@@ -1,0 +1,138 @@
+// Package bench measures a cluster through its public port, usually while it upgrades, and checks
+// every answer. docs/benchmarks.md describes the method.
+package bench
+
+import (
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/internal/dev/emulator"
+	"github.com/segue-db/segue/internal/dev/localcluster"
+)
+
+// Scenario describes a run.
+type Scenario struct {
+	Name string `json:"name"`
+	// Cluster is upgraded during the run if it starts on the old generation.
+	Cluster localcluster.Config `json:"cluster"`
+	// Store applies after the rows are loaded.
+	Store emulator.Conditions `json:"store"`
+
+	// RowCount is divided among the collections; ShardCount is per collection.
+	RowCount        int `json:"row_count"`
+	Dimension       int `json:"dimension"`
+	CollectionCount int `json:"collection_count"`
+	ShardCount      int `json:"shard_count"`
+	// DataFile, if set, replaces the synthetic vectors and Dimension.
+	DataFile string `json:"data_file,omitempty"`
+	Seed     uint64 `json:"seed"`
+
+	// SearchRate is in searches per second and WriteRate in rows per second.
+	SearchRate       float64 `json:"search_rate"`
+	WriteRate        float64 `json:"write_rate"`
+	FilteredFraction float64 `json:"filtered_fraction"`
+	StrongFraction   float64 `json:"strong_fraction"`
+	// Concurrency, if positive, replaces SearchRate by that many clients in a closed loop. The baseline
+	// then has no writes, and a second stage of the same duration has.
+	Concurrency     int `json:"concurrency,omitempty"`
+	ConnectionCount int `json:"connection_count"`
+
+	// IdleDuration precedes the load, WarmupDuration is not measured, and TailDuration follows the upgrade.
+	IdleDuration     time.Duration `json:"idle_ns"`
+	WarmupDuration   time.Duration `json:"warmup_ns"`
+	BaselineDuration time.Duration `json:"baseline_ns"`
+	TailDuration     time.Duration `json:"tail_ns"`
+	// Timeout bounds the loading, and separately the upgrade.
+	Timeout time.Duration `json:"timeout_ns"`
+
+	Upgrade localcluster.UpgradeOptions `json:"-"`
+	// InjectFaults kills a node of each role and pauses a query node during the upgrade.
+	InjectFaults bool `json:"inject_faults,omitempty"`
+	// Limits maps the name of a figure in Result to its target, an upper bound.
+	Limits map[string]float64 `json:"limits"`
+	// RequireFlat also bounds the worst window by the baseline.
+	RequireFlat bool `json:"require_flat,omitempty"`
+}
+
+// scenarioChanges holds each scenario's differences from headline.
+var scenarioChanges = map[string]func(*Scenario){
+	"headline": func(s *Scenario) {
+		s.RequireFlat = true
+		s.Limits = map[string]float64{"worst_window_p99_ms": 10, "strong_p99_ms": 20, "write_p99_ms": 400, "conversion_seconds": 300, "failed_searches": 0}
+	},
+	"pangolin": func(s *Scenario) {
+		s.RowCount, s.ShardCount, s.Store.MiBPerSecond = 5_000_000, 15, 1024
+		s.Cluster.QueryNodeCount, s.Cluster.DataNodeCount, s.Cluster.ReplicaCount = 60, 16, 4
+		s.Limits = map[string]float64{"worst_window_p99_ms": 20, "restart_seconds": 60, "failed_searches": 0}
+	},
+	"cold": func(s *Scenario) {
+		s.RowCount, s.Dimension, s.ShardCount, s.SearchRate, s.WriteRate = 2_000_000, 768, 3, 2000, 100
+		s.Cluster.QueryNodeCount, s.RequireFlat = 6, true
+		s.Limits = map[string]float64{"worst_window_p99_ms": 20, "conversion_seconds": 150, "old_file_count": 0}
+	},
+	"failure": func(s *Scenario) {
+		s.InjectFaults = true
+		s.Limits = map[string]float64{"worst_window_p99_ms": 40, "write_stall_seconds": 4, "failed_searches": 0}
+	},
+	"hundreds": func(s *Scenario) {
+		s.RowCount, s.CollectionCount, s.ShardCount, s.SearchRate, s.WriteRate = 2_000_000, 8, 8, 3000, 10_000
+		s.Cluster.QueryNodeCount, s.Cluster.DataNodeCount, s.Cluster.ReplicaCount = 256, 28, 4
+		s.IdleDuration = 10 * time.Second
+		s.Limits = map[string]float64{"worst_window_p99_ms": 40, "restart_seconds": 120, "failed_searches": 0, "idle_cores": 1, "idle_max_rss_mib": 60}
+	},
+	"capacity": func(s *Scenario) {
+		s.RowCount, s.ShardCount, s.WriteRate, s.Concurrency, s.ConnectionCount = 1_000_000, 1, 1900, 512, 16
+		s.FilteredFraction, s.StrongFraction, s.BaselineDuration = 0, 0, 20*time.Second
+		s.Cluster = localcluster.Config{Generation: localcluster.NewGeneration, ProxyCount: 2, QueryNodeCount: 2, DataNodeCount: 2, ReplicaCount: 2}
+		s.Limits = map[string]float64{"server_cpu_us_per_search": 150}
+	},
+	"demo": func(s *Scenario) {
+		cores := min(runtime.NumCPU(), 16)
+		s.RowCount, s.ShardCount, s.SearchRate, s.WriteRate = 50_000*cores, 2, 100*float64(cores), 250*float64(cores)
+		s.Cluster.QueryNodeCount, s.Cluster.DataNodeCount, s.Cluster.ProxyCount, s.ConnectionCount = 4, 2, 2, 4
+		s.WarmupDuration, s.BaselineDuration, s.TailDuration, s.Timeout = 3*time.Second, 12*time.Second, 5*time.Second, 5*time.Minute
+		s.Limits = map[string]float64{"failed_searches": 0, "old_file_count": 0}
+	},
+}
+
+// ListScenarios returns the names that NewScenario accepts.
+func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarioChanges)) }
+
+// NewScenario returns a named scenario.
+func NewScenario(name string) (Scenario, error) {
+	change, known := scenarioChanges[name]
+	if !known {
+		return Scenario{}, fmt.Errorf("scenario is %q, expected one of %v", name, ListScenarios())
+	}
+	scenario := Scenario{
+		Name:     name,
+		Cluster:  localcluster.Config{Generation: localcluster.OldGeneration, ProxyCount: 4, QueryNodeCount: 12, DataNodeCount: 4, ReplicaCount: 2},
+		Store:    emulator.NewS3Conditions(300),
+		RowCount: 10_000_000, Dimension: 128, CollectionCount: 1, ShardCount: 6,
+		SearchRate: 9000, WriteRate: 25_000, FilteredFraction: 0.3, StrongFraction: 0.02, ConnectionCount: 16,
+		WarmupDuration: 10 * time.Second, BaselineDuration: 30 * time.Second, TailDuration: 10 * time.Second, Timeout: 15 * time.Minute,
+	}
+	change(&scenario)
+	return scenario, nil
+}
+
+// Validate returns an error that names the first value outside its range.
+func (s *Scenario) Validate() error {
+	switch {
+	case min(s.Dimension, s.CollectionCount, s.ShardCount, s.ConnectionCount) < 1:
+		return fmt.Errorf("dimension, collections, shards and connections are %d, %d, %d and %d, expected at least 1",
+			s.Dimension, s.CollectionCount, s.ShardCount, s.ConnectionCount)
+	case s.RowCount < 1000*s.CollectionCount || s.RowCount > 1<<30:
+		return fmt.Errorf("the row count is %d, expected 1000 per collection to 2^30", s.RowCount)
+	case !(s.SearchRate > 0 && s.WriteRate >= 0):
+		return fmt.Errorf("the search rate is %g and the write rate %g, expected a positive and a non-negative value", s.SearchRate, s.WriteRate)
+	case !(s.FilteredFraction >= 0 && s.FilteredFraction <= 1 && s.StrongFraction >= 0 && s.StrongFraction <= 1):
+		return fmt.Errorf("the filtered and strong fractions are %g and %g, expected values in [0, 1]", s.FilteredFraction, s.StrongFraction)
+	case s.BaselineDuration < time.Second:
+		return fmt.Errorf("the baseline duration is %s, expected at least 1s", s.BaselineDuration)
+	}
+	return s.Store.Validate()
+}
