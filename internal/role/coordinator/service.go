@@ -52,14 +52,17 @@ func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
 
 // receiveReports returns when the stream ends.
 func (t *term) receiveReports(stream seguepb.Coordinator_SyncServer, session *session, report *seguepb.NodeReport) (err error) {
-	defer node.Notify(t.sessionChanges)
-	defer t.scheduler.closeSession(session)
 	for ; err == nil; report, err = stream.Recv() {
 		t.scheduler.applyReport(session, report)
 		t.maintainer.ObserveReport(report)
 		if report.GetWriteGeneration() > t.keeper.GetCluster().GetGate().GetGeneration() {
 			node.Notify(t.gateHints)
 		}
+	}
+	// The end of the term closes every stream, and says nothing about the nodes.
+	if t.ctx.Err() == nil {
+		t.scheduler.closeSession(session)
+		node.Notify(t.sessionChanges)
 	}
 	return err
 }

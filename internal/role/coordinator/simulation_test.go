@@ -1,0 +1,415 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/gate"
+	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/placement"
+	"github.com/segue-db/segue/internal/role/maintenance"
+)
+
+const (
+	testLogCount = 4
+	// replicaLoadTime is how long a simulated node takes to serve a replica.
+	replicaLoadTime = 400 * time.Millisecond
+)
+
+var errOutage = errors.New("simulated outage")
+
+// testCluster runs real coordinators on an in-memory bucket, with a simulated etcd and simulated nodes.
+type testCluster struct {
+	*testing.T
+	ctx     context.Context
+	running sync.WaitGroup
+	store   *objstore.Memory
+	config  Config
+
+	mutex     sync.Mutex
+	nodes     map[string]*testNode
+	leaderID  string
+	values    map[string][]byte
+	etcdDown  bool
+	refreshes []uint32
+	// extraRegistrations are in etcd and have no stream.
+	extraRegistrations []*seguepb.NodeRegistration
+	incarnation        uint64
+}
+
+// runSimulation runs test in a synctest bubble, on a cluster that generation 1 has created.
+func runSimulation(t *testing.T, config Config, test func(*testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cluster := &testCluster{T: t, ctx: ctx, store: objstore.NewMemory(), config: config, nodes: map[string]*testNode{}, values: map[string][]byte{}}
+		defer cluster.running.Wait()
+		defer cancel()
+		_, err := catalog.New(cluster.store).UpdateCluster(ctx, func(record *seguepb.ClusterRecord) error {
+			record.ClusterId, record.Gate, record.LogCount = "test", gate.New(1), testLogCount
+			return nil
+		})
+		require.NoError(t, err)
+		test(cluster)
+	})
+}
+
+func (c *testCluster) runLocked(action func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	action()
+}
+
+// Campaign implements registry.
+func (c *testCluster) Campaign(ctx context.Context, address string) (context.Context, func(), error) {
+	for elected := false; ; {
+		c.runLocked(func() {
+			if elected = c.leaderID == "" && !c.etcdDown; elected {
+				c.leaderID = address
+			}
+		})
+		if elected {
+			term, cancel := context.WithCancel(ctx)
+			return term, sync.OnceFunc(func() {
+				cancel()
+				c.runLocked(func() {
+					if c.leaderID == address {
+						c.leaderID = ""
+					}
+				})
+			}), nil
+		}
+		if !sleepContext(ctx, 20*time.Millisecond) {
+			return nil, nil, ctx.Err()
+		}
+	}
+}
+
+// ListNodes implements registry.
+func (c *testCluster) ListNodes(context.Context) ([]*seguepb.NodeRegistration, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.etcdDown {
+		return nil, errOutage
+	}
+	registrations := slices.Clone(c.extraRegistrations)
+	for _, member := range c.nodes {
+		registrations = append(registrations, member.registration)
+	}
+	return registrations, nil
+}
+
+// GetValue implements registry.
+func (c *testCluster) GetValue(_ context.Context, name string) ([]byte, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.etcdDown {
+		return nil, errOutage
+	}
+	return c.values[name], nil
+}
+
+// PutValue implements registry.
+func (c *testCluster) PutValue(_ context.Context, name string, value []byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.etcdDown {
+		return errOutage
+	}
+	c.values[name] = value
+	return nil
+}
+
+// idleMaintainer runs no task.
+type idleMaintainer struct{ maintainer }
+
+func (idleMaintainer) Run(ctx context.Context) error            { <-ctx.Done(); return nil }
+func (idleMaintainer) ObserveReport(*seguepb.NodeReport)        {}
+func (idleMaintainer) GetStorageStatus() *seguepb.StorageStatus { return &seguepb.StorageStatus{} }
+
+// testNode follows its directives as a real node does. The cluster's mutex guards its mutable fields.
+type testNode struct {
+	registration *seguepb.NodeRegistration
+	coordinator  *coordinator
+	bucket       *objstore.Memory
+	stop         context.CancelFunc
+
+	directive      *seguepb.NodeDirective
+	directiveCount int
+	loadTimes      map[placement.ShardKey]time.Time
+	drainRequested bool
+	// paused stops the node's reports and its handling of directives.
+	paused bool
+}
+
+func newRegistration(id string, generation format.Generation, capabilities ...string) *seguepb.NodeRegistration {
+	ranges := map[string]*seguepb.VersionRange{}
+	for kind, version := range format.Generations[generation] {
+		ranges[kind.String()] = &seguepb.VersionRange{Min: 1, Max: version}
+	}
+	return &seguepb.NodeRegistration{
+		Id: id, Address: id, Role: capabilities[0], Generation: generation, Capabilities: capabilities,
+		ReadVersions: ranges, WriteVersions: ranges, GateChecked: true,
+	}
+}
+
+func (c *testCluster) startNode(id string, generation format.Generation, capabilities ...string) *testNode {
+	ctx, stop := context.WithCancel(c.ctx)
+	member := &testNode{registration: newRegistration(id, generation, capabilities...), stop: stop, bucket: c.store.NewClient()}
+	if capabilities[0] == node.CapabilityCoordinate {
+		records := catalog.New(member.bucket)
+		env := &node.Env{Registration: member.registration, Logger: slog.New(slog.DiscardHandler), Catalog: records, Gate: gate.NewKeeper(records, generation)}
+		member.coordinator = newCoordinator(env, c.config, c)
+		member.coordinator.newMaintainer = func(*catalog.Mirror, maintenance.Host) (maintainer, error) { return idleMaintainer{}, nil }
+		member.coordinator.refreshLogDirectory = func(_ context.Context, log uint32) error {
+			c.runLocked(func() { c.refreshes = append(c.refreshes, log) })
+			return nil
+		}
+	}
+	c.runLocked(func() {
+		c.incarnation++
+		member.registration.Incarnation = c.incarnation
+		c.nodes[id] = member
+	})
+	if member.coordinator != nil {
+		c.running.Go(func() { _ = member.coordinator.Run(ctx) })
+	}
+	c.running.Go(func() {
+		for ctx.Err() == nil {
+			if leader := c.findLeader(); leader != nil {
+				streamContext, cancel := context.WithCancel(ctx)
+				_ = leader.Sync(&testStream{ctx: streamContext, cluster: c, node: member, applied: make(chan uint64, 1)})
+				cancel()
+			}
+			sleepContext(ctx, 50*time.Millisecond)
+		}
+	})
+	return member
+}
+
+// startNodes starts two coordinators, proxies and log nodes, and queryCount query nodes.
+func (c *testCluster) startNodes(generation format.Generation, queryCount int) {
+	for capability, count := range map[string]int{node.CapabilityCoordinate: 2, node.CapabilityProxy: 2, node.CapabilityLog: 2, node.CapabilityQuery: queryCount} {
+		for index := range count {
+			c.startNode(fmt.Sprintf("%s-%d", capability, index), generation, capability)
+		}
+	}
+	c.waitUntil("the cluster serves", func() bool { return c.getStatus().GetServing() })
+}
+
+func (c *testCluster) stopNode(id string) {
+	c.runLocked(func() {
+		c.nodes[id].stop()
+		delete(c.nodes, id)
+	})
+}
+
+func (c *testCluster) findLeader() *coordinator {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if leader := c.nodes[c.leaderID]; leader != nil {
+		return leader.coordinator
+	}
+	return nil
+}
+
+func (c *testCluster) getLeader() *coordinator {
+	c.waitUntil("a coordinator leads", func() bool { return c.getStatus() != nil })
+	return c.findLeader()
+}
+
+func (c *testCluster) getTerm() *term {
+	current, err := c.getLeader().getTerm(c.ctx)
+	require.NoError(c, err)
+	return current
+}
+
+// getStatus returns nil while no coordinator leads.
+func (c *testCluster) getStatus() *seguepb.ClusterStatus {
+	leader := c.findLeader()
+	if leader == nil {
+		return nil
+	}
+	result, _ := leader.GetStatus(c.ctx, &seguepb.GetStatusRequest{})
+	return result
+}
+
+func (c *testCluster) waitUntil(description string, condition func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(5 * time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
+		require.True(c, time.Now().Before(deadline), "timeout while waiting until %s", description)
+	}
+}
+
+func (c *testCluster) getDirective(id string) *seguepb.NodeDirective {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.nodes[id].directive
+}
+
+func (c *testCluster) listNodeIDs() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Sorted(maps.Keys(c.nodes))
+}
+
+// listHolders returns the nodes whose latest directive assigns each shard.
+func (c *testCluster) listHolders() placement.Replicas {
+	holders := placement.Replicas{}
+	for _, id := range c.listNodeIDs() {
+		for _, replica := range c.getDirective(id).GetReplicas() {
+			key := placement.ShardKey{CollectionID: replica.GetCollection().GetId(), ShardID: replica.GetShardId()}
+			holders[key] = append(holders[key], id)
+		}
+	}
+	return holders
+}
+
+func (c *testCluster) listLogOwners() (ownerIDs []string) {
+	for _, log := range c.getDirective("proxy-0").GetLogs() {
+		ownerIDs = append(ownerIDs, log.GetOwnerId())
+	}
+	return ownerIDs
+}
+
+func (c *testCluster) requestDrain(nodeIDs ...string) {
+	c.runLocked(func() {
+		for _, id := range nodeIDs {
+			c.nodes[id].drainRequested = true
+		}
+	})
+}
+
+// requireRoutable checks that each running proxy has an address that serves each of its shards.
+func (c *testCluster) requireRoutable() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for proxyID, proxy := range c.nodes {
+		for _, route := range proxy.directive.GetRouting().GetCollections() {
+			for index, shard := range route.GetCollection().GetShards() {
+				key := placement.ShardKey{CollectionID: route.GetCollection().GetId(), ShardID: shard.GetId()}
+				require.True(c, slices.ContainsFunc(route.GetShards()[index].GetAddresses(), func(address string) bool {
+					return c.nodes[address] != nil && c.nodes[address].isServing(key)
+				}), "%s has no serving address for %s: %v", proxyID, key, route.GetShards()[index])
+			}
+		}
+	}
+}
+
+// requireRoutableFor runs requireRoutable every 10 ms for duration.
+func (c *testCluster) requireRoutableFor(duration time.Duration) {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		c.requireRoutable()
+	}
+}
+
+func newCreateRequest(name string, shardCount uint32) *seguepb.CreateCollectionRequest {
+	return &seguepb.CreateCollectionRequest{Name: name, ShardCount: shardCount, Schema: &seguepb.Schema{Fields: []*seguepb.Field{
+		{Id: 100, Name: "id", Type: seguepb.DataType_DATA_TYPE_INT64, PrimaryKey: true},
+		{Id: 101, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: 4},
+	}}}
+}
+
+// createCollection returns the collection's ID once all of its replicas serve.
+func (c *testCluster) createCollection(name string, shardCount uint32) uint64 {
+	change, err := c.getLeader().CreateCollection(c.ctx, newCreateRequest(name, shardCount))
+	require.NoError(c, err)
+	c.requireRoutable()
+	time.Sleep(time.Second)
+	return change.GetCollectionId()
+}
+
+func (n *testNode) isServing(key placement.ShardKey) bool {
+	loadTime, held := n.loadTimes[key]
+	return held && time.Since(loadTime) >= replicaLoadTime
+}
+
+// testStream is the coordinator's end of a node's Sync stream.
+type testStream struct {
+	grpc.ServerStream
+	ctx      context.Context
+	cluster  *testCluster
+	node     *testNode
+	applied  chan uint64
+	revision uint64
+	started  bool
+}
+
+func (s *testStream) Context() context.Context { return s.ctx }
+
+func (s *testStream) waitWhilePaused() error {
+	for paused := true; paused; {
+		if s.cluster.runLocked(func() { paused = s.node.paused }); paused && !sleepContext(s.ctx, 50*time.Millisecond) {
+			break
+		}
+	}
+	return s.ctx.Err()
+}
+
+func (s *testStream) Send(directive *seguepb.NodeDirective) error {
+	if err := s.waitWhilePaused(); err != nil {
+		return err
+	}
+	s.cluster.runLocked(func() {
+		loadTimes := map[placement.ShardKey]time.Time{}
+		for _, replica := range directive.GetReplicas() {
+			key := placement.ShardKey{CollectionID: replica.GetCollection().GetId(), ShardID: replica.GetShardId()}
+			if loadTimes[key] = s.node.loadTimes[key]; loadTimes[key].IsZero() {
+				loadTimes[key] = time.Now()
+			}
+		}
+		s.node.directive, s.node.loadTimes = directive, loadTimes
+		s.node.directiveCount++
+	})
+	select {
+	case <-s.applied:
+	default:
+	}
+	s.applied <- directive.GetRevision()
+	return nil
+}
+
+func (s *testStream) Recv() (*seguepb.NodeReport, error) {
+	if s.started {
+		timer := time.NewTimer(250 * time.Millisecond)
+		defer timer.Stop()
+		select {
+		case s.revision = <-s.applied:
+		case <-timer.C:
+		case <-s.ctx.Done():
+		}
+	}
+	s.started = true
+	if err := s.waitWhilePaused(); err != nil {
+		return nil, err
+	}
+	s.cluster.mutex.Lock()
+	defer s.cluster.mutex.Unlock()
+	report := &seguepb.NodeReport{
+		Registration: s.node.registration, DirectiveRevision: s.revision, Ready: s.node.directive != nil,
+		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(),
+	}
+	for key := range s.node.loadTimes {
+		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{CollectionId: key.CollectionID, ShardId: key.ShardID, Serving: s.node.isServing(key)})
+	}
+	for _, log := range s.node.directive.GetLogs() {
+		if log.GetOwnerId() == s.node.registration.GetId() {
+			report.Logs = append(report.Logs, &seguepb.LogReport{Log: log.GetLog(), Active: true, EndSequence: 7})
+		}
+	}
+	return report, nil
+}
