@@ -3,6 +3,7 @@ package filter
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -98,7 +99,7 @@ func (c *compiler) compileReference(fieldID uint32, path []*seguepb.PathStep) *r
 		}
 	}
 	return &reference{
-		key: referenceKey{fieldID, viewString(pathKey)}, columnIndex: GetColumnIndex(c.schema, fieldID),
+		key: referenceKey{fieldID: fieldID, path: viewString(pathKey)}, columnIndex: GetColumnIndex(c.schema, fieldID),
 		dataType: field.GetType(), path: path, isFloat32: isFloat32(field),
 	}
 }
@@ -152,7 +153,13 @@ func (c *compiler) compilePredicate(expression *seguepb.Expression, negated bool
 		return &nullTest{c.compileOperand(expression, 0, 1, depth), negated}
 	case operatorContainsAny, operatorContainsAll:
 		set := newValueSet(decodeValues(expression.GetValues()))
-		return &containment{c.compileOperand(expression, 0, 1, depth), set, operator == operatorContainsAll, negated}
+		result := &containment{subject: c.compileOperand(expression, 0, 1, depth), set: set, requiresAll: operator == operatorContainsAll, negated: negated}
+		if source, isReference := result.subject.(*reference); isReference && !negated && len(set.arrays) == 0 && len(set.scalars) > 0 {
+			elements := *source
+			elements.key.isElements = true
+			result.elements = &elements
+		}
+		return result
 	}
 	c.fail("operator %v with %d operands is not a known condition", expression.GetOperator(), len(expression.GetOperands()))
 	return disjunction{}
@@ -162,6 +169,9 @@ func makeMembership(subject term, values []value, negated bool) predicate {
 	if len(values) == 1 && !negated && values[0].kind <= kindString {
 		point := bound{values[0].normalize(), true}
 		return &interval{subject, values[0].kind, point, point}
+	}
+	if negated {
+		slices.SortFunc(values, compareValues)
 	}
 	return &membership{subject, newValueSet(values), negated}
 }

@@ -3,6 +3,7 @@ package filter
 import (
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,7 +79,9 @@ func compileText(t testing.TB, text string, templates map[string]any) *Program {
 func selectRows(program *Program, table *Table) []uint32 {
 	var selection Selection
 	selection.Bind(program, table)
-	return selection.AppendRows([]uint32{})
+	rows := selection.AppendRows([]uint32{})
+	slices.Sort(rows)
+	return rows
 }
 
 func buildIndexes(program *Program, table *Table) {

@@ -98,9 +98,11 @@ func findIndexedReference(leaf predicate) *reference {
 	case *nullTest:
 		subject = typed.subject
 	case *membership:
-		if !typed.negated && len(typed.set.arrays) == 0 {
+		if len(typed.set.arrays) == 0 {
 			subject = typed.subject
 		}
+	case *containment:
+		return typed.elements
 	case *patternMatch:
 		if !typed.negated && getPatternPrefix(typed.pattern) != "" {
 			subject = typed.subject
@@ -113,9 +115,11 @@ func findIndexedReference(leaf predicate) *reference {
 // fenceStride is the number of sorted rows per fence.
 const fenceStride = 64
 
-// scalarIndex is a permutation of a prefix of the rows. It uses 4.5 bytes per row.
+// scalarIndex is a permutation of a prefix of the rows, which uses 4.5 bytes per row. An element
+// index lists a row once for each distinct scalar element of its array instead.
 type scalarIndex struct {
-	source *reference
+	source   *reference
+	rowCount int
 	// values holds the indexed rows, even if the Table that uses the index has fewer.
 	values column.Column
 	// rows is sorted by compareValues, with arrays and objects in any order, and then by row.
@@ -123,12 +127,15 @@ type scalarIndex struct {
 	// fences[i] is the value of rows[i*fenceStride]. A search finds its block here, without the two
 	// dependent cache misses of each step in rows.
 	fences []value
+	// An element index has no fences. The rows that contain elements[i] are rows[starts[i]:starts[i+1]].
+	elements []value
+	starts   []uint32
 }
 
 // CountIndexedRows returns the number of rows that the index of target covers.
 func (t *Table) CountIndexedRows(target IndexTarget) int {
 	if index := t.Indexes.find(target.source.key); index != nil {
-		return len(index.rows)
+		return index.rowCount
 	}
 	return 0
 }
@@ -136,14 +143,11 @@ func (t *Table) CountIndexedRows(target IndexTarget) int {
 // BuildIndex indexes all rows of the table. It may run concurrently with any other method.
 func (t *Table) BuildIndex(target IndexTarget) {
 	index := &scalarIndex{source: target.source, values: t.Columns[target.source.columnIndex]}
-	if index.source.isInteger() {
-		index.rows = sortIntegerRows(&index.values)
+	index.rowCount = index.values.Len()
+	if index.source.key.isElements {
+		index.indexElements()
 	} else {
-		index.rows = index.sortRows()
-	}
-	index.fences = make([]value, 0, len(index.rows)/fenceStride+1)
-	for rank := 0; rank < len(index.rows); rank += fenceStride {
-		index.fences = append(index.fences, index.load(rank))
+		index.indexValues()
 	}
 	t.Indexes.update(func(list []*scalarIndex) []*scalarIndex {
 		return append(slices.DeleteFunc(list, func(other *scalarIndex) bool { return other.source.key == index.source.key }), index)
@@ -152,24 +156,71 @@ func (t *Table) BuildIndex(target IndexTarget) {
 
 func (x *scalarIndex) load(rank int) value { return x.source.load(&x.values, int(x.rows[rank])) }
 
-func (x *scalarIndex) sortRows() []uint32 {
-	type entry struct {
-		value value
-		row   uint32
+func (x *scalarIndex) indexValues() {
+	if x.source.isInteger() {
+		x.rows = sortIntegerRows(&x.values)
+	} else {
+		x.rows = x.sortRows()
 	}
-	entries := make([]entry, x.values.Len())
+	x.fences = make([]value, 0, len(x.rows)/fenceStride+1)
+	for rank := 0; rank < len(x.rows); rank += fenceStride {
+		x.fences = append(x.fences, x.load(rank))
+	}
+}
+
+type indexEntry struct {
+	value value
+	row   uint32
+}
+
+func compareEntries(left, right indexEntry) int {
+	if order := compareValues(left.value, right.value); order != 0 {
+		return order
+	}
+	return cmp.Compare(left.row, right.row)
+}
+
+func (x *scalarIndex) indexElements() {
+	var entries []indexEntry
+	for row := range x.rowCount {
+		if array := x.source.load(&x.values, row); array.kind == kindArray {
+			array.forEachElement(func(element value) bool {
+				if element.kind != kindNull && element.kind <= kindString {
+					entries = append(entries, indexEntry{element.normalize(), uint32(row)})
+				}
+				return true
+			})
+		}
+	}
+	slices.SortFunc(entries, compareEntries)
+	entries = slices.Compact(entries)
+	x.rows = make([]uint32, len(entries))
+	for rank, entry := range entries {
+		if x.rows[rank] = entry.row; rank == 0 || entry.value != entries[rank-1].value {
+			x.elements, x.starts = append(x.elements, entry.value), append(x.starts, uint32(rank))
+		}
+	}
+	x.starts = append(x.starts, uint32(len(entries)))
+}
+
+// findElementRows returns the rows whose array contains element.
+func (x *scalarIndex) findElementRows(element value) []uint32 {
+	index, found := slices.BinarySearchFunc(x.elements, element, compareValues)
+	if !found {
+		return nil
+	}
+	return x.rows[x.starts[index]:x.starts[index+1]]
+}
+
+func (x *scalarIndex) sortRows() []uint32 {
+	entries := make([]indexEntry, x.rowCount)
 	for row := range entries {
-		entries[row] = entry{x.source.load(&x.values, row), uint32(row)}
+		entries[row] = indexEntry{x.source.load(&x.values, row), uint32(row)}
 		if entries[row].value.kind > kindString {
 			entries[row].value.text = ""
 		}
 	}
-	slices.SortFunc(entries, func(left, right entry) int {
-		if order := compareValues(left.value, right.value); order != 0 {
-			return order
-		}
-		return cmp.Compare(left.row, right.row)
-	})
+	slices.SortFunc(entries, compareEntries)
 	rows := make([]uint32, len(entries))
 	for rank := range rows {
 		rows[rank] = entries[rank].row
@@ -225,8 +276,18 @@ func (x *scalarIndex) search(isReached func(value) bool) int {
 	return first + sort.Search(end-first, func(offset int) bool { return isReached(x.load(first + offset)) })
 }
 
+// findRanks returns the ranks [first, end) of the values in bounds.
+func (x *scalarIndex) findRanks(bounds *interval) (first, end int) {
+	first = x.search(func(v value) bool { return !bounds.isBelow(v) })
+	return first, max(first, x.search(bounds.isAbove))
+}
+
 // findRows returns the rows in bounds, in the order of their values.
 func (x *scalarIndex) findRows(bounds *interval) []uint32 {
-	first := x.search(func(v value) bool { return !bounds.isBelow(v) })
-	return x.rows[first:max(first, x.search(bounds.isAbove))]
+	first, end := x.findRanks(bounds)
+	return x.rows[first:end]
+}
+
+func (x *scalarIndex) countNulls() int {
+	return x.search(func(v value) bool { return v.kind != kindNull })
 }

@@ -303,7 +303,7 @@ func TestFiltersAgreeWithBruteForceModel(t *testing.T) {
 				var selection Selection
 				selection.Bind(program, tables[0])
 				require.InDelta(t, len(expected), selection.EstimateCount(), 200, "seed %d, indexes %s: %s", seed, name, condition.text)
-				require.Equal(t, expected, selection.AppendRows([]uint32{}), "seed %d, indexes %s: %s", seed, name, condition.text)
+				require.Equal(t, expected, selectRows(program, tables[0]), "seed %d, indexes %s: %s", seed, name, condition.text)
 			}
 		}
 	}
@@ -312,16 +312,21 @@ func TestFiltersAgreeWithBruteForceModel(t *testing.T) {
 func TestIndexedConditionHasExactCountAndReadsOnlyItsRange(t *testing.T) {
 	rows := make([]testRow, 5000)
 	for index := range rows {
-		rows[index] = testRow{"id": index, "age": index % 1000, "name": fmt.Sprint("n", index%500), "$meta": testRow{"size": index % 250}}
+		rows[index] = testRow{"id": index, "age": index % 1000, "name": fmt.Sprint("n", index%500), "$meta": testRow{"size": index % 250},
+			"flag": index%100 > 0, "tags": []any{index % 200, index % 200, -1}}
 	}
 	table := makeTable(t, rows)
-	for text, expected := range map[string]int{"age >= 7 and age < 9": 10, "name in ['n1', 'n2']": 20, "name like 'n49%'": 110, "size == 3": 20} {
+	for text, expected := range map[string]int{
+		"age >= 7 and age < 9": 10, "name in ['n1', 'n2']": 20, "name like 'n49%'": 110, "size == 3": 20,
+		"not flag": 50, "array_contains(tags, 7)": 25, "array_contains_all(tags, [-1, 7])": 25, "array_contains_any(tags, [7, 8])": 50,
+	} {
 		program := compileText(t, text, nil)
 		buildIndexes(program, table)
 		var selection Selection
 		selection.Bind(program, table)
 		require.Equal(t, expected, selection.EstimateCount(), text)
 		require.Equal(t, expected, countRows(selection.spans), text)
+		require.LessOrEqual(t, selection.EstimateScannedRows(), expected, text)
 		require.Len(t, selection.AppendRows(nil), expected, text)
 	}
 	table.Indexes.Retain(nil)

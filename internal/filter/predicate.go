@@ -155,6 +155,7 @@ func (i *integerInterval) appendRows(rows []uint32, columns column.Batch, first,
 
 type membership struct {
 	subject term
+	// The scalars of set are in ascending order if negated is set.
 	set     *valueSet
 	negated bool
 }
@@ -189,6 +190,8 @@ type containment struct {
 	set         *valueSet
 	requiresAll bool
 	negated     bool
+	// elements is the target of the element index, or nil if that index cannot narrow the condition.
+	elements *reference
 }
 
 func (c *containment) matchesRow(columns column.Batch, row int) bool {

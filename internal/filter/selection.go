@@ -25,6 +25,8 @@ type Selection struct {
 	spans           [][]uint32
 	indexedRowCount int
 	isExact         bool
+	// mayOverlap is set if a row can be in several spans.
+	mayOverlap bool
 }
 
 // Bind selects the rows of table that match program. A nil program matches every row.
@@ -84,6 +86,7 @@ func (s *Selection) appendSpans(root predicate) (found, isExact bool) {
 		}
 		return found, false
 	case disjunction:
+		s.mayOverlap = true
 		for _, child := range children {
 			// Overlapping children are abandoned early, so that the spans stay bounded.
 			if childFound, _ := s.appendSpans(child); !childFound || len(s.spans)-start > s.rowCount {
@@ -112,8 +115,7 @@ func (s *Selection) appendLeafSpans(leaf predicate) (found, isExact bool) {
 	case *integerInterval:
 		s.spans = append(s.spans, index.findRows(typed.interval))
 	case *nullTest:
-		nullCount := index.search(func(v value) bool { return v.kind != kindNull })
-		if typed.negated {
+		if nullCount := index.countNulls(); typed.negated {
 			s.spans = append(s.spans, index.rows[nullCount:])
 		} else {
 			s.spans = append(s.spans, index.rows[:nullCount])
@@ -123,10 +125,10 @@ func (s *Selection) appendLeafSpans(leaf predicate) (found, isExact bool) {
 		if len(typed.set.scalars) > maxLinearSetSize+s.rowCount/(4*scanRatio) {
 			return false, false
 		}
-		for _, scalar := range typed.set.scalars {
-			point := bound{scalar, true}
-			s.spans = append(s.spans, index.findRows(&interval{kind: scalar.kind, lower: point, upper: point}))
-		}
+		s.appendMembershipSpans(index, typed)
+	case *containment:
+		s.appendContainmentSpans(index, typed)
+		isExact = len(typed.set.scalars) == 1
 	case *patternMatch:
 		prefix := makeString(getPatternPrefix(typed.pattern))
 		first := index.search(func(v value) bool { return compareValues(v, prefix) >= 0 })
@@ -136,8 +138,39 @@ func (s *Selection) appendLeafSpans(leaf predicate) (found, isExact bool) {
 		s.spans = append(s.spans, index.rows[first:end])
 		isExact = typed.pattern[len(prefix.text):] == "%"
 	}
-	s.indexedRowCount = min(s.indexedRowCount, len(index.rows))
+	s.indexedRowCount = min(s.indexedRowCount, index.rowCount)
 	return true, isExact
+}
+
+func (s *Selection) appendMembershipSpans(index *scalarIndex, leaf *membership) {
+	gapStart := 0
+	if leaf.negated {
+		gapStart = index.countNulls()
+	}
+	for _, scalar := range leaf.set.scalars {
+		point := bound{scalar, true}
+		first, end := index.findRanks(&interval{kind: scalar.kind, lower: point, upper: point})
+		if leaf.negated {
+			first, end, gapStart = gapStart, first, end
+		}
+		s.spans = append(s.spans, index.rows[first:end])
+	}
+	if leaf.negated {
+		s.spans = append(s.spans, index.rows[gapStart:])
+	}
+}
+
+// appendContainmentSpans appends the rows of every element, or of the rarest if all are required.
+func (s *Selection) appendContainmentSpans(index *scalarIndex, leaf *containment) {
+	start := len(s.spans)
+	for _, scalar := range leaf.set.scalars {
+		if rows := index.findElementRows(scalar); !leaf.requiresAll || len(s.spans) == start {
+			s.spans = append(s.spans, rows)
+		} else if len(rows) < len(s.spans[start]) {
+			s.spans[start] = rows
+		}
+	}
+	s.mayOverlap = s.mayOverlap || len(s.spans)-start > 1
 }
 
 func countRows(spans [][]uint32) int {
@@ -192,14 +225,34 @@ func (s *Selection) estimateMatches(count int, getRow func(offset int) uint32) i
 			matchCount++
 		}
 	}
+	if matchCount == 0 && count > sampleCount {
+		// The sample bounds the count only from above.
+		return count / (4 * sampleCount)
+	}
 	return matchCount * max(count, sampleCount) / sampleCount
 }
 
-// AppendRows appends every matching row once, in ascending order.
+// EstimateScannedRows returns the number of rows that AppendRows evaluates the filter on.
+func (s *Selection) EstimateScannedRows() int {
+	switch s.ensurePlan(); {
+	case !s.isIndexFaster():
+		return s.rowCount
+	case s.isExact:
+		return s.rowCount - s.indexedRowCount
+	}
+	return s.rowCount - s.indexedRowCount + countRows(s.spans)
+}
+
+func (s *Selection) isIndexFaster() bool {
+	// Exact spans need no evaluation.
+	return s.isExact || countRows(s.spans) <= s.indexedRowCount/scanRatio
+}
+
+// AppendRows appends every matching row once, in no particular order.
 func (s *Selection) AppendRows(rows []uint32) []uint32 {
 	s.ensurePlan()
 	firstScanned := 0
-	if countRows(s.spans) <= s.indexedRowCount/scanRatio {
+	if s.isIndexFaster() {
 		start := len(rows)
 		for _, span := range s.spans {
 			for _, row := range span {
@@ -208,8 +261,10 @@ func (s *Selection) AppendRows(rows []uint32) []uint32 {
 				}
 			}
 		}
-		slices.Sort(rows[start:])
-		rows = rows[:start+len(slices.Compact(rows[start:]))]
+		if s.mayOverlap {
+			slices.Sort(rows[start:])
+			rows = rows[:start+len(slices.Compact(rows[start:]))]
+		}
 		firstScanned = s.indexedRowCount
 	}
 	if integers, isInteger := s.root.(*integerInterval); isInteger {

@@ -29,6 +29,8 @@ type reference struct {
 type referenceKey struct {
 	fieldID uint32
 	path    string
+	// isElements marks the target that indexes the elements of the array at path.
+	isElements bool
 }
 
 func (r *reference) evaluate(columns column.Batch, row int) value {

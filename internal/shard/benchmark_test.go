@@ -86,6 +86,8 @@ func runReplicaBenchmarks(b *testing.B, version format.Version) {
 		{"count 50%", "serial < 850000", &seguepb.ReadRequest{Count: true}},
 		{"search", "", &seguepb.ReadRequest{Limit: 10, Search: search}},
 		{"search 0.01%", "500000 <= serial < 500170", &seguepb.ReadRequest{Limit: 10, Search: search}},
+		{"search 1%", "500000 <= serial < 517000", &seguepb.ReadRequest{Limit: 10, Search: search}},
+		{"search 1% unindexed", "serial % 100 == 0", &seguepb.ReadRequest{Limit: 10, Search: search}},
 		{"search 2%", "label == 'label3'", &seguepb.ReadRequest{Limit: 10, Search: search}},
 	} {
 		b.Run(read.name, func(b *testing.B) {

@@ -210,6 +210,7 @@ func (e *executor) executeCount(ctx context.Context, hasKeys bool) error {
 		e.response.Count = uint64(len(e.hits))
 		return nil
 	}
+	var scratch []uint32
 	for index := range e.sources {
 		if e.program == nil {
 			e.response.Count += uint64(e.sources[index].countLiveRows())
@@ -218,8 +219,9 @@ func (e *executor) executeCount(ctx context.Context, hasKeys bool) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		e.response.Count += uint64(len(e.sources[index].findRows()))
-		e.sources[index].reset()
+		// One buffer serves every source.
+		scratch = e.sources[index].appendLiveRows(slices.Grow(scratch[:0], e.sources[index].selection.EstimateCount()))
+		e.response.Count += uint64(len(scratch))
 	}
 	return nil
 }

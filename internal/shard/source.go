@@ -10,7 +10,7 @@ import (
 type source struct {
 	*part
 	selection filter.Selection
-	// rows caches the matching rows, in ascending order, if hasRows is set.
+	// rows caches the matching rows if hasRows is set. They are in ascending order if hasKeys is set.
 	rows    []uint32
 	hasRows bool
 	// hasKeys is set if the request lists its keys. Then rows is the only complete form of the filter.
@@ -50,15 +50,31 @@ func (s *source) EstimateCount() int {
 	return s.estimate
 }
 
-// AppendRows appends the matching rows in ascending order.
+// EstimateScannedRows returns the number of rows that AppendRows evaluates the filter on.
+func (s *source) EstimateScannedRows() int {
+	if s.hasRows {
+		return 0
+	}
+	return s.selection.EstimateScannedRows()
+}
+
+// AppendRows appends the matching rows.
 func (s *source) AppendRows(rows []uint32) []uint32 { return append(rows, s.findRows()...) }
 
 func (s *source) findRows() []uint32 {
 	if !s.hasRows {
-		s.rows, s.hasRows = s.selection.AppendRows(s.rows), true
-		if s.deletes.count > 0 {
-			s.rows = slices.DeleteFunc(s.rows, s.deletes.isDeleted)
-		}
+		s.rows, s.hasRows = s.appendLiveRows(s.rows), true
 	}
 	return s.rows
+}
+
+// appendLiveRows evaluates the filter into buffer, which is empty.
+func (s *source) appendLiveRows(buffer []uint32) []uint32 {
+	rows, liveCount := s.selection.AppendRows(buffer), 0
+	for _, row := range rows {
+		if rows[liveCount] = row; !s.deletes.isDeleted(row) {
+			liveCount++
+		}
+	}
+	return rows[:liveCount]
 }
