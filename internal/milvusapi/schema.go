@@ -193,11 +193,25 @@ func decodeDefaultValue(field *seguepb.Field, value *schemapb.ValueField) ([]byt
 	case *schemapb.ValueField_IntData:
 		scalars = wrapInt32s([]int32{data.IntData})
 	case *schemapb.ValueField_LongData:
-		scalars = wrapInt64s([]int64{data.LongData})
+		// pymilvus types a default by its Python value, so every integer arrives as an int64.
+		switch narrowed := int32(data.LongData); {
+		case field.GetType() == typeFloat:
+			scalars = wrapFloat32s([]float32{float32(data.LongData)})
+		case field.GetType() == typeDouble:
+			scalars = wrapFloat64s([]float64{float64(data.LongData)})
+		case field.GetType() != typeInt64 && int64(narrowed) == data.LongData:
+			scalars = wrapInt32s([]int32{narrowed})
+		default:
+			scalars = wrapInt64s([]int64{data.LongData})
+		}
 	case *schemapb.ValueField_FloatData:
-		scalars = wrapFloat32s([]float32{data.FloatData})
+		if scalars = wrapFloat32s([]float32{data.FloatData}); field.GetType() == typeDouble {
+			scalars = wrapFloat64s([]float64{float64(data.FloatData)})
+		}
 	case *schemapb.ValueField_DoubleData:
-		scalars = wrapFloat64s([]float64{data.DoubleData})
+		if scalars = wrapFloat64s([]float64{data.DoubleData}); field.GetType() == typeFloat {
+			scalars = wrapFloat32s([]float32{float32(data.DoubleData)})
+		}
 	case *schemapb.ValueField_StringData:
 		scalars = wrapStrings([]string{data.StringData})
 	case *schemapb.ValueField_BytesData:

@@ -40,12 +40,12 @@ func (r *read) dispatchCalls(now time.Duration) (wakeTime time.Duration, err err
 		switch node := r.chooseNode(index, now); {
 		case node == nil && latest == nil:
 			if r.isOverloaded(index) {
-				return 0, r.newUnavailableError("overload")
+				return 0, r.newUnavailableError("overload", index)
 			}
 			if r.blockedTime == 0 {
 				r.blockedTime = now
 			} else if now-r.blockedTime > r.reader.config.RetryTimeout {
-				return 0, r.newUnavailableError("retry timeout")
+				return 0, r.newUnavailableError("retry timeout", index)
 			}
 			wakeTime = min(wakeTime, r.scheduleRetry(now))
 		case node == nil:

@@ -74,9 +74,9 @@ func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Dura
 	timer := r.reader.timers.Get().(*time.Timer)
 	defer r.reader.timers.Put(timer)
 	defer timer.Stop()
-	for slices.ContainsFunc(r.shards, func(shard shardState) bool { return shard.isOpen() }) {
+	for r.findOpenShard() >= 0 {
 		if now >= r.deadline {
-			return nil, r.newUnavailableError("timeout")
+			return nil, r.newUnavailableError("timeout", r.findOpenShard())
 		}
 		wakeTime, err := r.dispatchCalls(now)
 		if err != nil {
@@ -120,7 +120,7 @@ func (r *read) resetShards(target *route) {
 
 // refreshRoute adopts the newest routing if the read is incomplete. A split restarts the read.
 func (r *read) refreshRoute() error {
-	if !slices.ContainsFunc(r.shards, func(shard shardState) bool { return shard.isOpen() }) {
+	if r.findOpenShard() < 0 {
 		return nil
 	}
 	newest, err := r.reader.router.findRoute(r.route.collection)
@@ -182,8 +182,12 @@ func (c *call) containsShardsOf(other *call) bool {
 	return other == nil || !slices.ContainsFunc(other.shardIndexes, func(index uint32) bool { return !c.hasShard(int(index)) })
 }
 
-func (r *read) newUnavailableError(reason string) error {
-	index := slices.IndexFunc(r.shards, func(shard shardState) bool { return shard.isOpen() })
+// findOpenShard returns the index of the first shard that still needs an answer, or -1.
+func (r *read) findOpenShard() int {
+	return slices.IndexFunc(r.shards, func(shard shardState) bool { return shard.isOpen() })
+}
+
+func (r *read) newUnavailableError(reason string, index int) error {
 	message := fmt.Sprintf("%s: no replica of shard %d of collection %q answered", reason, r.route.shards[index].GetId(), r.route.collection.GetName())
 	if r.lastFailure != "" {
 		message += "; last failure: " + r.lastFailure
