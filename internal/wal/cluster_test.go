@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -40,6 +41,13 @@ var (
 	upperRange   = &seguepb.HashRange{Start: schema.HashSpace / 2, End: schema.HashSpace}
 	testSelector = Selector{Log: testLog, CollectionID: testCollection, Range: fullRange}
 )
+
+// In Go 1.26, the timers of a synctest bubble share one race detector context, and the process crashes
+// if two threads fire expired timers at once. One thread avoids that; races are still detected.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(1)
+	m.Run()
+}
 
 // testCluster runs real servers and clients over in-memory gRPC, in a synctest bubble.
 type testCluster struct {
