@@ -144,7 +144,7 @@ func (f *fixture) getSchema() *seguepb.Schema { return f.template.GetCollection(
 func (f *fixture) appendRecord(operation record.Operation, rowCount, keyCount int) {
 	rows := columnartest.FillRows(f.random, f.getSchema(), record.NewBatch(f.getSchema(), operation), rowCount)
 	rows[0] = schema.NewColumn(schema.FindPrimaryKey(f.getSchema()))
-	positions, start := column.Column{FieldID: schema.PositionFieldID, Width: 8}, schema.MakePosition(f.log.end, f.random.IntN(100))
+	positions, start := column.Column{FieldID: schema.PositionFieldID, Width: 8}, schema.MakePosition(f.log.end, 1+f.random.IntN(100))
 	for row := range rowCount {
 		rows[0].Append(fmt.Appendf(nil, "%08d", f.random.IntN(keyCount)))
 		positions.AppendInt64(int64(start) + int64(row))

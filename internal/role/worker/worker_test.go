@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,12 +18,15 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/codec"
 	"github.com/segue-db/segue/internal/format/columnar/columnartest"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/wal"
 )
 
 func (f *fixture) requireFailure(ctx context.Context, task *seguepb.Task, expected error, code codes.Code) {
@@ -182,6 +186,31 @@ func TestAFlushDoesNotWaitForBackgroundWorkAndADrainCancelsIt(t *testing.T) {
 		require.Equal(t, codes.Unavailable, status.Code(<-rewriteErrors))
 		f.requireFailure(t.Context(), f.newFlushTask(), ErrDraining, codes.Unavailable)
 	})
+}
+
+func TestAFlushReadsChunksFromTheBucketWhenTheLogHasNoOwner(t *testing.T) {
+	f := newFixture(t, 1, columnartest.NewSmallSchema(4))
+	for index := range 9 {
+		f.appendRecord(record.Operation(1+index%3), 20, 60)
+	}
+	for _, entry := range f.log.entries {
+		sequence, hashRange := entry.Position.Sequence(), f.template.GetShard().GetRange()
+		// The rows of another collection put the entry at the position that the model has.
+		precedingRowCount := uint32(entry.Position - schema.MakePosition(sequence, 0))
+		data, _ := chunk.EncodeData(chunk.Identity{Sequence: sequence}, nil, []*seguepb.LogRecord{
+			{CollectionId: 6, Range: hashRange, RowCount: precedingRowCount, Version: 1, Data: []byte("other collection")},
+			{CollectionId: 7, Range: hashRange, RowCount: uint32(entry.RowCount), Version: entry.Version, Data: entry.Data},
+		})
+		require.NoError(t, objstore.Create(t.Context(), f.store, catalog.FormatChunkKey(0, sequence), data, nil))
+	}
+	env := f.worker.env
+	env.Log, env.Metrics = wal.NewClient(wal.ClientConfig{Store: f.store, Catalog: env.Catalog, Logger: env.Logger}), prometheus.NewRegistry()
+	defer env.Log.Close()
+	component, err := New(env, Config{})
+	require.NoError(t, err)
+	f.worker = component.(*worker)
+	f.commitFlush()
+	f.requireModelRows()
 }
 
 // BenchmarkTask measures a flush and a conversion of 100,000 128-d rows with 4 threads and a store in memory.
