@@ -9,8 +9,9 @@ import (
 type Calibration struct {
 	// RowCount is the collection's row count at training time.
 	RowCount uint64
-	// A query's difficulty is (MedianContrast / its contrast) ^ ContrastExponent.
-	MedianContrast, ContrastExponent float32
+	// A query's difficulty is (MedianContrast / its contrast) ^ ContrastExponent, times the cube
+	// of the factor by which its centroid distance exceeds TypicalDistance.
+	MedianContrast, ContrastExponent, TypicalDistance float32
 	// Curve is not empty, and ascends in NeighborCount.
 	Curve []CurvePoint
 }
@@ -21,14 +22,14 @@ type CurvePoint struct{ NeighborCount, ProbeCount float32 }
 
 const (
 	minDifficulty = 0.4
-	maxDifficulty = 4
+	maxDifficulty = 32
 	// curveTailExponent extends the curve past its last point.
 	curveTailExponent = 0.7
 	maxCurvePoints    = 64
 )
 
 func (c *Calibration) validate() error {
-	if c.RowCount == 0 || len(c.Curve) == 0 || len(c.Curve) > maxCurvePoints || !isFinite(c.MedianContrast) || !isFinite(c.ContrastExponent) {
+	if c.RowCount == 0 || len(c.Curve) == 0 || len(c.Curve) > maxCurvePoints || !isFinite(c.MedianContrast+c.ContrastExponent+c.TypicalDistance) {
 		return fmt.Errorf("calibration with %d rows, %d points, contrast %g and exponent %g is out of range", c.RowCount, len(c.Curve), c.MedianContrast, c.ContrastExponent)
 	}
 	previous := CurvePoint{NeighborCount: 1, ProbeCount: 1}
@@ -50,11 +51,14 @@ func computeExponent(left, right CurvePoint) float32 {
 	return float32(math.Log(float64(right.ProbeCount)/float64(left.ProbeCount)) / math.Log(float64(right.NeighborCount)/float64(left.NeighborCount)))
 }
 
-func (c *Calibration) getDifficulty(contrast float32) float32 {
+func (c *Calibration) getDifficulty(shape queryShape) float32 {
 	if c.ContrastExponent == 0 {
 		return 1
 	}
-	difficulty := computePower(c.MedianContrast/contrast, c.ContrastExponent)
+	difficulty := computePower(c.MedianContrast/shape.contrast, c.ContrastExponent)
+	if excess := shape.distance / c.TypicalDistance; excess > 1 {
+		difficulty *= excess * excess * excess
+	}
 	if !(difficulty < maxDifficulty) {
 		return maxDifficulty
 	}

@@ -31,7 +31,9 @@ type Parameters struct {
 	// The centroid of a list is exactly its scale times its GetCodeDimension(Dimension) codes.
 	CentroidCodes  []int8
 	CentroidScales []float32
-	Calibration    Calibration
+	// RankBiases is added to each list's score when lists are ranked for a query.
+	RankBiases  []float32
+	Calibration Calibration
 }
 
 // Codebook is a rotation, the centroids of the lists and the calibrated probe counts. It is
@@ -46,7 +48,7 @@ type Codebook struct {
 	fingerprint   uint32
 	rotation      rotation
 	squaredNorms  []float32
-	// assignTiles score by L2 distance; rankTiles by inner product if that is the metric.
+	// assignTiles score by L2 distance; rankTiles by the metric and RankBiases.
 	assignTiles, rankTiles []simd.Tile
 }
 
@@ -68,11 +70,11 @@ func (p *Parameters) validate() error {
 	if listCount < 1 || listCount > MaxListCount {
 		return fmt.Errorf("list count %d is outside [1, %d]", listCount, MaxListCount)
 	}
-	if len(p.Mean) != p.Dimension || len(p.CentroidCodes) != listCount*GetCodeDimension(p.Dimension) {
+	if len(p.Mean) != p.Dimension || len(p.RankBiases) != listCount || len(p.CentroidCodes) != listCount*GetCodeDimension(p.Dimension) {
 		return fmt.Errorf("%d mean elements and %d centroid codes do not fit %d lists of dimension %d", len(p.Mean), len(p.CentroidCodes), listCount, p.Dimension)
 	}
 	isInvalid := func(value float32) bool { return !isFinite(value) }
-	if isInvalid(p.QueryNorm) || p.QueryNorm <= 0 || slices.ContainsFunc(p.Mean, isInvalid) || slices.ContainsFunc(p.CentroidScales, isInvalid) || slices.Contains(p.CentroidCodes, -128) {
+	if isInvalid(p.QueryNorm) || p.QueryNorm <= 0 || slices.ContainsFunc(slices.Concat(p.Mean, p.CentroidScales, p.RankBiases), isInvalid) || slices.Contains(p.CentroidCodes, -128) {
 		return fmt.Errorf("the query norm %g, the mean or a centroid is out of range", p.QueryNorm)
 	}
 	return p.Calibration.validate()
@@ -85,6 +87,7 @@ func NewCodebook(parameters Parameters) (*Codebook, error) {
 	}
 	c := newTransform(parameters)
 	c.setCentroids(parameters.CentroidCodes, parameters.CentroidScales)
+	c.setRankBiases(parameters.RankBiases)
 	c.fingerprint = format.Checksum(column.Cast[byte]([]uint64{uint64(parameters.Dimension), uint64(parameters.Metric), parameters.RotationSeed}))
 	for _, part := range [][]byte{column.Cast[byte](parameters.Mean), column.Cast[byte](parameters.CentroidScales), column.Cast[byte](parameters.CentroidCodes)} {
 		c.fingerprint = format.UpdateChecksum(c.fingerprint, part)
@@ -102,20 +105,26 @@ func (c *Codebook) setCentroids(codes []int8, scales []float32) {
 	c.parameters.CentroidCodes, c.parameters.CentroidScales = codes, scales
 	c.squaredNorms = make([]float32, len(scales))
 	c.assignTiles = simd.NewTiles(len(scales), c.codeDimension)
-	c.rankTiles = c.assignTiles
-	centroid, negatedMean := make([]float32, c.codeDimension), make([]float32, c.codeDimension)
-	if c.Metric() == seguepb.Metric_METRIC_INNER_PRODUCT {
-		c.rankTiles = simd.NewTiles(len(scales), c.codeDimension)
-		c.transformVector(make([]float32, c.Dimension()), 1, negatedMean)
-	}
+	centroid := make([]float32, c.codeDimension)
 	for list, scale := range scales {
 		c.decodeCentroid(uint32(list), centroid)
 		c.squaredNorms[list] = simd.Dot(centroid, centroid)
-		tile, row := list/simd.TileRows, list%simd.TileRows
-		c.assignTiles[tile].SetRow(row, c.getCentroidCodes(uint32(list)), scale, c.squaredNorms[list])
+		c.assignTiles[list/simd.TileRows].SetRow(list%simd.TileRows, c.getCentroidCodes(uint32(list)), scale, c.squaredNorms[list])
+	}
+}
+
+func (c *Codebook) setRankBiases(biases []float32) {
+	c.parameters.RankBiases, c.rankTiles = biases, simd.NewTiles(len(biases), c.codeDimension)
+	negatedMean := make([]float32, c.codeDimension)
+	c.transformVector(make([]float32, c.Dimension()), 1, negatedMean)
+	for list, bias := range biases {
+		codes, scale := c.getCentroidCodes(uint32(list)), c.parameters.CentroidScales[list]
 		if c.Metric() == seguepb.Metric_METRIC_INNER_PRODUCT {
-			c.rankTiles[tile].SetRow(row, c.getCentroidCodes(uint32(list)), scale, 2*simd.Dot(centroid, negatedMean))
+			bias += 2 * scale * simd.DotInt8(negatedMean, codes)
+		} else {
+			bias += c.squaredNorms[list]
 		}
+		c.rankTiles[list/simd.TileRows].SetRow(list%simd.TileRows, codes, scale, bias)
 	}
 }
 

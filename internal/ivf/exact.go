@@ -1,5 +1,10 @@
 package ivf
 
+import (
+	"math/bits"
+	"slices"
+)
+
 // scanExactSources scores every matching row of exactSources.
 func (s *Searcher) scanExactSources() {
 	for _, sourceIndex := range s.exactSources {
@@ -30,7 +35,7 @@ func (s *Searcher) scanRows(sourceIndex uint32) {
 		}
 	}
 	if p := s.findPlan(source); p != nil && source.isRefinable() && len(rows) > 0 {
-		s.refineRows(p, sourceIndex, rows)
+		s.refineRows(p, sourceIndex, s.sortRows(rows, source.RowCount))
 		return
 	}
 	for index := -rerankPrefetchRows; index < len(rows); index++ {
@@ -41,6 +46,26 @@ func (s *Searcher) scanRows(sourceIndex uint32) {
 			s.scoreRow(hitEntry{Hit{Source: sourceIndex, Row: rows[index]}, noCodeBound})
 		}
 	}
+}
+
+// sortRows sorts distinct rows below rowCount in place, which groups them by list.
+func (s *Searcher) sortRows(rows []uint32, rowCount int) []uint32 {
+	if len(rows) < rowCount/2048 || slices.IsSorted(rows) {
+		slices.Sort(rows)
+		return rows
+	}
+	s.rowBitmap = resize(s.rowBitmap, (rowCount+63)/64)
+	clear(s.rowBitmap)
+	for _, row := range rows {
+		s.rowBitmap[row/64] |= 1 << (row % 64)
+	}
+	rows = rows[:0]
+	for word, mask := range s.rowBitmap {
+		for ; mask != 0; mask &= mask - 1 {
+			rows = append(rows, uint32(64*word+bits.TrailingZeros64(mask)))
+		}
+	}
+	return rows
 }
 
 // refineRows scans through the compact rows, so that a selective filter does not page float32 in.

@@ -1,6 +1,10 @@
 package ivf
 
-import "github.com/segue-db/segue/internal/simd"
+import (
+	"slices"
+
+	"github.com/segue-db/segue/internal/simd"
+)
 
 const (
 	// A search of at most this many matching rows is exact.
@@ -8,6 +12,9 @@ const (
 	// wideningTolerance is the factor by which the observed neighbor depth may exceed the planned
 	// one. The calibration's margin covers it.
 	wideningTolerance = 1.5
+	// boundaryDepthFactor corrects for results that all lie at the far end of the observed depth,
+	// whereas the calibration averages over all neighbors up to a depth.
+	boundaryDepthFactor = 2
 	// maxWideningFactor limits the growth of the probe count in one round.
 	maxWideningFactor = 4
 	// rankingTolerance is the factor by which the received probes may fall short before the node
@@ -50,7 +57,8 @@ type probedSource struct {
 	layout               *Layout
 	buffer               *Buffer
 	rowCount, matchCount float32
-	exactCost            float32
+	// exactCost prices the matching rows, and appendCost the search for them.
+	exactCost, appendCost float32
 }
 
 func (s *Source) getCodebook() *Codebook {
@@ -98,6 +106,9 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 	if source.Filter != nil {
 		probed.matchCount = float32(min(max(source.Filter.EstimateCount(), 0), source.RowCount))
 	}
+	if filter, isScanning := source.Filter.(ScanningFilter); isScanning {
+		probed.appendCost = filterCallCost * float32(filter.EstimateScannedRows())
+	}
 	if source.Index != nil {
 		probed.layout = &source.Index.layout
 		probed.firstList, probed.listCount = probed.layout.FirstList, uint32(len(probed.layout.Offsets)-1)
@@ -135,7 +146,7 @@ func (s *Searcher) planSearch() (isProbing bool) {
 		p.depth = float32(s.query.K) * rowCount / max(matchCount, 1)
 		probeCount, remaining := s.getProbeCount(p), p.sources[:0]
 		for _, probed := range p.sources {
-			if matchCount <= alwaysExactRows || probed.exactCost <= s.estimateProbeCost(p, &probed, probeCount, rowCount) {
+			if matchCount <= alwaysExactRows || probed.exactCost+probed.appendCost <= s.estimateProbeCost(p, &probed, probeCount, rowCount) {
 				s.exactSources = append(s.exactSources, probed.source)
 			} else {
 				remaining = append(remaining, probed)
@@ -189,21 +200,38 @@ func (s *Searcher) estimateProbeCost(p *plan, probed *probedSource, probeCount, 
 // observeDepth returns how many unfiltered neighbors are as near as the results. It measures the
 // selectivity near the query, so it also holds for a filter that is correlated with the vectors.
 func (s *Searcher) observeDepth() float32 {
-	k := float32(s.query.K)
+	k, pruneCount := float32(s.query.K), s.upperBounds.capacity
 	if len(s.rejectedBounds) == 0 {
 		return k
 	}
-	countPassing := func(bounds []float32) (count int) {
-		for _, bound := range bounds {
-			if bound <= s.threshold {
-				count++
-			}
-		}
-		return count
+	s.acceptedBounds, s.rejectedBounds = keepAtMost(s.acceptedBounds, s.threshold), keepAtMost(s.rejectedBounds, s.threshold)
+	depth := k * (1 + float32(len(s.rejectedBounds))/float32(max(len(s.acceptedBounds), pruneCount)))
+	if len(s.acceptedBounds) <= pruneCount || len(s.rejectedBounds) < len(s.acceptedBounds)/4 {
+		return depth
 	}
-	pruneCount := s.upperBounds.capacity
-	accepted := min(max(countPassing(s.acceptedBounds), pruneCount), candidatesPerResult*pruneCount)
-	return k * (1 + float32(countPassing(s.rejectedBounds))/float32(accepted))
+	// A correlated filter rejects the nearest rows in particular, so count those that rank before
+	// the results. That count is noisy: use it only if it clearly exceeds the average.
+	slices.Sort(s.acceptedBounds)
+	nearerCount := 0
+	for _, bound := range s.rejectedBounds {
+		if bound < s.acceptedBounds[pruneCount-1] {
+			nearerCount++
+		}
+	}
+	if nearDepth := k * (1 + float32(nearerCount)/float32(pruneCount)); nearDepth > wideningTolerance*depth {
+		return boundaryDepthFactor * nearDepth
+	}
+	return depth
+}
+
+func keepAtMost(values []float32, limit float32) []float32 {
+	count := 0
+	for _, value := range values {
+		if values[count] = value; value <= limit {
+			count++
+		}
+	}
+	return values[:count]
 }
 
 // widenPlans raises the target counts that the results so far show to be too low, and reports
@@ -211,7 +239,8 @@ func (s *Searcher) observeDepth() float32 {
 func (s *Searcher) widenPlans() (isWidened bool) {
 	// With too few results, the other lists hold more unless MaxDistance has excluded a row.
 	isShort := s.foundCount < s.query.K && !s.isRangeExceeded
-	depth := s.observeDepth()
+	// The results also lie behind the rows that MinDistance has excluded.
+	depth := s.observeDepth() * (1 + boundaryDepthFactor*float32(s.belowRangeCount)/(s.query.HashFraction*float32(s.query.K)))
 	for index := range s.plans {
 		p := &s.plans[index]
 		if len(p.sources) == 0 || !isShort && depth <= wideningTolerance*p.depth {
@@ -243,7 +272,7 @@ func (s *Searcher) abandonProbing() bool {
 		p := &s.plans[index]
 		listShare := float32(p.targetCount) / float32(p.codebook.ListCount())
 		for _, probed := range p.sources {
-			exactCost += probed.exactCost
+			exactCost += probed.exactCost + probed.appendCost
 			probeCost += listShare * (float32(probed.listCount)*sliceCost +
 				probed.rowCount*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension)+testedShare*filterCallCost))
 		}

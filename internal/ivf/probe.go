@@ -18,7 +18,7 @@ const (
 	// listsPerBatch bounds the slices that are collected at once.
 	listsPerBatch = 128
 	// Candidates are reranked, best first, when this many are pending.
-	candidatesPerBatch = 96
+	candidatesPerBatch = 192
 	// rerankPrefetchRows is how many rows are loading while one is scored.
 	rerankPrefetchRows = 8
 	sortBuckets        = 32
@@ -64,8 +64,32 @@ func (s *Searcher) probeLists() (isProbing bool) {
 	return isProbing
 }
 
+// prefetchLookups overlaps the cache misses of collectSlices, whose branches would serialize them.
+func (p *plan) prefetchLookups(probes []probe) {
+	for index := range p.sources {
+		probed := &p.sources[index]
+		for _, probe := range probes {
+			if list := probe.list - probed.firstList; probed.layout == nil {
+				simd.PrefetchValue(&probed.buffer.lists[list])
+			} else if list < probed.listCount {
+				simd.PrefetchValue(&probed.layout.Offsets[list])
+			}
+		}
+	}
+	for index := range p.sources {
+		if buffer := p.sources[index].buffer; buffer != nil {
+			for _, probe := range probes {
+				if list := buffer.lists[probe.list].Load(); list != nil {
+					simd.PrefetchValue(list)
+				}
+			}
+		}
+	}
+}
+
 func (s *Searcher) collectSlices(p *plan, probes []probe) {
 	s.slices = s.slices[:0]
+	p.prefetchLookups(probes)
 	rowSize, tableVariance := GetCodeRowSize(p.codebook.codeDimension), p.table.GetErrorVariance()
 	for _, probe := range probes {
 		// A later round repeats the earlier lists, possibly in another order than the proxy's.

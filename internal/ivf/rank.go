@@ -124,21 +124,29 @@ const (
 	contrastFarRank  = 31
 )
 
-// computeContrast measures how much nearer the best lists are than the next ones, or returns 0.
-// The neighbors of a query with low contrast are spread over more lists.
-func (r *ranker) computeContrast() float32 {
+// queryShape predicts over how many lists a query's neighbors are spread.
+type queryShape struct {
+	// contrast is how much nearer the best lists are than the next ones, relative to distance.
+	contrast float32
+	// distance is the squared distance to a near centroid.
+	distance float32
+}
+
+// measureShape needs sorted keys. It returns zeros for a codebook with few lists.
+func (r *ranker) measureShape() queryShape {
 	if len(r.keys) <= contrastFarRank {
-		return 0
+		return queryShape{}
 	}
 	near, far := uint32(r.keys[contrastNearRank]), uint32(r.keys[contrastFarRank])
-	return (r.scores[far] - r.scores[near]) / r.computeListDistance(near)
+	distance := r.computeListDistance(near)
+	return queryShape{(r.scores[far] - r.scores[near]) / distance, distance}
 }
 
 // rankLists sets difficulty, and sets probes to the best lists: count of them, times the
 // difficulty if isAdaptive.
 func (r *ranker) rankLists(count float32, isAdaptive bool) {
 	r.sortLists(max(r.limitCount(count), contrastFarRank+1))
-	r.difficulty = r.codebook.parameters.Calibration.getDifficulty(r.computeContrast())
+	r.difficulty = r.codebook.parameters.Calibration.getDifficulty(r.measureShape())
 	if isAdaptive {
 		count *= r.difficulty
 	}

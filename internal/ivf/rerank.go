@@ -35,6 +35,8 @@ type collector struct {
 	hasMaxDistance           bool
 	// isRangeExceeded is set once MaxDistance has excluded a probed row.
 	isRangeExceeded bool
+	// belowRangeCount counts the probed rows that MinDistance has excluded.
+	belowRangeCount int
 	// duplicateBound is a code bound that two rows of equal distance have shared.
 	duplicateBound float32
 }
@@ -51,7 +53,7 @@ func (c *collector) resetCollector(query *Query, pruneCount int) {
 	if c.hasMaxDistance {
 		c.maxDistance = *query.MaxDistance
 	}
-	c.threshold = c.maxDistance
+	c.threshold, c.belowRangeCount = c.maxDistance, 0
 }
 
 func (c *collector) addUpperBound(distance float32) {
@@ -100,10 +102,10 @@ func (s *Searcher) scoreRow(entry hitEntry) {
 	}
 }
 
-// rejectBelowRange counts a probed row below MinDistance like one that a filter rejected.
+// rejectBelowRange counts a row below MinDistance if it was probed.
 func (s *Searcher) rejectBelowRange(entry hitEntry) {
 	if !math.IsNaN(float64(entry.codeBound)) {
-		s.rejectedBounds = append(s.rejectedBounds, entry.codeBound)
+		s.belowRangeCount++
 	}
 }
 

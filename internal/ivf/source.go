@@ -17,8 +17,15 @@ type Filter interface {
 	Matches(row uint32) bool
 	// EstimateCount approximates the number of matching rows. It affects cost only.
 	EstimateCount() int
-	// AppendRows appends every matching row once, preferably in ascending order.
+	// AppendRows appends every matching row once, in any order.
 	AppendRows(rows []uint32) []uint32
+}
+
+// ScanningFilter is a Filter whose AppendRows may evaluate more rows than it returns.
+type ScanningFilter interface {
+	Filter
+	// EstimateScannedRows returns how many rows AppendRows evaluates; 0 if an index answers it.
+	EstimateScannedRows() int
 }
 
 // Source is one set of rows to search. At most one of Index and Buffer is set. A source with

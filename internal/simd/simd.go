@@ -3,6 +3,8 @@
 // Floating-point results may differ between levels by rounding.
 package simd
 
+import "unsafe"
+
 //go:generate go -C generator run . -out ../kernels_amd64.s -stubs ../kernels_amd64.go -pkg simd
 
 // level is an instruction set.
@@ -44,4 +46,9 @@ func TransformHadamard(values, factors []float32) { activeLevel.transformHadamar
 // for NaN, and returns the number of set bits. len(values) is 64 * len(masks) and positive.
 func MaskAtMost(values []float32, masks []uint64, threshold float32) int {
 	return activeLevel.maskAtMost(values, masks, threshold)
+}
+
+// PrefetchValue starts loading *value into the processor's cache.
+func PrefetchValue[Value any](value *Value) {
+	Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
 }

@@ -16,11 +16,11 @@ import (
 const Version = 1
 
 // header starts the payload, in little-endian order. It is followed by the curve (two float32 per
-// point), the mean (float32), the centroid scales (float32) and the centroid codes (int8).
+// point), the mean (float32), the centroid scales and rank biases (float32) and the centroid codes (int8).
 type header struct {
-	Dimension, Metric, ListCount, PointCount    uint32
-	RotationSeed, RowCount                      uint64
-	QueryNorm, MedianContrast, ContrastExponent float32
+	Dimension, Metric, ListCount, PointCount                     uint32
+	RotationSeed, RowCount                                       uint64
+	QueryNorm, MedianContrast, ContrastExponent, TypicalDistance float32
 }
 
 // Encode returns the sealed file of codebook.
@@ -31,7 +31,7 @@ func Encode(codebook *ivf.Codebook) []byte {
 		Dimension: uint32(parameters.Dimension), Metric: uint32(parameters.Metric),
 		ListCount: uint32(codebook.ListCount()), PointCount: uint32(len(calibration.Curve)),
 		RotationSeed: parameters.RotationSeed, RowCount: calibration.RowCount, QueryNorm: parameters.QueryNorm,
-		MedianContrast: calibration.MedianContrast, ContrastExponent: calibration.ContrastExponent,
+		MedianContrast: calibration.MedianContrast, ContrastExponent: calibration.ContrastExponent, TypicalDistance: calibration.TypicalDistance,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("the codebook header has no fixed size: %v", err))
@@ -40,7 +40,7 @@ func Encode(codebook *ivf.Codebook) []byte {
 	for _, point := range calibration.Curve {
 		floats = append(floats, point.NeighborCount, point.ProbeCount)
 	}
-	floats = slices.Concat(floats, parameters.Mean, parameters.CentroidScales)
+	floats = slices.Concat(floats, parameters.Mean, parameters.CentroidScales, parameters.RankBiases)
 	return format.Seal(format.KindCodebook, Version, slices.Concat(object, column.Cast[byte](floats), column.Cast[byte](parameters.CentroidCodes)))
 }
 
@@ -56,18 +56,18 @@ func Decode(data []byte) (*ivf.Codebook, error) {
 		return nil, format.NewCorruptError(format.KindCodebook, "payload of %d bytes has no valid header", len(payload))
 	}
 	dimension, listCount, curveLength := int(h.Dimension), int(h.ListCount), 2*int(h.PointCount)
-	codesOffset := headerSize + 4*(curveLength+dimension+listCount)
+	codesOffset := headerSize + 4*(curveLength+dimension+2*listCount)
 	if expected := codesOffset + listCount*ivf.GetCodeDimension(dimension); len(payload) != expected {
 		return nil, format.NewCorruptError(format.KindCodebook, "payload length is %d, expected %d for %d lists of dimension %d", len(payload), expected, listCount, dimension)
 	}
 	floats := slices.Clone(column.Cast[float32](payload[headerSize:codesOffset]))
-	calibration := ivf.Calibration{RowCount: h.RowCount, MedianContrast: h.MedianContrast, ContrastExponent: h.ContrastExponent}
+	calibration := ivf.Calibration{RowCount: h.RowCount, MedianContrast: h.MedianContrast, ContrastExponent: h.ContrastExponent, TypicalDistance: h.TypicalDistance}
 	for point := range slices.Chunk(floats[:curveLength], 2) {
 		calibration.Curve = append(calibration.Curve, ivf.CurvePoint{NeighborCount: point[0], ProbeCount: point[1]})
 	}
 	codebook, err := ivf.NewCodebook(ivf.Parameters{
 		Dimension: dimension, Metric: seguepb.Metric(h.Metric), RotationSeed: h.RotationSeed, QueryNorm: h.QueryNorm,
-		Mean: floats[curveLength:][:dimension], CentroidScales: floats[curveLength+dimension:],
+		Mean: floats[curveLength:][:dimension], CentroidScales: floats[curveLength+dimension:][:listCount], RankBiases: floats[curveLength+dimension+listCount:],
 		CentroidCodes: slices.Clone(column.Cast[int8](payload[codesOffset:])), Calibration: calibration,
 	})
 	if err != nil {
