@@ -554,7 +554,7 @@ type ReplicaAssignment struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection *CollectionRecord      `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	ShardId    uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	// Only the header and the contents.
+	// Without the snapshots and the retired files.
 	Manifest      *Manifest `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3,6 +3,7 @@ package inspect
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 
@@ -128,6 +129,10 @@ func describeParquet(data []byte) (content any, err error) {
 			content, err = nil, format.NewCorruptError(format.KindSegment, "invalid Parquet footer: %v", recovered)
 		}
 	}()
+	// The file ends with the footer, its length and the magic. The library allocates that length unchecked.
+	if len(data) < 12 || int64(binary.LittleEndian.Uint32(data[len(data)-8:])) > int64(len(data)-12) {
+		return nil, format.NewCorruptError(format.KindSegment, "a Parquet file of %d bytes is too short for its footer", len(data))
+	}
 	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return nil, format.NewCorruptError(format.KindSegment, "invalid Parquet footer: %v", err)

@@ -92,7 +92,7 @@ func newDrainPlanner(nodes []Node, shards []Shard, replicas Replicas) *drainPlan
 }
 
 func (p *drainPlanner) addReadyCounts(node *Node, delta int) {
-	if node.Ready {
+	if node.Ready && !node.WarmingUp {
 		for _, capability := range node.Capabilities {
 			p.readyCounts[capability] += delta
 		}
@@ -110,12 +110,14 @@ func (p *drainPlanner) findBlocker(node *Node) string {
 	if !node.Ready {
 		return ""
 	}
+	p.addReadyCounts(node, -1)
+	defer p.addReadyCounts(node, 1)
 	for _, capability := range node.Capabilities {
-		if p.readyCounts[capability] <= 1 {
+		if p.readyCounts[capability] == 0 {
 			return fmt.Sprintf("no other ready node has the capability %q", capability)
 		}
 	}
-	if otherCount := p.readyCounts[CapabilityProxy] - 1; node.HasCapability(CapabilityProxy) && 2*otherCount < p.proxyCount {
+	if otherCount := p.readyCounts[CapabilityProxy]; node.HasCapability(CapabilityProxy) && 2*otherCount < p.proxyCount {
 		return fmt.Sprintf("only %d of %d proxies would stay ready, and half are needed", otherCount, p.proxyCount)
 	}
 	return ""

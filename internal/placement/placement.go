@@ -46,7 +46,9 @@ type Node struct {
 	// Reconnecting marks a node that is not live and is expected to connect within moments.
 	Reconnecting bool
 	Ready        bool
-	Leader       bool
+	// WarmingUp marks a ready node that cannot replace another yet, because its clients may not have found it.
+	WarmingUp bool
+	Leader    bool
 	// DrainRequested is set from the request until the process exits.
 	DrainRequested bool
 	// Permitted is set from the grant of a drain permit until the next process with this ID connects.

@@ -22,7 +22,8 @@ func newNode(id string, generation format.Generation, capabilities ...string) No
 }
 
 // parseNodes builds nodes from a letter, which is the ID, and flags: s serves firstKey, f cannot load it,
-// d waits for a permit, p holds one, x is down, r is reconnecting, n is not ready, l leads, o is generation 1.
+// d waits for a permit, p holds one, x is down, r is reconnecting, n is not ready, w is warming up,
+// l leads, o is generation 1.
 func parseNodes(capability string, descriptions ...string) (nodes []Node) {
 	for _, description := range descriptions {
 		node := newNode(description[:1], 2, capability)
@@ -42,6 +43,8 @@ func parseNodes(capability string, descriptions ...string) (nodes []Node) {
 				node.Live, node.Reconnecting = false, true
 			case 'n':
 				node.Ready = false
+			case 'w':
+				node.WarmingUp = true
 			case 'l':
 				node.Leader = true
 			case 'o':
@@ -150,6 +153,7 @@ func TestPlanDrains(t *testing.T) {
 		{"a replica that is loading blocks nothing", CapabilityQuery, []string{"Ad", "Bs"}, "AB", "A", ""},
 		{"half of the proxies stay", CapabilityProxy, []string{"Ad", "Bd", "Cd", "Dd", "Ed"}, "", "AB", "only 2 of 5 proxies"},
 		{"a restarting proxy counts", CapabilityProxy, []string{"Apx", "Bpx", "Cd", "Dd"}, "", "", "only 1 of 4 proxies"},
+		{"a proxy that is warming up replaces none and is needed itself", CapabilityProxy, []string{"Adw", "Bdw"}, "", "", `capability "proxy"`},
 		{"the leader is last", CapabilityCoordinate, []string{"Adl", "Bd"}, "", "B", `capability "coordinate"`},
 		{"the node with the most logs stays", CapabilityLog, []string{"Ad", "Bd", "Cd"}, "AAB", "CB", `capability "log"`},
 		{"a node that is not ready replaces none", CapabilityLog, []string{"Ad", "Bn"}, "A", "", `capability "log"`},

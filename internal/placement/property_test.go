@@ -67,7 +67,11 @@ func (m *model) runStep() bool {
 }
 
 func (m *model) runUntilStable() {
-	for stepCount := 0; m.runStep() || m.runStep(); stepCount++ {
+	// The first step without a change can still let replicas load.
+	for stepCount, stableCount := 0, 0; stableCount < 2; stepCount++ {
+		if stableCount++; m.runStep() {
+			stableCount = 0
+		}
 		require.Less(m, stepCount, 200, "the moves do not terminate")
 	}
 }

@@ -52,7 +52,7 @@ func (s *shardState) setRecords(collection *seguepb.CollectionRecord, manifest *
 	s.assignment = &seguepb.ReplicaAssignment{
 		Collection: collection,
 		ShardId:    s.key.ShardID,
-		Manifest:   &seguepb.Manifest{Header: manifest.GetHeader(), Contents: manifest.GetContents()},
+		Manifest:   &seguepb.Manifest{Header: manifest.GetHeader(), Contents: manifest.GetContents(), Sealed: manifest.GetSealed()},
 	}
 }
 

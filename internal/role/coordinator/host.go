@@ -10,12 +10,12 @@ import (
 
 var _ maintenance.Host = (*scheduler)(nil)
 
-// listMembersLocked returns, in ID order, the nodes that are registered in etcd or have a stream. A node
+// listMembersLocked returns, in ID order, the nodes that are registered in etcd or live. A node
 // whose process has not reported gets a state without a report.
 func (s *scheduler) listMembersLocked() []*nodeState {
 	members := make(map[string]*nodeState, len(s.nodes))
 	for id, node := range s.nodes {
-		if node.session != nil || node.registration.GetIncarnation() == s.registrations[id].GetIncarnation() && s.registrations[id] != nil {
+		if node.live || node.registration.GetIncarnation() == s.registrations[id].GetIncarnation() && s.registrations[id] != nil {
 			members[id] = node
 		}
 	}

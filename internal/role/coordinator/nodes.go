@@ -181,10 +181,6 @@ func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
 	}
 	if report.GetReady() && !previous.GetReady() {
 		node.readySince = now
-		if now.Sub(s.startTime) < maxSettlingPeriod {
-			// The node was probably ready long before this term.
-			node.readySince = time.Time{}
-		}
 	}
 	if report.GetDrainRequested() && !previous.GetDrainRequested() {
 		s.recordDrainRequestLocked(now)
@@ -313,7 +309,7 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 			Serving:        node.serving,
 		}
 		if node.hasCapability(placement.CapabilityProxy) && now.Sub(node.readySince) < proxyWarmupPeriod {
-			planned.Ready, s.timerPending = false, true
+			planned.WarmingUp, s.timerPending = true, true
 		}
 		for key, since := range node.failedSince {
 			if now.Sub(since) > replicaFailureTimeout && s.bucketReachable {

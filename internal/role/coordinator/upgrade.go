@@ -51,8 +51,8 @@ func (s *scheduler) listFinalizeBlockersLocked() []string {
 func (s *scheduler) listBlockersLocked(registrations []*seguepb.NodeRegistration, target format.Generation) []string {
 	registrations = slices.Clone(registrations)
 	for _, node := range s.nodes {
-		// etcd may have been wiped, so a node with a stream counts even if it is not registered.
-		if node.session != nil {
+		// etcd may have been wiped, so a live node counts even if it is not registered.
+		if node.live {
 			registrations = append(registrations, node.registration)
 		}
 	}
