@@ -256,7 +256,7 @@ func (p *planner) selectTier(candidates []run, minCount, limit int) int {
 	for _, run := range p.runs {
 		shardBytes += float64(run.liveBytes)
 	}
-	tierRatio := max(1.25, math.Pow(shardBytes/float64(max(candidates[0].liveBytes, p.SegmentBytes/8, 1)), 1/float64(limit))-1)
+	tierRatio := max(1, math.Pow(shardBytes/float64(max(candidates[0].liveBytes, p.SegmentBytes/8, 1)), 1/float64(limit))-1)
 	for index, run := range candidates {
 		isLarger := index > 0 && float64(run.liveBytes) > tierRatio*selectedBytes
 		// While other runs are in tasks, wait for them instead of merging a small run into a far larger one.
@@ -324,7 +324,8 @@ func (p *planner) planTombstoneMerge() {
 	tombstoneCount := countTombstones(files)
 	switch {
 	// The result of a filtering merge has at most one tombstone per dead row, so it does not trigger another.
-	case len(files) > 1 && !p.Loading && tombstoneCount >= max(rowCount/2, minFilteredTombstones) && !p.isRewriting():
+	// It waits for the shard's rewrites, which may make it unnecessary.
+	case len(files) > 1 && !p.Loading && tombstoneCount >= max(rowCount/2, minFilteredTombstones) && len(p.claimed) == 0:
 		p.addTombstoneMerge(TriggerTombstones, files, false)
 	case len(files) > maxTombstoneFileCount:
 		// Leave out each file that is larger than all the smaller ones together.
@@ -337,9 +338,6 @@ func (p *planner) planTombstoneMerge() {
 		p.addTombstoneMerge(TriggerConversion, oldFiles, true)
 	}
 }
-
-// isRewriting reports whether a task will apply tombstones, which may make a filtering merge unnecessary.
-func (p *planner) isRewriting() bool { return len(p.claimed) > 0 }
 
 func (p *planner) addTombstoneMerge(trigger Trigger, files []*seguepb.TombstoneFile, keepAll bool) {
 	segments := slices.DeleteFunc(slices.Clone(p.listSegments()), func(segment *seguepb.Segment) bool {

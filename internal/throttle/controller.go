@@ -14,16 +14,18 @@ const (
 	// another cause becomes the new baseline, and the rate recovers.
 	MinRate     = 4 << 20
 	quietRate   = 2 * MinRate
-	initialRate = 64 << 20
+	initialRate = 32 << 20
 
-	firstDecrease, repeatedDecrease = 0.7, 0.4
-	fastIncrease                    = 1.5
+	firstDecrease, repeatedDecrease = 0.75, 0.4
+	// Feedback is about three steps late, so the rate overshoots by the cube of its increase. Searches
+	// must stay flat through that.
+	fastIncrease, searchIncrease = 1.5, 1.07
 	// Above safeFraction of the last congested throughput, the increase starts at slowIncrease and
 	// doubles every doublingSteps.
-	safeFraction  = 0.85
+	safeFraction  = 0.9
 	slowIncrease  = 0.004
 	doublingSteps = 4
-	idleDecay     = 0.97
+	idleDecay     = 0.93
 	// lagSteps is how long samples still reflect an earlier rate.
 	lagSteps = 2
 	// probeSteps is how long the rate stays minimal to measure a missing baseline.
@@ -89,9 +91,9 @@ func (c *Controller) Step(observation Observation) float64 {
 	case c.remainingProbeSteps > 0:
 	case isCongested && c.quietSteps == 0:
 		c.decreaseRate()
-	case isCongested || c.stepsSinceDecrease <= lagSteps+1:
+	case isCongested || c.search.isSuspect() || c.stepsSinceDecrease <= lagSteps+1:
 	case observation.Limited && stepThroughput > c.rate/2 || c.rate < min(initialRate, safeFraction*c.congestedRate):
-		c.increaseRate()
+		c.increaseRate(len(observation.SearchLatencies) > 0)
 	case c.rate > max(initialRate, 2*c.throughput):
 		// An unused budget is no evidence of spare bandwidth.
 		c.rate *= idleDecay
@@ -139,11 +141,15 @@ func (c *Controller) decreaseRate() {
 	c.search.window, c.put.window, c.errors.window = nil, nil, nil
 }
 
-func (c *Controller) increaseRate() {
+func (c *Controller) increaseRate(hasSearches bool) {
+	maxIncrease := fastIncrease
+	if hasSearches && c.rate >= initialRate {
+		maxIncrease = searchIncrease
+	}
 	if safeRate := safeFraction * c.congestedRate; c.rate < safeRate {
-		c.rate = min(c.rate*fastIncrease, safeRate)
+		c.rate = min(c.rate*maxIncrease, safeRate)
 		return
 	}
 	c.probingSteps++
-	c.rate *= min(1+slowIncrease*math.Exp2(float64(c.probingSteps)/doublingSteps), fastIncrease)
+	c.rate *= min(1+slowIncrease*math.Exp2(float64(c.probingSteps)/doublingSteps), maxIncrease)
 }

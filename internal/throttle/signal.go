@@ -107,6 +107,15 @@ func (s *latencySignal) observe(latencies []uint32) bool {
 	return s.window.exceeds(s.slowFraction)
 }
 
+// isSuspect reports whether the latest step had too many slow samples, which is not evidence yet.
+func (s *latencySignal) isSuspect() bool {
+	if len(s.window) == 0 {
+		return false
+	}
+	latest := s.window[len(s.window)-1]
+	return latest.exceededCount > s.slowFraction*latest.sampleCount+1
+}
+
 // errorSignal compares the share of failed store requests with its quiet value.
 type errorSignal struct {
 	baseline exceedance

@@ -152,7 +152,7 @@ func (b *backoff) recordOutcome(err error) {
 // commitResult applies a task's result to a manifest by one swap, if every reader can decode it.
 func (m *Manager) commitResult(ctx context.Context, task *seguepb.Task, result *seguepb.TaskResult, apply func(*seguepb.Manifest) error) error {
 	if err := checkReaders(m.host.ListNodes(), task.GetWriteGeneration()); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errCancelled, err)
 	}
 	for _, segment := range result.GetSegments() {
 		segment.CreatedUnixMs = time.Now().UnixMilli()

@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	passInterval = time.Second
-	passTimeout  = 5 * time.Minute
-	maxPassCount = 16
+	// A pass reads every manifest of the collection, so the time between two grows with the shard count.
+	passInterval, passIntervalPerShard = time.Second, 10 * time.Millisecond
+	passTimeout                        = 5 * time.Minute
+	maxPassCount                       = 16
 	// listingInterval is the mean time between two listings of a collection.
 	listingInterval = 10 * time.Minute
 	// orphanListingDelay lets the uploads of a failed task end before the listing that looks for them.
@@ -95,7 +96,7 @@ func (m *Manager) scheduleCollectionPassLocked(collection *collectionState, now 
 		return err
 	}, func(err error) {
 		m.collectionPassCount--
-		state.running, state.passTime = false, time.Now().Add(passInterval)
+		state.running, state.passTime = false, time.Now().Add(max(passInterval, time.Duration(len(collection.shards))*passIntervalPerShard))
 		state.backoff.record(err)
 		if err != nil {
 			state.isPending = true
@@ -112,7 +113,7 @@ func (m *Manager) scheduleCollectionPassLocked(collection *collectionState, now 
 		for _, sizeBytes := range plan.Remaining {
 			state.unreferencedBytes += sizeBytes
 		}
-		if verifies {
+		if verifies && !collection.referencesOldFiles(generation) {
 			state.suspects, state.suspectGeneration = plan.Remaining, generation
 		}
 		if state.suspects != nil {

@@ -13,8 +13,12 @@ import (
 	"github.com/segue-db/segue/internal/node"
 )
 
-// conversionSlotDivisor gives conversion a quarter of the slots even while other work waits.
-const conversionSlotDivisor = 4
+const (
+	// conversionSlotDivisor gives conversion a quarter of the slots even while other work waits.
+	conversionSlotDivisor = 4
+	// maxCandidatesPerShard bounds the tasks of a shard that one step considers.
+	maxCandidatesPerShard = 8
+)
 
 type candidate struct {
 	shard *shardState
@@ -41,7 +45,8 @@ func (m *Manager) scheduleCompactionsLocked() {
 				continue
 			}
 			for index, task := range shard.planned {
-				if index < freeCount || task.Trigger == compaction.TriggerConversion {
+				// Conversions sort last, and the last task keeps their share of the slots in use.
+				if index < min(freeCount, maxCandidatesPerShard) || index == len(shard.planned)-1 {
 					candidates = append(candidates, candidate{shard, task, len(shard.running) + index})
 				}
 			}

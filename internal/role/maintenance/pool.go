@@ -88,7 +88,7 @@ func (p *workerPool) refresh(nodes []Node, generation format.Generation, now tim
 func checkReaders(nodes []Node, generation format.Generation) error {
 	for _, reader := range nodes {
 		if reader.Registration.GetGateChecked() && hasCapability(reader, node.CapabilityQuery) && !gate.CanReadGeneration(reader.Registration, generation) {
-			return fmt.Errorf("%w: node %s cannot read generation %d", errCancelled, reader.Registration.GetId(), generation)
+			return fmt.Errorf("node %s cannot read generation %d", reader.Registration.GetId(), generation)
 		}
 	}
 	return nil

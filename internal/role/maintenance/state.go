@@ -27,8 +27,9 @@ type collectionState struct {
 	record  *seguepb.CollectionRecord
 	dropped bool
 	// shards is empty for a dropped collection.
-	shards   []*shardState
-	attempts map[string]*attempt
+	shards     []*shardState
+	shardsByID map[uint32]*shardState
+	attempts   map[string]*attempt
 	// operationSlot serializes the operations that read or write several manifests: garbage collection,
 	// splits and snapshots. It guards garbage.collector, garbage.listing and garbage.shardIDs.
 	operationSlot chan struct{}
@@ -80,12 +81,7 @@ func (c *collectionState) findShard(shardID uint32) *shardState {
 	if c == nil {
 		return nil
 	}
-	for _, shard := range c.shards {
-		if shard.Shard.Shard.GetId() == shardID {
-			return shard
-		}
-	}
-	return nil
+	return c.shardsByID[shardID]
 }
 
 // acquireOperation takes operationSlot.
@@ -160,9 +156,12 @@ func (m *Manager) syncDirectoryLocked(changed map[uint64]bool) {
 }
 
 func (m *Manager) syncCollectionLocked(collection *collectionState, now time.Time) {
-	collection.record = m.mirror.GetCollection(collection.id)
+	if record := m.mirror.GetCollection(collection.id); record != collection.record {
+		collection.record, collection.training.planTime = record, time.Time{}
+	}
 	collection.training.isStale, collection.garbage.isPending = true, true
 	var shards []*shardState
+	shardsByID := make(map[uint32]*shardState, len(collection.shards))
 	for _, stored := range collection.record.GetShards() {
 		manifest := m.mirror.GetManifest(collection.id, stored.GetId())
 		if collection.dropped || manifest == nil || int(stored.GetLog()) >= len(m.logs) {
@@ -177,12 +176,12 @@ func (m *Manager) syncCollectionLocked(collection *collectionState, now time.Tim
 		}
 		shard.isStale = shard.isStale || shard.Manifest != manifest || shard.Collection != collection.record
 		shard.Collection, shard.Shard.Shard, shard.Manifest = collection.record, stored, manifest
-		shards = append(shards, shard)
+		shards, shardsByID[stored.GetId()] = append(shards, shard), shard
 	}
 	m.shardCount += len(shards) - len(collection.shards)
-	collection.shards = shards
+	collection.shards, collection.shardsByID = shards, shardsByID
 	for _, attempt := range collection.attempts {
-		if collection.dropped || attempt.shard != nil && (!slices.Contains(shards, attempt.shard) || attempt.shard.Manifest.GetSealed()) {
+		if collection.dropped || attempt.shard != nil && (shardsByID[attempt.task.GetShard().GetId()] == nil || attempt.shard.Manifest.GetSealed()) {
 			attempt.cancel(errCancelled)
 		}
 	}

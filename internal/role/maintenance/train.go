@@ -21,11 +21,15 @@ const (
 	minLoadingFraction   = 0.008
 	// minDriftInterval is the shortest time between a training and one that drift triggers.
 	minDriftInterval = 10 * time.Minute
+	// A plan reads every manifest of the collection, so the time between two grows with the shard count.
+	trainingPlanIntervalPerShard = time.Millisecond
 )
 
 type trainingState struct {
 	isStale, running bool
 	backoff          backoff
+	// planTime is the earliest time of the next plan.
+	planTime time.Time
 	// planned is the training that is due. pendingRowCount is set also if loading defers it.
 	planned         *compaction.Training
 	pendingRowCount uint64
@@ -65,7 +69,8 @@ func (m *Manager) scheduleTrainingLocked(collection *collectionState, now time.T
 	flushedRowCount, totalRowCount := collection.countRows()
 	state.sampleGrowth(totalRowCount, now)
 	state.needsFlush = flushedRowCount < m.config.MinTrainingRows && totalRowCount >= m.config.MinTrainingRows && compaction.LacksCodebook(collection.record)
-	if state.isStale {
+	if state.isStale && !now.Before(state.planTime) {
+		state.planTime = now.Add(time.Duration(len(collection.shards)) * trainingPlanIntervalPerShard)
 		input := compaction.TrainingInput{
 			MinRowCount: m.config.MinTrainingRows, Provisional: state.provisional,
 			Recent:     !state.trainingTime.IsZero() && now.Sub(state.trainingTime) < minDriftInterval,
@@ -81,7 +86,7 @@ func (m *Manager) scheduleTrainingLocked(collection *collectionState, now time.T
 			state.planned = compaction.PlanTraining(input)
 		}
 	}
-	if state.planned == nil || state.running || state.backoff.isWaiting(now) {
+	if state.planned == nil || state.isStale || state.running || state.backoff.isWaiting(now) {
 		return
 	}
 	inputs := &seguepb.ShardContents{Segments: state.planned.Segments}

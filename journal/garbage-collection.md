@@ -1,0 +1,24 @@
+# Garbage collection
+
+**Problem.** A file may be deleted only when nothing can reference it again, with a grace period of zero. After a split,
+several manifests share files, and a snapshot can live in the manifest of a shard that no longer exists.
+
+**Options.** A listing for every pass needs no state, but costs hundreds of requests for a large collection and cannot
+tell which readers still use a file. Retired-file lists alone miss the outputs of failed tasks. The collector uses both:
+retired files with the readers' pins every second, and a listing rarely. It plans a whole collection at once.
+
+**Races found while designing it.** No measurement was involved.
+
+- The first pass of a term must list the collection. Only a listing finds a split parent's manifest, whose snapshot may
+  hold a file that a child has retired.
+- A task can start with codebook A after the pass has copied the running tasks, and B can replace A before the pass reads
+  the record. So a codebook must be unused in two consecutive passes.
+- A dropped snapshot retires its files, and a compaction can retire the same key again during the pass. The pass removes
+  only entries up to the revision that it read.
+- Trimming from the leader's mirror is unsafe: a deposed leader does not see a new collection, and no swap fences it,
+  since it writes no manifest. It reads the directory from the bucket after it has observed the log's end.
+- A reader may start at the trim point when a fresh manifest is below it, but not if that manifest is sealed: the children
+  have flushed on.
+
+**`converted`.** A listing does not show formats, and requiring no unreferenced file would never succeed under load. One
+listing after the last old reference is gone marks the unreferenced files of that moment, and `converted` waits for those.
