@@ -82,8 +82,13 @@ func (t *term) waitForPredecessor() uint64 {
 	ctx, cancel := context.WithTimeout(t.ctx, releaseWaitTimeout)
 	defer cancel()
 	value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log))
+	if err != nil {
+		// Without etcd, only a release lets this term become active, and a fence would prevent it.
+		<-ctx.Done()
+		return 0
+	}
 	address := parseKeyAddress(value)
-	if err != nil || address == "" || address == t.config.Address {
+	if address == "" || address == t.config.Address {
 		return 0
 	}
 	connection, err := t.config.Connect(address)

@@ -232,6 +232,18 @@ func TestSuccessorSkipsTheWaitAfterARelease(t *testing.T) {
 	})
 }
 
+func TestPlannedHandoverSucceedsWhileEtcdIsDown(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
+		previous.etcdDown.Store(true)
+		successor.etcdDown.Store(true)
+		c.assignLog(successor, successor)
+		time.Sleep(releaseWaitTimeout / 2)
+		c.assignLog(successor, previous)
+		assert.EqualValues(c, 4, c.appendValues("x"))
+	})
+}
+
 func TestOwnerWritesNoReleaseBeforeItsOwnWait(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		c.startOwner("a", Limits{}).kill()
