@@ -235,6 +235,8 @@ func (s *Selection) estimateMatches(count int, getRow func(offset int) uint32) i
 // EstimateScannedRows returns the number of rows that AppendRows evaluates the filter on.
 func (s *Selection) EstimateScannedRows() int {
 	switch s.ensurePlan(); {
+	case s.root == nil:
+		return 0
 	case !s.isIndexFaster():
 		return s.rowCount
 	case s.isExact:

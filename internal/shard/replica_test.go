@@ -81,6 +81,33 @@ func TestManifestAheadOfLogLeavesEarlierViewsWhole(t *testing.T) {
 	assert.Zero(t, acquireView(t, replica).getUnflushedPart().rowCount)
 }
 
+// hookContext runs a function at each check for cancellation. A load's last check precedes its swap.
+type hookContext struct {
+	context.Context
+	beforeCheck func()
+}
+
+func (c hookContext) Err() error {
+	c.beforeCheck()
+	return c.Context.Err()
+}
+
+func TestManifestAheadOfLogDeletesNothingBeforeItsSwap(t *testing.T) {
+	c, replica := newFlushedCluster(t)
+	c.writeChunk(testWrite{record.Delete, []int{500}})
+	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 10)})
+	ahead := c.flushLog(c.getEndSequence())
+	var beforeSwap *View
+	ctx := hookContext{context.Background(), func() {
+		c.applyLog(replica, 3)
+		beforeSwap = acquireView(t, replica)
+	}}
+	require.NoError(t, replica.LoadManifest(ctx, ahead.collection, ahead.manifest))
+	require.EqualValues(t, 3, beforeSwap.GetEndSequence())
+	c.checkAllRows(beforeSwap)
+	c.checkReplica(replica)
+}
+
 func TestOlderRecordsAreIgnored(t *testing.T) {
 	c, replica := newFlushedCluster(t)
 	c.loadRecords(replica, c.history[0])

@@ -4,9 +4,10 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/internal/filter"
+	"github.com/segue-db/segue/internal/ivf"
 )
 
-// source is the live rows of one part that match one request. It implements ivf.Filter.
+// source is the live rows of one part that match one request.
 type source struct {
 	*part
 	selection filter.Selection
@@ -18,6 +19,8 @@ type source struct {
 	// estimate caches EstimateCount, or is -1.
 	estimate int
 }
+
+var _ ivf.ScanningFilter = (*source)(nil)
 
 // maxPooledRows bounds the scratch memory that a pooled executor keeps per source.
 const maxPooledRows = 1 << 14

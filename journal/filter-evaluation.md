@@ -1,0 +1,40 @@
+# Filters are evaluated lazily, with sorted permutations as indexes
+
+## Problem
+
+The first design turned each filter into a bitmap. A bitmap over 1.7 million rows is 212 KB to write per request, and the generic
+evaluator takes 40 to 55 ns per row to fill it (64 to 97 ms measured). A whole search should take about 100 µs.
+
+## Choice
+
+A compiled filter answers three questions per segment: does this row match, about how many do, and which. The searcher asks the
+first only about candidates that pass the distance bound, and the last only if the count is small.
+
+- The index is the row numbers sorted by value, with every 64th value copied out to shorten the binary search: 4.5 bytes per row.
+  One structure serves equality, ranges, sets, their negations, prefixes, nulls, JSON paths and key order, and gives exact counts.
+  Per-value bitmaps were not built: they suit only fields with few values.
+- An index may cover fewer or more rows than a view has. That lets the growing unflushed rows use one too: the rest is scanned,
+  and the index is rebuilt in the background after 1/16 growth.
+- Negations are pushed to the leaves at compile time. There, unknown is false under either sign, so evaluation is two-valued, and
+  `not (a > 5)` becomes an index range.
+- Four fields are indexed at load. With indexes on demand only, each node of a rolling restart would scan for its first filtered
+  searches. A whole load with one integer index takes 32 to 141 ms.
+
+Measured on the shard of `BenchmarkReplica`, on a loaded host: a count of 0.01% takes 5 to 6 µs with the index and 64 to 97 ms when
+`+ 0` hides the field from it.
+
+## Wrong guesses
+
+| Guess | Result | Change |
+| --- | --- | --- |
+| The number of matches is enough to choose between an exact scan and probing | An unindexed filter of 1% looked cheap, but listing it evaluates every row: 83 ms per search | The filter also reports the rows that a listing evaluates: 3.6 to 6.0 ms |
+| The lengths of an `or`'s ranges add up to a usable estimate | The model test found 400 estimated for 141 rows, from overlapping ranges | Wide ranges are estimated from a sample of the table |
+| A wide range is faster to scan than to read from the index, and a count can allocate per segment | A count of 50% took 7 to 11 ms and 16 MB | Exact ranges are read unsorted into one buffer: 3.4 to 6.4 ms and 0.9 MB (both changes together) |
+| List elements can go through the expression parser | 100,000 keys took 42 ms | A lone literal skips the precedence levels, and the list doubles when full: 18 to 24 ms |
+
+## Open
+
+A lazy test of a string costs several dependent cache misses (delete bit, null flag, offset, bytes). A search with a string filter
+of 2% took 1.0 to 3.8 ms when the searcher probed, against 0.9 ms in an earlier run. Prefetching for a batch of candidates, or a
+dictionary code per row, should close that gap. Arithmetic is interpreted row by row; a column-at-a-time evaluator would speed up
+counts that use it.
