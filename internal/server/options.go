@@ -23,10 +23,11 @@ var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
 // options holds the flags of one role.
 type options struct {
-	node        node.Config
-	logLevel    slog.Level
-	proxy       proxy.Config
-	coordinator coordinator.Config
+	node         node.Config
+	logLevel     slog.Level
+	pprofAddress string
+	proxy        proxy.Config
+	coordinator  coordinator.Config
 }
 
 func (o *options) hasCapability(capabilities ...string) bool {
@@ -48,6 +49,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.node.S3.SecretKey, "s3-secret-key", "", "secret key; prefer the variable, since flags are visible to other users")
 	flags.Uint32Var(&o.node.LogCount, "log-count", 4, "number of write logs; applies only when the cluster is created")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.StringVar(&o.pprofAddress, "pprof-listen", "", "loopback address of /debug/pprof/ (default: off)")
 	o.addComponentFlags(flags)
 }
 

@@ -93,6 +93,13 @@ func runUntilSignal(options *options) error {
 		cancel()
 	}()
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: options.logLevel})).With("node", options.node.ID)
+	if options.pprofAddress != "" {
+		profiler, err := startProfiler(options.pprofAddress, logger)
+		if err != nil {
+			return err
+		}
+		defer profiler.Close()
+	}
 	options.node.NewComponents = options.newComponents
 	return node.Run(ctx, options.node, drainRequested, logger)
 }
