@@ -26,7 +26,9 @@ const (
 	defaultRetryTimeout = 30 * time.Second
 	retryInterval       = 100 * time.Millisecond
 	pollInterval        = 50 * time.Millisecond
-	maxResponseBytes    = 64 << 20
+	// quickCallTimeout bounds one attempt of a call that a working leader answers at once.
+	quickCallTimeout = 4 * time.Second
+	maxResponseBytes = 64 << 20
 )
 
 // ErrRefused marks a request that the cluster's state does not allow. The message names each blocker.
@@ -106,6 +108,21 @@ func callWithRetry[Request, Response any](ctx context.Context, c *Client,
 	}
 }
 
+// withAttemptTimeout turns a slow attempt into UNAVAILABLE. A proxy may have forwarded it to a leader that
+// is paused or cut off, and the next attempt reaches the successor.
+func withAttemptTimeout[Request any](method func(context.Context, Request, ...grpc.CallOption) (*seguepb.ClusterStatus, error),
+) func(context.Context, Request, ...grpc.CallOption) (*seguepb.ClusterStatus, error) {
+	return func(ctx context.Context, request Request, options ...grpc.CallOption) (*seguepb.ClusterStatus, error) {
+		attemptContext, cancel := context.WithTimeout(ctx, quickCallTimeout)
+		defer cancel()
+		response, err := method(attemptContext, request, options...)
+		if status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil {
+			err = status.Errorf(codes.Unavailable, "no answer within %s", quickCallTimeout)
+		}
+		return response, err
+	}
+}
+
 func sleepContext(ctx context.Context, duration time.Duration) error {
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
@@ -119,7 +136,7 @@ func sleepContext(ctx context.Context, duration time.Duration) error {
 
 // GetStatus returns the cluster's status. NewReport gives its JSON form, and PlanUpgrade the next steps.
 func (c *Client) GetStatus(ctx context.Context) (*seguepb.ClusterStatus, error) {
-	return callWithRetry(ctx, c, c.service.GetStatus, &seguepb.GetStatusRequest{})
+	return callWithRetry(ctx, c, withAttemptTimeout(c.service.GetStatus), &seguepb.GetStatusRequest{})
 }
 
 // WaitForStatus polls the status until done returns true. It returns the last status that it read.
@@ -152,12 +169,12 @@ func (c *Client) CancelUpgrade(ctx context.Context) (*seguepb.ClusterStatus, err
 // RequestDrain requests a drain permit for each node and returns at once. A request belongs to the
 // process that has the ID now, so a restarted node needs a new one.
 func (c *Client) RequestDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
-	return callWithRetry(ctx, c, c.service.DrainNodes, &seguepb.DrainNodesRequest{NodeIds: nodeIDs})
+	return callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), &seguepb.DrainNodesRequest{NodeIds: nodeIDs})
 }
 
 // CancelDrain withdraws the nodes' drain requests and their permits.
 func (c *Client) CancelDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
-	return callWithRetry(ctx, c, c.service.DrainNodes, &seguepb.DrainNodesRequest{NodeIds: nodeIDs, Cancel: true})
+	return callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), &seguepb.DrainNodesRequest{NodeIds: nodeIDs, Cancel: true})
 }
 
 // DrainNodes requests drain permits and returns when every node has received one or has stopped. It calls

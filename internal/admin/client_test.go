@@ -140,3 +140,15 @@ func TestPlanUpgradeFollowsTheStages(t *testing.T) {
 	cluster.Storage.Converted = true
 	require.Equal(t, []bool{true, true, true}, listDone())
 }
+
+func TestStatusIsRetriedAfterAnAttemptTimesOut(t *testing.T) {
+	client := dialScriptedServer(t, Config{}, func(_ context.Context, callNumber int32, _ any) (*seguepb.ClusterStatus, error) {
+		if callNumber == 1 {
+			return nil, status.Error(codes.DeadlineExceeded, "the leader is paused")
+		}
+		return &seguepb.ClusterStatus{Gate: "open"}, nil
+	})
+	cluster, err := client.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "open", cluster.GetGate())
+}

@@ -164,7 +164,7 @@ func (u *upgrader) cancelUpgrade(ctx context.Context) error {
 // offer a rollback after a write of the new generation has been acknowledged.
 func (u *upgrader) refreshArmedGate(ctx context.Context) {
 	if u.keeper.GetCluster().GetGate().GetState() == gate.Armed {
-		ctx, cancel := context.WithTimeout(ctx, clusterPollTimeout)
+		ctx, cancel := context.WithTimeout(ctx, 2*clusterPollInterval)
 		defer cancel()
 		_ = u.keeper.Check(ctx) // While the bucket is down, the last known gate is the best answer.
 	}
