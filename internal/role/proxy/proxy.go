@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,9 @@ const (
 	maxStreamsPerConnection = 4096
 	// A fixed flow-control window turns off gRPC's bandwidth probes, which cost a ping per round trip.
 	publicWindowBytes = 4 << 20
+	// heapBallastBytes is allocated and never touched. A proxy has only a few MiB of live data, so the
+	// collector would otherwise run every few hundred searches (journal/proxy-read-path.md).
+	heapBallastBytes = 32 << 20
 )
 
 // backend implements milvusapi.Backend.
@@ -88,6 +92,7 @@ func (c *component) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open the public port: %w", err)
 	}
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	server := c.newPublicServer()
 	defer server.Stop()
 	serveErrors := make(chan error, 1)
