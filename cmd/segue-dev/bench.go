@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -93,7 +94,7 @@ func newBenchCommand() *cobra.Command {
 		}
 		if cluster, err := localcluster.Open(directory); directory != "" && err == nil {
 			if state, err := cluster.ReadState(); err == nil && state.Endpoint == options.target.Endpoint {
-				options.target.Cluster = cluster
+				options.target.Cluster, options.target.Token = cluster, cmp.Or(options.target.Token, state.Token)
 			}
 		}
 		options.target.DropCollections = !options.keep

@@ -37,18 +37,20 @@ func (c *Cluster) LaunchNode(ctx context.Context, id string, options NodeOptions
 	if id == ServiceRelay {
 		return c.updateRelay(ctx)
 	}
-	return c.updateNode(id, func(state *State, node *Node) error {
-		if err := checkNodeOptions(node, options); err != nil || node.IsRunning() {
+	return c.updateNode(id, func(state *State, node *Node) error { return c.relaunchLocked(state, node, options) })
+}
+
+func (c *Cluster) relaunchLocked(state *State, node *Node, options NodeOptions) error {
+	if err := checkNodeOptions(node, options); err != nil || node.IsRunning() {
+		return err
+	}
+	if options.Wipe {
+		if err := os.RemoveAll(c.GetDataDirectory(node.ID)); err != nil {
 			return err
 		}
-		if options.Wipe {
-			if err := os.RemoveAll(c.GetDataDirectory(id)); err != nil {
-				return err
-			}
-		}
-		node.Generation = cmp.Or(options.Generation, node.Generation)
-		return c.launchLocked(state, node)
-	})
+	}
+	node.Generation = cmp.Or(options.Generation, node.Generation)
+	return c.launchLocked(state, node)
 }
 
 // StartNode launches a node and waits until it is ready. If the node refuses to start, the result is

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -18,8 +19,9 @@ const (
 	// crashRestartDelay is how long a node that exits unasked stays down, as under a process supervisor.
 	crashRestartDelay = 3 * time.Second
 	// maxStartFailures bounds the error exits of one node in one run.
-	maxStartFailures = 3
-	progressInterval = 2 * time.Second
+	maxStartFailures   = 3
+	progressInterval   = 2 * time.Second
+	maxListedNodeCount = 4
 
 	noCoordinator = "no coordinator answers"
 )
@@ -85,7 +87,7 @@ func (r *rollout) repeatStep(ctx context.Context, next step) error {
 		if err != nil || blocker == "" {
 			return err
 		}
-		if err := r.restartExitedNodes(ctx, state); err != nil {
+		if err := r.restartExitedNodes(state); err != nil {
 			return err
 		}
 		if time.Since(reportedAt) > progressInterval {
@@ -100,7 +102,8 @@ func (r *rollout) repeatStep(ctx context.Context, next step) error {
 
 func (r *rollout) hasRole(node *Node) bool { return checkRole(node.Role, r.generation) == nil }
 
-func (r *rollout) restartExitedNodes(ctx context.Context, state *State) error {
+func (r *rollout) restartExitedNodes(state *State) error {
+	launches := map[string]NodeOptions{}
 	for _, node := range state.Nodes {
 		if node.Stopped || node.IsRunning() {
 			delete(r.downSince, node.ID)
@@ -126,12 +129,29 @@ func (r *rollout) restartExitedNodes(ctx context.Context, state *State) error {
 			options = NodeOptions{Generation: r.generation, Wipe: r.options.WipeCaches}
 		}
 		delete(r.downSince, node.ID)
-		if err := r.cluster.LaunchNode(ctx, node.ID, options); err != nil {
-			return err
-		}
-		r.reportProgress("%s restarted on generation %d", node.ID, options.Generation)
+		launches[node.ID] = options
 	}
-	return nil
+	if len(launches) == 0 {
+		return nil
+	}
+	var launchedIDs []string
+	err := r.cluster.updateState(func(current *State) error {
+		for _, node := range current.Nodes {
+			if options, found := launches[node.ID]; found && !node.IsRunning() {
+				if err := r.cluster.relaunchLocked(current, node, options); err != nil {
+					return err
+				}
+				launchedIDs = append(launchedIDs, fmt.Sprintf("%s (generation %d)", node.ID, node.Generation))
+			}
+		}
+		return nil
+	})
+	if count := len(launchedIDs); count > maxListedNodeCount {
+		r.reportProgress("restarted %s and %d more", strings.Join(launchedIDs[:maxListedNodeCount], ", "), count-maxListedNodeCount)
+	} else if count > 0 {
+		r.reportProgress("restarted %s", strings.Join(launchedIDs, ", "))
+	}
+	return err
 }
 
 func (r *rollout) restartAll(ctx context.Context) error {
