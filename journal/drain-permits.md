@@ -35,5 +35,7 @@ On one 32-core host shared with other work, with 10,000 rows and no load, one ru
   just as the first proxy returns, and the second proxy left 0.4 s after it.
 - A node counted as a blocker of `finalize` while it had a stream. A paused process keeps its stream open, so it would
   have blocked beyond its lease. It now counts while it is registered or reporting.
+- Logs were rebalanced, and taken from silent owners, during an etcd outage. A takeover without a release cannot finish
+  then, so it could only stop writes that were working. Logs now stay until the outage ends or the stream breaks.
 - A status call through a proxy to a paused leader took 15 s, although a standby led after 2 s. The operator client now
   bounds each attempt of a status or drain call.

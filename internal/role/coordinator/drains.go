@@ -79,7 +79,7 @@ func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placemen
 		node := s.nodes[id]
 		switch {
 		// A node that stops now cannot start again, since it needs both etcd and the bucket for that.
-		case s.storeFailed:
+		case s.isEtcdDownLocked():
 			node.drain.blocker = "etcd is unavailable"
 		case !s.bucketReachable:
 			node.drain.blocker = "the bucket is unavailable"

@@ -65,10 +65,12 @@ type scheduler struct {
 
 	cluster         *seguepb.ClusterRecord
 	bucketReachable bool
-	directory       *seguepb.Directory
-	collections     map[uint64]*collectionState
-	collectionIDs   []uint64
-	routing         *seguepb.Routing
+	// listingFailed is set while the nodes cannot be listed in etcd.
+	listingFailed bool
+	directory     *seguepb.Directory
+	collections   map[uint64]*collectionState
+	collectionIDs []uint64
+	routing       *seguepb.Routing
 
 	// registrationList is the latest listing of etcd, and registrations has one entry of it for each ID.
 	registrationList []*seguepb.NodeRegistration
@@ -135,6 +137,15 @@ func (s *scheduler) setBucketReachable(reachable bool) {
 	defer s.mutex.Unlock()
 	s.bucketReachable = reachable
 }
+
+// setListingFailed records whether the latest listing of etcd has failed.
+func (s *scheduler) setListingFailed(failed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.listingFailed = failed
+}
+
+func (s *scheduler) isEtcdDownLocked() bool { return s.listingFailed || s.storeFailed }
 
 // runPasses runs the scheduler until ctx ends.
 func (s *scheduler) runPasses(ctx context.Context) {
@@ -292,18 +303,23 @@ func (s *scheduler) listLogOwnersLocked() []string {
 }
 
 func (s *scheduler) assignLogsLocked(nodes []placement.Node, now time.Time) {
+	// A takeover needs both the bucket and etcd. Without them it would only stop an owner that may still work.
+	canTakeOver := s.bucketReachable && !s.isEtcdDownLocked()
 	for log := range s.logs {
 		state := &s.logs[log]
-		if s.isLogActiveLocked(log) || !s.bucketReachable || state.activeTime.IsZero() {
+		if s.isLogActiveLocked(log) || !canTakeOver || state.activeTime.IsZero() {
 			state.activeTime = now
 		} else if now.Sub(state.activeTime) > logActivationTimeout {
 			// The owner reports to the coordinator and cannot write its fence, so its bucket connection may be down.
 			nodes = slices.DeleteFunc(slices.Clone(nodes), func(node placement.Node) bool { return node.ID == state.ownerID })
 		}
 	}
-	rebalance := s.bucketReachable && now.Sub(s.logDisruptionTime) > rebalanceDelay && s.areLogsActiveLocked()
+	rebalance := canTakeOver && now.Sub(s.logDisruptionTime) > rebalanceDelay && s.areLogsActiveLocked()
 	for log, ownerID := range placement.PlanLogs(nodes, s.listLogOwnersLocked(), rebalance) {
 		state := &s.logs[log]
+		if owner := s.nodes[state.ownerID]; !canTakeOver && owner != nil && owner.session != nil && !owner.drain.granted {
+			ownerID = state.ownerID
+		}
 		// Without a successor the previous owner stays: it may be cut off from the coordinator alone.
 		if ownerID != "" && ownerID != state.ownerID {
 			s.logger.Info("assigning log", "log", log, "owner_id", ownerID, "previous_owner_id", state.ownerID)

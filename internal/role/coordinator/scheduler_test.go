@@ -196,6 +196,21 @@ func TestOutageSuspendsPermitsButNotFailover(t *testing.T) {
 	}
 }
 
+func TestLogsStayWithAConnectedOwnerWhileEtcdIsDown(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		owners := c.listLogOwners()
+		c.runLocked(func() { c.etcdDown = true })
+		c.startNode("log-2", 1, node.CapabilityLog)
+		time.Sleep(2 * rebalanceDelay)
+		c.runLocked(func() { c.nodes["log-0"].paused = true })
+		time.Sleep(time.Minute)
+		require.Equal(c, owners, c.listLogOwners())
+		c.runLocked(func() { c.etcdDown = false })
+		c.waitUntil("the silent owner is replaced", func() bool { return !slices.Contains(c.listLogOwners(), "log-0") })
+	})
+}
+
 func TestOnlyAffectedNodesGetDirectives(t *testing.T) {
 	runSimulation(t, Config{ReplicaCount: 1}, func(c *testCluster) {
 		c.startNodes(1, 2)

@@ -174,6 +174,7 @@ func (t *term) pollRegistrations() {
 			node.Notify(t.scheduler.assignmentChanged)
 		}
 		failed = err != nil
+		t.scheduler.setListingFailed(failed)
 		sleepContext(t.ctx, minRegistrationPollInterval)
 	}
 }
