@@ -37,7 +37,7 @@ func isStrong(collection *Collection, request readRequest) bool {
 		return false
 	case commonpb.ConsistencyLevel_Bounded:
 		return timestamp > boundedTimestamp && time.Since(time.UnixMilli(int64(timestamp>>logicalBits))) < maxStaleness
-	case commonpb.ConsistencyLevel_Session, commonpb.ConsistencyLevel_Customized:
+	case commonpb.ConsistencyLevel_Customized:
 		return timestamp != eventualTimestamp
 	}
 	return true

@@ -105,7 +105,7 @@ func TestConsistencyLevelsMapToStrongOrBounded(t *testing.T) {
 		{commonpb.ConsistencyLevel_Strong, false, boundedTimestamp, false},
 		{commonpb.ConsistencyLevel_Session, false, 0, true},
 		{commonpb.ConsistencyLevel_Session, false, old, true},
-		{commonpb.ConsistencyLevel_Session, false, eventualTimestamp, false},
+		{commonpb.ConsistencyLevel_Session, false, eventualTimestamp, true},
 		{commonpb.ConsistencyLevel_Bounded, false, 0, false},
 		{commonpb.ConsistencyLevel_Eventually, false, recent, false},
 		{commonpb.ConsistencyLevel_Strong, true, old, false},

@@ -23,7 +23,7 @@ const (
 	// finishTimeout bounds the wait for running requests at a drain. It is below the node's stop timeout.
 	finishTimeout = 8 * time.Second
 	// streamWorkerCount goroutines keep their grown stacks between requests; further requests get new ones.
-	streamWorkerCount       = 64
+	streamWorkerCount       = 256
 	maxStreamsPerConnection = 4096
 	// A fixed flow-control window turns off gRPC's bandwidth probes, which cost a ping per round trip.
 	publicWindowBytes = 4 << 20

@@ -1,0 +1,53 @@
+package proxy
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/filecache"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/codebook"
+	"github.com/segue-db/segue/internal/ivf"
+	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/objstore"
+)
+
+func TestSearchCarriesProbesOnceTheCodebookIsLoadedAndNeverWaitsForIt(t *testing.T) {
+	random, sample := rand.New(rand.NewPCG(7, 8)), make([]float32, 2000)
+	for index := range sample {
+		sample[index] = 40 * random.Float32()
+	}
+	trained, err := ivf.Train(t.Context(), sample, ivf.TrainConfig{Dimension: 1, Metric: seguepb.Metric_METRIC_L2, CollectionRowCount: len(sample)})
+	require.NoError(t, err)
+	data, store := codebook.Encode(trained), objstore.NewMemory()
+	nodes := startNodes(t, 2)
+	r := newTestReader(t, Config{}, makeCollection(nodes[:1], nodes[1:]))
+	r.router.codebooks.files, err = filecache.New(t.TempDir(), store, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	collection := makeCollection(nodes[:1], nodes[1:])
+	collection.Collection.Codebooks = []*seguepb.CodebookReference{{Id: 9, FieldId: 101, Active: true, File: &seguepb.FileReference{
+		Key: "codebook", Kind: uint32(format.KindCodebook), Version: codebook.Version, SizeBytes: uint64(len(data)), Checksum: format.Checksum(data),
+	}}}
+	r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection}})
+
+	_, err = r.Search(t.Context(), collection, makeSearch(0, 5, 3))
+	require.NoError(t, err)
+	assert.Empty(t, nodes[0].lastRequest.Load().Search.Probes)
+
+	require.NoError(t, objstore.Create(t.Context(), store, "codebook", data, nil))
+	entry := r.router.table.Load().byID[1].codebooks[0]
+	require.Eventually(t, func() bool { return entry.loaded.Load() != nil }, testTimeout, time.Millisecond)
+	_, err = r.Search(t.Context(), collection, makeSearch(0, 5, 3))
+	require.NoError(t, err)
+	for _, mock := range nodes {
+		search := mock.lastRequest.Load().Search
+		assert.EqualValues(t, 9, search.CodebookId)
+		assert.Equal(t, [][]byte{trained.Rank(nil, []float32{3}, ivf.RankOptions{K: 5})}, search.Probes)
+	}
+}
