@@ -220,9 +220,13 @@ func findRegistration(status *seguepb.ClusterStatus, node *Node) *seguepb.NodeSt
 	return nil
 }
 
-func (r *rollout) checkNewNodesReady(_ context.Context, state *State, status *seguepb.ClusterStatus) (string, error) {
+// checkNewNodesReady also withdraws stale drain requests, which could keep a node from becoming ready.
+func (r *rollout) checkNewNodesReady(ctx context.Context, state *State, status *seguepb.ClusterStatus) (string, error) {
 	if status == nil {
 		return noCoordinator, nil
+	}
+	if err := r.cancelStaleDrains(ctx, state, status); err != nil {
+		return err.Error(), nil
 	}
 	for _, node := range state.Nodes {
 		if node.Generation == r.generation && !node.Stopped && !node.Temporary && (!node.IsRunning() || !findRegistration(status, node).GetReady()) {
@@ -233,14 +237,11 @@ func (r *rollout) checkNewNodesReady(_ context.Context, state *State, status *se
 }
 
 func (r *rollout) restartOldNodes(ctx context.Context, state *State, status *seguepb.ClusterStatus) (string, error) {
-	if err := r.cancelStaleDrains(ctx, state, status); err != nil {
-		return err.Error(), nil
-	}
 	oldNodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(node *Node) bool {
 		return node.Generation == r.generation || node.Stopped || node.Temporary || !r.hasRole(node)
 	})
-	if r.options.OneAtATime && len(oldNodes) > 0 {
-		if blocker, _ := r.checkNewNodesReady(ctx, state, status); blocker != "" {
+	if blocker, _ := r.checkNewNodesReady(ctx, state, status); r.options.OneAtATime && len(oldNodes) > 0 {
+		if blocker != "" {
 			return blocker, nil
 		}
 		oldNodes = oldNodes[:1]
