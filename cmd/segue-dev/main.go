@@ -25,7 +25,7 @@ func main() {
 	root.PersistentFlags().String("dir", "segue-cluster", "the cluster's directory")
 	root.AddCommand(
 		newUpCommand(), newDownCommand(), newUpgradeCommand(), newRollbackCommand(), newNodeCommand(), newStoreCommand(), newBenchCommand(),
-		newServeStoreCommand(), newServeEtcdCommand(), newServeBalancerCommand(), newServeRelayCommand(),
+		newVerifyCommand(), newServeStoreCommand(), newServeEtcdCommand(), newServeBalancerCommand(), newServeRelayCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// A second signal ends the process at once.

@@ -34,6 +34,8 @@ type RelayedNode struct {
 
 type relay struct {
 	ctx context.Context
+	// sources maps the local address of each dialed connection to the advertised address of its node.
+	sources sync.Map
 
 	mutex sync.Mutex
 	// nodes is keyed by advertised address.
@@ -58,8 +60,17 @@ func SetRelayedNodes(ctx context.Context, address string, nodes []RelayedNode) e
 	return CallControl(ctx, http.MethodPut, "http://"+address, nodes, nil)
 }
 
+// GetConnectionSource returns the advertised address of the node for which the relay at address opened
+// the connection that a server sees as remoteAddress. It returns "" for any other connection.
+func GetConnectionSource(ctx context.Context, address, remoteAddress string) (source string, err error) {
+	err = CallControl(ctx, http.MethodGet, "http://"+address+"?connection="+remoteAddress, nil, &source)
+	return source, err
+}
+
 func (r *relay) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	if request.Method != http.MethodPut {
+		source, _ := r.sources.Load(request.URL.Query().Get("connection"))
+		_ = json.NewEncoder(response).Encode(source)
 		return
 	}
 	var nodes []RelayedNode
@@ -147,6 +158,8 @@ func (r *relay) forwardConnection(client net.Conn, source, target, response stri
 	if err != nil {
 		return
 	}
+	r.sources.Store(server.LocalAddr().String(), source)
+	defer r.sources.CompareAndDelete(server.LocalAddr().String(), source)
 	_, _ = io.WriteString(client, response)
 	joinConnections(client, server, func(destination, origin net.Conn) {
 		buffer := make([]byte, 32<<10)

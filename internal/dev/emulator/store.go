@@ -36,7 +36,8 @@ type StoreConfig struct {
 }
 
 type store struct {
-	link link
+	link  link
+	traps trapSet
 
 	mutex  sync.Mutex
 	status StoreStatus
@@ -75,7 +76,9 @@ func RunStore(ctx context.Context, config StoreConfig) error {
 			s3api.WithWrapListener(func(listener net.Listener) net.Listener { return linkListener{listener, &server.link} }),
 			s3api.WithRoute(http.MethodGet, StoreControlPath, server.serveStatus),
 			s3api.WithRoute(http.MethodPut, StoreControlPath, server.serveConditions),
+			s3api.WithRoute(http.MethodPut, trapPath, server.traps.serveTrap),
 			s3api.WithMiddleware("/", server.applyConditions),
+			s3api.WithMiddleware("/", server.traps.applyTraps),
 		},
 	})
 	if errors.Is(err, context.Canceled) {

@@ -1,0 +1,224 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/segue-db/segue/internal/dev/bench"
+	"github.com/segue-db/segue/internal/dev/emulator"
+	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/inspect"
+)
+
+// cleanupTimeout is the time in which an idle cluster must delete its old and unreferenced files.
+const cleanupTimeout = 90 * time.Second
+
+// baseConditions give the store enough latency for requests to overtake each other.
+var baseConditions = emulator.Conditions{LatencyP50Milliseconds: 2, LatencyP99Milliseconds: 25}
+
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|unexpected fault address).*`)
+
+// drawCoordinatorFlags returns thresholds at which the small collections flush, compact, train and split all the time.
+func drawCoordinatorFlags(random *rand.Rand) []string {
+	return []string{
+		"--flush-interval=" + drawElement(random, "1s", "2s", "4s", "10s"),
+		"--flush-bytes=" + drawElement(random, "8192", "32768", "1048576"),
+		"--segment-bytes=" + drawElement(random, "32768", "131072", "1048576"),
+		"--min-training-rows=" + drawElement(random, "256", "512", "2048"),
+		"--split-rows=" + drawElement(random, "700", "1200", "2000"),
+		"--gc-grace-period=" + drawElement(random, "-1s", "-1s", "1s", "10s"),
+		"--crash-grace-period=" + drawElement(random, "1s", "3s", "15s"),
+	}
+}
+
+func (r *run) startCluster(ctx context.Context, random *rand.Rand) (state *localcluster.State, stop func(), err error) {
+	config := r.config.Cluster
+	config.Generation, config.Relayed, config.Store = localcluster.OldGeneration, true, baseConditions
+	if r.config.OutageDuration > 0 {
+		config.Generation += uint32(r.config.Seed % 2)
+	}
+	if logCount := 1 + random.IntN(4); config.LogCount == 0 {
+		config.LogCount = logCount
+	}
+	flags := append(drawCoordinatorFlags(random), config.ServerFlags[localcluster.RoleCoordinator]...)
+	config.ServerFlags = map[string][]string{}
+	maps.Copy(config.ServerFlags, r.config.Cluster.ServerFlags)
+	config.ServerFlags[localcluster.RoleCoordinator] = flags
+	config.Environment = append([]string{"GOMAXPROCS=2"}, config.Environment...)
+	r.addEvent("seed %d: generation %d, %d logs, coordinator flags %v", r.config.Seed, config.Generation, config.LogCount, flags)
+
+	releasePorts := func() {}
+	if config.BasePort == 0 {
+		if config.BasePort, releasePorts, err = localcluster.ReservePorts(config.GetMaxNodeCount()); err != nil {
+			return nil, nil, err
+		}
+	}
+	if r.cluster, err = localcluster.Create(r.config.Directory, config); err != nil {
+		releasePorts()
+		return nil, nil, err
+	}
+	stop = func() {
+		if err := r.cluster.Down(); err != nil {
+			r.addEvent("stop the cluster: %v", err)
+		}
+		releasePorts()
+		r.checkLogs()
+	}
+	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
+	defer cancel()
+	if err = r.cluster.Up(ctx); err == nil {
+		state, err = r.cluster.ReadState()
+	}
+	if err != nil {
+		stop()
+	}
+	return state, stop, err
+}
+
+// listNodes returns the servers of the given roles, or of all roles if none is given.
+func (r *run) listNodes(roles ...string) []*localcluster.Node {
+	state, err := r.cluster.ReadState()
+	if err != nil {
+		r.addEvent("read the cluster's state: %v", err)
+		return nil
+	}
+	return slices.DeleteFunc(state.Nodes, func(node *localcluster.Node) bool { return len(roles) > 0 && !slices.Contains(roles, node.Role) })
+}
+
+// launchNode starts a node unless it is running. A concurrent rollout may have removed it.
+func (r *run) launchNode(ctx context.Context, id string, options localcluster.NodeOptions) {
+	err := retryUntilSuccess(ctx, 5*time.Second, func(ctx context.Context) error {
+		if err := r.cluster.LaunchNode(ctx, id, options); !errors.Is(err, localcluster.ErrUnknownNode) {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		r.addEvent("launch %s: %v", id, err)
+	}
+}
+
+// launchExitedNodes does the job of a process supervisor.
+func (r *run) launchExitedNodes(ctx context.Context) {
+	for _, node := range r.listNodes() {
+		if !node.IsRunning() && !node.Stopped {
+			if exit := r.cluster.GetExitError(node); exit.ExitCode > 0 {
+				r.addEvent("%s had exited with status %d", node.ID, exit.ExitCode)
+			}
+			r.launchNode(ctx, node.ID, localcluster.NodeOptions{})
+		}
+	}
+}
+
+// restartCluster kills every process, the store and etcd included, and launches them again.
+func (r *run) restartCluster(ctx context.Context, wipeCaches bool) error {
+	if err := r.cluster.Down(); err != nil {
+		return err
+	}
+	for _, id := range []string{localcluster.ServiceRelay, localcluster.ServiceStore, localcluster.ServiceBalancer} {
+		r.launchNode(ctx, id, localcluster.NodeOptions{})
+	}
+	r.launchNode(ctx, localcluster.ServiceEtcd, localcluster.NodeOptions{Wipe: true})
+	for _, node := range r.listNodes() {
+		r.launchNode(ctx, node.ID, localcluster.NodeOptions{Wipe: wipeCaches})
+	}
+	return nil
+}
+
+// waitForRecovery returns when every collection accepts writes and answers strong reads.
+func (r *run) waitForRecovery(ctx context.Context) error {
+	start := r.getTime()
+	err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
+		err := r.probeCollections(ctx)
+		if err != nil && r.getTime()-start > 2*time.Second {
+			r.launchExitedNodes(ctx)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("the cluster did not recover: %w", err)
+	}
+	r.addEvent("recovered in %.1f s", (r.getTime() - start).Seconds())
+	return nil
+}
+
+// checkBucket requires that nothing is missing or corrupt, and that old and unreferenced files disappear.
+func (r *run) checkBucket(ctx context.Context) {
+	err := retryUntilSuccess(ctx, cleanupTimeout, func(ctx context.Context) error {
+		// A restore that a fault interrupted may complete late.
+		if err := r.dropUnused(ctx); err != nil {
+			return err
+		}
+		state, err := r.cluster.ReadState()
+		if err != nil {
+			return err
+		}
+		store, err := state.ObjectStore.Connect()
+		if err != nil {
+			return err
+		}
+		sleepContext(ctx, time.Second)
+		result, err := inspect.CheckBucket(ctx, store)
+		if err != nil {
+			return err
+		}
+		if len(result.Problems) > 0 {
+			r.addViolation(history.RuleBucket, "%d objects are missing or corrupt, such as %+v", len(result.Problems), result.Problems[0])
+			return nil
+		}
+		if keys := result.UnreferencedKeys; len(keys) > 0 {
+			return fmt.Errorf("%d objects are unreferenced, such as %s", len(keys), keys[0])
+		}
+		keys, err := bench.FindOldFiles(ctx, store, localcluster.NewGeneration)
+		if len(keys) > 0 {
+			return fmt.Errorf("%d objects have an old format, such as %s", len(keys), keys[0])
+		}
+		return err
+	})
+	if err != nil {
+		r.addViolation(history.RuleBucket, "%v", err)
+		r.saveDiagnostics(ctx)
+	}
+}
+
+// checkLogs reports each process that panicked, or in which the race detector found a race.
+func (r *run) checkLogs() {
+	paths, _ := filepath.Glob(r.cluster.GetLogPath("*"))
+	for _, path := range paths {
+		output, _ := os.ReadFile(path)
+		if line := crashPattern.Find(output); line != nil {
+			r.addViolation(history.RuleCrash, "%s contains %q", path, line)
+		}
+	}
+}
+
+// saveDiagnostics stores the status of a cluster that makes no progress, and ends its servers with
+// SIGQUIT, so that their logs end with the stack of each goroutine.
+func (r *run) saveDiagnostics(ctx context.Context) {
+	if ctx.Err() != nil {
+		return
+	}
+	callContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if status, err := r.admin.GetStatus(callContext); err == nil {
+		_ = os.WriteFile(filepath.Join(r.config.Directory, "status.json"), []byte(protojson.Format(status)), 0o644)
+	}
+	if r.cluster != nil {
+		for _, node := range r.listNodes() {
+			_ = node.Signal(syscall.SIGQUIT)
+		}
+		sleepContext(ctx, time.Second)
+	}
+}
