@@ -220,8 +220,11 @@ type ClusterRecord struct {
 	ConversionLimitBytesPerSecond uint64 `protobuf:"varint,6,opt,name=conversion_limit_bytes_per_second,json=conversionLimitBytesPerSecond,proto3" json:"conversion_limit_bytes_per_second,omitempty"`
 	// The highest generation for which no data file or log record of an older format remains.
 	ConvertedGeneration uint32 `protobuf:"varint,7,opt,name=converted_generation,json=convertedGeneration,proto3" json:"converted_generation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The random ID of the one etcd that this bucket is used with.
+	EtcdId        string     `protobuf:"bytes,8,opt,name=etcd_id,json=etcdId,proto3" json:"etcd_id,omitempty"`
+	EtcdClaim     *EtcdClaim `protobuf:"bytes,9,opt,name=etcd_claim,json=etcdClaim,proto3" json:"etcd_claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -303,6 +306,82 @@ func (x *ClusterRecord) GetConvertedGeneration() uint32 {
 	return 0
 }
 
+func (x *ClusterRecord) GetEtcdId() string {
+	if x != nil {
+		return x.EtcdId
+	}
+	return ""
+}
+
+func (x *ClusterRecord) GetEtcdClaim() *EtcdClaim {
+	if x != nil {
+		return x.EtcdClaim
+	}
+	return nil
+}
+
+// A starting node's request to use the bucket with another etcd. It succeeds if no running node rejects it.
+type EtcdClaim struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	EtcdId string                 `protobuf:"bytes,1,opt,name=etcd_id,json=etcdId,proto3" json:"etcd_id,omitempty"`
+	Nonce  uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The ID of the node that rejected the claim.
+	RejectedBy    string `protobuf:"bytes,3,opt,name=rejected_by,json=rejectedBy,proto3" json:"rejected_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EtcdClaim) Reset() {
+	*x = EtcdClaim{}
+	mi := &file_seguepb_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EtcdClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EtcdClaim) ProtoMessage() {}
+
+func (x *EtcdClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EtcdClaim.ProtoReflect.Descriptor instead.
+func (*EtcdClaim) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EtcdClaim) GetEtcdId() string {
+	if x != nil {
+		return x.EtcdId
+	}
+	return ""
+}
+
+func (x *EtcdClaim) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *EtcdClaim) GetRejectedBy() string {
+	if x != nil {
+		return x.RejectedBy
+	}
+	return ""
+}
+
 // Names every collection and snapshot. A collection exists from the swap that lists it here.
 type Directory struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -320,7 +399,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_seguepb_catalog_proto_msgTypes[3]
+	mi := &file_seguepb_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +411,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[3]
+	mi := &file_seguepb_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +424,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Directory) GetHeader() *RecordHeader {
@@ -409,7 +488,7 @@ type CollectionRecord struct {
 
 func (x *CollectionRecord) Reset() {
 	*x = CollectionRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[4]
+	mi := &file_seguepb_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +500,7 @@ func (x *CollectionRecord) String() string {
 func (*CollectionRecord) ProtoMessage() {}
 
 func (x *CollectionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[4]
+	mi := &file_seguepb_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +513,7 @@ func (x *CollectionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRecord.ProtoReflect.Descriptor instead.
 func (*CollectionRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CollectionRecord) GetHeader() *RecordHeader {
@@ -505,7 +584,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_seguepb_catalog_proto_msgTypes[5]
+	mi := &file_seguepb_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +596,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[5]
+	mi := &file_seguepb_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +609,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -570,7 +649,7 @@ type FileReference struct {
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[6]
+	mi := &file_seguepb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +661,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[6]
+	mi := &file_seguepb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +674,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileReference) GetKey() string {
@@ -653,7 +732,7 @@ type CodebookReference struct {
 
 func (x *CodebookReference) Reset() {
 	*x = CodebookReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[7]
+	mi := &file_seguepb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +744,7 @@ func (x *CodebookReference) String() string {
 func (*CodebookReference) ProtoMessage() {}
 
 func (x *CodebookReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[7]
+	mi := &file_seguepb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +757,7 @@ func (x *CodebookReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodebookReference.ProtoReflect.Descriptor instead.
 func (*CodebookReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CodebookReference) GetId() uint64 {
@@ -753,7 +832,7 @@ type IndexReference struct {
 
 func (x *IndexReference) Reset() {
 	*x = IndexReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	mi := &file_seguepb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +844,7 @@ func (x *IndexReference) String() string {
 func (*IndexReference) ProtoMessage() {}
 
 func (x *IndexReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	mi := &file_seguepb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +857,7 @@ func (x *IndexReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexReference.ProtoReflect.Descriptor instead.
 func (*IndexReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexReference) GetFieldId() uint32 {
@@ -846,7 +925,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	mi := &file_seguepb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +937,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	mi := &file_seguepb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +950,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Segment) GetId() string {
@@ -942,7 +1021,7 @@ type TombstoneFile struct {
 
 func (x *TombstoneFile) Reset() {
 	*x = TombstoneFile{}
-	mi := &file_seguepb_catalog_proto_msgTypes[10]
+	mi := &file_seguepb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1033,7 @@ func (x *TombstoneFile) String() string {
 func (*TombstoneFile) ProtoMessage() {}
 
 func (x *TombstoneFile) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[10]
+	mi := &file_seguepb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1046,7 @@ func (x *TombstoneFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneFile.ProtoReflect.Descriptor instead.
 func (*TombstoneFile) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TombstoneFile) GetFile() *FileReference {
@@ -1003,7 +1082,7 @@ type ShardContents struct {
 
 func (x *ShardContents) Reset() {
 	*x = ShardContents{}
-	mi := &file_seguepb_catalog_proto_msgTypes[11]
+	mi := &file_seguepb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1094,7 @@ func (x *ShardContents) String() string {
 func (*ShardContents) ProtoMessage() {}
 
 func (x *ShardContents) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[11]
+	mi := &file_seguepb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1107,7 @@ func (x *ShardContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardContents.ProtoReflect.Descriptor instead.
 func (*ShardContents) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardContents) GetSegments() []*Segment {
@@ -1064,7 +1143,7 @@ type RetiredFile struct {
 
 func (x *RetiredFile) Reset() {
 	*x = RetiredFile{}
-	mi := &file_seguepb_catalog_proto_msgTypes[12]
+	mi := &file_seguepb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1155,7 @@ func (x *RetiredFile) String() string {
 func (*RetiredFile) ProtoMessage() {}
 
 func (x *RetiredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[12]
+	mi := &file_seguepb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1168,7 @@ func (x *RetiredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredFile.ProtoReflect.Descriptor instead.
 func (*RetiredFile) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetiredFile) GetKey() string {
@@ -1130,7 +1209,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_seguepb_catalog_proto_msgTypes[13]
+	mi := &file_seguepb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1221,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[13]
+	mi := &file_seguepb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1234,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Manifest) GetHeader() *RecordHeader {
@@ -1215,7 +1294,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_seguepb_catalog_proto_msgTypes[14]
+	mi := &file_seguepb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1306,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[14]
+	mi := &file_seguepb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1319,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1296,7 +1375,7 @@ type CounterRecord struct {
 
 func (x *CounterRecord) Reset() {
 	*x = CounterRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[15]
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1387,7 @@ func (x *CounterRecord) String() string {
 func (*CounterRecord) ProtoMessage() {}
 
 func (x *CounterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[15]
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1400,7 @@ func (x *CounterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterRecord.ProtoReflect.Descriptor instead.
 func (*CounterRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CounterRecord) GetHeader() *RecordHeader {
@@ -1353,7 +1432,7 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12+\n" +
 	"\x11target_generation\x18\x03 \x01(\rR\x10targetGeneration\x12'\n" +
-	"\x0fproposal_number\x18\x04 \x01(\x04R\x0eproposalNumber\"\xc3\x02\n" +
+	"\x0fproposal_number\x18\x04 \x01(\x04R\x0eproposalNumber\"\x8d\x03\n" +
 	"\rClusterRecord\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12\x1d\n" +
 	"\n" +
@@ -1362,7 +1441,15 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\tlog_count\x18\x04 \x01(\rR\blogCount\x12+\n" +
 	"\x11conversion_paused\x18\x05 \x01(\bR\x10conversionPaused\x12H\n" +
 	"!conversion_limit_bytes_per_second\x18\x06 \x01(\x04R\x1dconversionLimitBytesPerSecond\x121\n" +
-	"\x14converted_generation\x18\a \x01(\rR\x13convertedGeneration\"\xa4\x04\n" +
+	"\x14converted_generation\x18\a \x01(\rR\x13convertedGeneration\x12\x17\n" +
+	"\aetcd_id\x18\b \x01(\tR\x06etcdId\x12/\n" +
+	"\n" +
+	"etcd_claim\x18\t \x01(\v2\x10.segue.EtcdClaimR\tetcdClaim\"[\n" +
+	"\tEtcdClaim\x12\x17\n" +
+	"\aetcd_id\x18\x01 \x01(\tR\x06etcdId\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1f\n" +
+	"\vrejected_by\x18\x03 \x01(\tR\n" +
+	"rejectedBy\"\xa4\x04\n" +
 	"\tDirectory\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12C\n" +
 	"\vcollections\x18\x02 \x03(\v2!.segue.Directory.CollectionsEntryR\vcollections\x127\n" +
@@ -1488,70 +1575,72 @@ func file_seguepb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_seguepb_catalog_proto_goTypes = []any{
 	(GateState)(0),            // 0: segue.GateState
 	(*RecordHeader)(nil),      // 1: segue.RecordHeader
 	(*Gate)(nil),              // 2: segue.Gate
 	(*ClusterRecord)(nil),     // 3: segue.ClusterRecord
-	(*Directory)(nil),         // 4: segue.Directory
-	(*CollectionRecord)(nil),  // 5: segue.CollectionRecord
-	(*Shard)(nil),             // 6: segue.Shard
-	(*FileReference)(nil),     // 7: segue.FileReference
-	(*CodebookReference)(nil), // 8: segue.CodebookReference
-	(*IndexReference)(nil),    // 9: segue.IndexReference
-	(*Segment)(nil),           // 10: segue.Segment
-	(*TombstoneFile)(nil),     // 11: segue.TombstoneFile
-	(*ShardContents)(nil),     // 12: segue.ShardContents
-	(*RetiredFile)(nil),       // 13: segue.RetiredFile
-	(*Manifest)(nil),          // 14: segue.Manifest
-	(*Snapshot)(nil),          // 15: segue.Snapshot
-	(*CounterRecord)(nil),     // 16: segue.CounterRecord
-	nil,                       // 17: segue.Directory.CollectionsEntry
-	nil,                       // 18: segue.Directory.AliasesEntry
-	nil,                       // 19: segue.Directory.SnapshotsEntry
-	nil,                       // 20: segue.CollectionRecord.AttributesEntry
-	nil,                       // 21: segue.Manifest.SnapshotsEntry
-	(*Schema)(nil),            // 22: segue.Schema
-	(*HashRange)(nil),         // 23: segue.HashRange
-	(Metric)(0),               // 24: segue.Metric
+	(*EtcdClaim)(nil),         // 4: segue.EtcdClaim
+	(*Directory)(nil),         // 5: segue.Directory
+	(*CollectionRecord)(nil),  // 6: segue.CollectionRecord
+	(*Shard)(nil),             // 7: segue.Shard
+	(*FileReference)(nil),     // 8: segue.FileReference
+	(*CodebookReference)(nil), // 9: segue.CodebookReference
+	(*IndexReference)(nil),    // 10: segue.IndexReference
+	(*Segment)(nil),           // 11: segue.Segment
+	(*TombstoneFile)(nil),     // 12: segue.TombstoneFile
+	(*ShardContents)(nil),     // 13: segue.ShardContents
+	(*RetiredFile)(nil),       // 14: segue.RetiredFile
+	(*Manifest)(nil),          // 15: segue.Manifest
+	(*Snapshot)(nil),          // 16: segue.Snapshot
+	(*CounterRecord)(nil),     // 17: segue.CounterRecord
+	nil,                       // 18: segue.Directory.CollectionsEntry
+	nil,                       // 19: segue.Directory.AliasesEntry
+	nil,                       // 20: segue.Directory.SnapshotsEntry
+	nil,                       // 21: segue.CollectionRecord.AttributesEntry
+	nil,                       // 22: segue.Manifest.SnapshotsEntry
+	(*Schema)(nil),            // 23: segue.Schema
+	(*HashRange)(nil),         // 24: segue.HashRange
+	(Metric)(0),               // 25: segue.Metric
 }
 var file_seguepb_catalog_proto_depIdxs = []int32{
 	0,  // 0: segue.Gate.state:type_name -> segue.GateState
 	1,  // 1: segue.ClusterRecord.header:type_name -> segue.RecordHeader
 	2,  // 2: segue.ClusterRecord.gate:type_name -> segue.Gate
-	1,  // 3: segue.Directory.header:type_name -> segue.RecordHeader
-	17, // 4: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
-	18, // 5: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
-	19, // 6: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
-	1,  // 7: segue.CollectionRecord.header:type_name -> segue.RecordHeader
-	22, // 8: segue.CollectionRecord.schema:type_name -> segue.Schema
-	6,  // 9: segue.CollectionRecord.shards:type_name -> segue.Shard
-	8,  // 10: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
-	20, // 11: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
-	23, // 12: segue.Shard.range:type_name -> segue.HashRange
-	24, // 13: segue.CodebookReference.metric:type_name -> segue.Metric
-	7,  // 14: segue.CodebookReference.file:type_name -> segue.FileReference
-	7,  // 15: segue.IndexReference.file:type_name -> segue.FileReference
-	7,  // 16: segue.Segment.files:type_name -> segue.FileReference
-	9,  // 17: segue.Segment.indexes:type_name -> segue.IndexReference
-	23, // 18: segue.Segment.range:type_name -> segue.HashRange
-	7,  // 19: segue.TombstoneFile.file:type_name -> segue.FileReference
-	10, // 20: segue.ShardContents.segments:type_name -> segue.Segment
-	11, // 21: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
-	1,  // 22: segue.Manifest.header:type_name -> segue.RecordHeader
-	12, // 23: segue.Manifest.contents:type_name -> segue.ShardContents
-	21, // 24: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
-	13, // 25: segue.Manifest.retired_files:type_name -> segue.RetiredFile
-	5,  // 26: segue.Snapshot.collection:type_name -> segue.CollectionRecord
-	1,  // 27: segue.CounterRecord.header:type_name -> segue.RecordHeader
-	15, // 28: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
-	12, // 29: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	4,  // 3: segue.ClusterRecord.etcd_claim:type_name -> segue.EtcdClaim
+	1,  // 4: segue.Directory.header:type_name -> segue.RecordHeader
+	18, // 5: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
+	19, // 6: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
+	20, // 7: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
+	1,  // 8: segue.CollectionRecord.header:type_name -> segue.RecordHeader
+	23, // 9: segue.CollectionRecord.schema:type_name -> segue.Schema
+	7,  // 10: segue.CollectionRecord.shards:type_name -> segue.Shard
+	9,  // 11: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
+	21, // 12: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
+	24, // 13: segue.Shard.range:type_name -> segue.HashRange
+	25, // 14: segue.CodebookReference.metric:type_name -> segue.Metric
+	8,  // 15: segue.CodebookReference.file:type_name -> segue.FileReference
+	8,  // 16: segue.IndexReference.file:type_name -> segue.FileReference
+	8,  // 17: segue.Segment.files:type_name -> segue.FileReference
+	10, // 18: segue.Segment.indexes:type_name -> segue.IndexReference
+	24, // 19: segue.Segment.range:type_name -> segue.HashRange
+	8,  // 20: segue.TombstoneFile.file:type_name -> segue.FileReference
+	11, // 21: segue.ShardContents.segments:type_name -> segue.Segment
+	12, // 22: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
+	1,  // 23: segue.Manifest.header:type_name -> segue.RecordHeader
+	13, // 24: segue.Manifest.contents:type_name -> segue.ShardContents
+	22, // 25: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
+	14, // 26: segue.Manifest.retired_files:type_name -> segue.RetiredFile
+	6,  // 27: segue.Snapshot.collection:type_name -> segue.CollectionRecord
+	1,  // 28: segue.CounterRecord.header:type_name -> segue.RecordHeader
+	16, // 29: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
+	13, // 30: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_catalog_proto_init() }
@@ -1566,7 +1655,7 @@ func file_seguepb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_catalog_proto_rawDesc), len(file_seguepb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

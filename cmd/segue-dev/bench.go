@@ -67,7 +67,8 @@ func newBenchCommand() *cobra.Command {
 	flags := addScenarioFlags(command.Flags(), &given)
 	flags.StringVar(&options.scenarioName, "scenario", "headline", "one of "+strings.Join(bench.ListScenarios(), ", "))
 	flags.StringVar(&options.target.Endpoint, "endpoint", "", "HOST:PORT of a running cluster")
-	flags.StringVar(&options.target.Token, "token", "", "with --endpoint: the cluster's token")
+	flags.StringVar(&options.target.Token, "token", "", "with --endpoint: the cluster's operator token")
+	flags.StringVar(&options.target.CAFile, "tls-ca", "", "with --endpoint: connect with TLS, and trust these PEM authorities")
 	flags.BoolVar(&options.target.WatchUpgrade, "watch-upgrade", false, "with --endpoint: continue until someone else's upgrade has finished")
 	flags.StringVar(&options.jsonPath, "json", "", "write the result to this file")
 	flags.StringVar(&options.htmlPath, "html", "", "write a self-contained report to this file")
@@ -95,6 +96,7 @@ func newBenchCommand() *cobra.Command {
 		if cluster, err := localcluster.Open(directory); directory != "" && err == nil {
 			if state, err := cluster.ReadState(); err == nil && state.Endpoint == options.target.Endpoint {
 				options.target.Cluster, options.target.Token = cluster, cmp.Or(options.target.Token, state.Token)
+				options.target.CAFile = cmp.Or(options.target.CAFile, state.CAFile)
 			}
 		}
 		options.target.DropCollections = !options.keep
@@ -144,7 +146,7 @@ func benchNewCluster(ctx context.Context, directory string, scenario bench.Scena
 	if err != nil {
 		return err
 	}
-	scenario.Cluster, options.target = state.Config, bench.Target{Endpoint: state.Endpoint, Token: state.Token, Cluster: cluster}
+	scenario.Cluster, options.target = state.Config, bench.Target{Endpoint: state.Endpoint, Token: state.Token, CAFile: state.CAFile, Cluster: cluster}
 	return runBench(ctx, scenario, options)
 }
 

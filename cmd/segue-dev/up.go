@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -46,8 +47,23 @@ func addClusterFlags(flags *pflag.FlagSet, config *localcluster.Config) {
 	flags.IntVar(&config.BasePort, "base-port", config.BasePort, "the stable endpoint's port; the cluster uses the next 10 ports, and 5 per node")
 	flags.StringVar(&config.BinDirectory, "bin-dir", config.BinDirectory, "directory of segue and segue-gen1 (default: that of segue-dev)")
 	flags.BoolVar(&config.Relayed, "relay", config.Relayed, "start every node behind the relay, so that a partition needs no restart")
+	flags.BoolVar(&config.Secure, "secure", config.Secure, "generate tokens and certificates in DIR/secrets, and require them")
+	addExternalFlags(flags, &config.External)
 	flags.Var(serverFlags{config}, "server-flag", "extra flag for the servers of a role, or of all (repeatable), such as query:--name=value")
 	flags.StringArrayVar(&config.Environment, "server-env", config.Environment, "extra NAME=VALUE for the servers (repeatable)")
+}
+
+func addExternalFlags(flags *pflag.FlagSet, external *localcluster.ExternalServices) {
+	external.Store.SecretKey = os.Getenv("SEGUE_S3_SECRET_KEY")
+	flags.StringVar(&external.Store.Endpoint, "s3-endpoint", "", "URL of an object store to use instead of the emulator; its secret key is SEGUE_S3_SECRET_KEY")
+	flags.StringVar(&external.Store.Bucket, "s3-bucket", "", "with --s3-endpoint: an existing, empty bucket")
+	flags.StringVar(&external.Store.Region, "s3-region", "", "with --s3-endpoint: the bucket's region")
+	flags.StringVar(&external.Store.AccessKey, "s3-access-key", "", "with --s3-endpoint: the access key")
+	flags.StringVar(&external.Store.CAFile, "s3-tls-ca", "", "with --s3-endpoint: PEM authorities of the store's certificate")
+	flags.StringVar(&external.Etcd, "etcd", "", "endpoints of an unused etcd to use instead of the embedded one")
+	flags.StringVar(&external.EtcdTLS.CAFile, "etcd-tls-ca", "", "with --etcd: PEM authorities of etcd's certificate")
+	flags.StringVar(&external.EtcdTLS.CertificateFile, "etcd-tls-cert", "", "with --etcd: PEM client certificate")
+	flags.StringVar(&external.EtcdTLS.KeyFile, "etcd-tls-key", "", "with --etcd: PEM key of the client certificate")
 }
 
 func newUpCommand() *cobra.Command {
@@ -66,6 +82,9 @@ func newUpCommand() *cobra.Command {
 		if errors.Is(err, localcluster.ErrNoCluster) {
 			cluster, err = localcluster.Create(getDirectory(command), config)
 		} else if err == nil {
+			if state, err := cluster.ReadState(); err == nil && config.Secure && !state.Config.Secure {
+				return fmt.Errorf("--secure applies to a new cluster, and %s holds one without authentication", cluster.Directory())
+			}
 			fmt.Println("restarting the stored cluster with its own generations, nodes and ports")
 			err = cluster.UpdateConfig(func(stored *localcluster.Config) { overrideStoredConfig(stored, config) })
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/segue-db/segue/internal/admin"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/security"
 )
 
 const defaultEndpoint = "127.0.0.1:19530"
@@ -25,20 +25,24 @@ const defaultEndpoint = "127.0.0.1:19530"
 type connectionFlags struct {
 	endpoint, directory, token string
 	useTLS                     bool
-	caFile                     string
+	tokenFile, caFile          string
 	timeout                    time.Duration
 	s3                         objstore.S3Config
+	s3CAFile                   string
 }
 
 // clusterFile is the part of a local cluster's cluster.json that seguectl needs.
 type clusterFile struct {
 	Endpoint    string `json:"endpoint"`
 	Token       string `json:"token"`
+	CAFile      string `json:"ca_file"`
 	ObjectStore struct {
 		Endpoint  string `json:"endpoint"`
 		Bucket    string `json:"bucket"`
+		Region    string `json:"region"`
 		AccessKey string `json:"access_key"`
 		SecretKey string `json:"secret_key"`
+		CAFile    string `json:"ca_file"`
 	} `json:"object_store"`
 }
 
@@ -46,9 +50,10 @@ func (f *connectionFlags) addTo(root *cobra.Command) {
 	flags := root.PersistentFlags()
 	flags.StringVar(&f.endpoint, "endpoint", "", "HOST:PORT of any proxy (SEGUE_ENDPOINT; default "+defaultEndpoint+")")
 	flags.StringVar(&f.directory, "dir", "", "directory of a local cluster, which holds cluster.json")
-	flags.StringVar(&f.token, "token", "", "operator token (SEGUE_TOKEN)")
+	flags.StringVar(&f.token, "token", "", "operator token; prefer SEGUE_TOKEN or --token-file, since flags are visible to other users")
+	flags.StringVar(&f.tokenFile, "token-file", "", "file whose first token is the operator token")
 	flags.BoolVar(&f.useTLS, "tls", false, "connect to the proxy with TLS")
-	flags.StringVar(&f.caFile, "tls-ca", "", "PEM file of the certificate authorities to trust; implies --tls")
+	flags.StringVar(&f.caFile, "tls-ca", "", "PEM file of the certificate authorities to trust (SEGUE_TLS_CA); implies --tls")
 	flags.DurationVar(&f.timeout, "timeout", 0, "fail after this duration (default none)")
 }
 
@@ -56,6 +61,7 @@ func (f *connectionFlags) addStoreFlagsTo(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.s3.Endpoint, "s3-endpoint", "", "URL of the object store (SEGUE_S3_ENDPOINT)")
 	flags.StringVar(&f.s3.Bucket, "s3-bucket", "", "bucket name (SEGUE_S3_BUCKET)")
+	flags.StringVar(&f.s3CAFile, "s3-tls-ca", "", "PEM authorities of the object store's certificate (SEGUE_S3_TLS_CA)")
 	flags.StringVar(&f.s3.Region, "s3-region", "", "bucket region (SEGUE_S3_REGION)")
 	flags.StringVar(&f.s3.AccessKey, "s3-access-key", "", "access key (SEGUE_S3_ACCESS_KEY)")
 	flags.StringVar(&f.s3.SecretKey, "s3-secret-key", "", "secret key (SEGUE_S3_SECRET_KEY)")
@@ -76,21 +82,26 @@ func (f *connectionFlags) readClusterFile() (file clusterFile, err error) {
 	return file, nil
 }
 
-func (f *connectionFlags) loadTLSConfig() (*tls.Config, error) {
-	if !f.useTLS && f.caFile == "" {
-		return nil, nil
+// loadProxyConfig returns the address, the token and the TLS settings of the public port.
+func (f *connectionFlags) loadProxyConfig() (config admin.Config, err error) {
+	file, err := f.readClusterFile()
+	if err != nil {
+		return config, err
 	}
-	config := &tls.Config{MinVersion: tls.VersionTLS12}
-	if f.caFile != "" {
-		certificates, err := os.ReadFile(f.caFile)
+	config.Endpoint = cmp.Or(f.endpoint, file.Endpoint, os.Getenv("SEGUE_ENDPOINT"), defaultEndpoint)
+	config.Token = cmp.Or(f.token, file.Token, os.Getenv("SEGUE_TOKEN"))
+	if f.token == "" && f.tokenFile != "" {
+		tokens, err := security.LoadTokens(f.tokenFile, "")
 		if err != nil {
-			return nil, fmt.Errorf("--tls-ca: %w", err)
+			return config, fmt.Errorf("--token-file: %w", err)
 		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("--tls-ca: %s holds no PEM certificate", f.caFile)
-		}
+		config.Token = tokens[0]
 	}
-	return config, nil
+	config.TLS, err = security.TLSFiles{CAFile: cmp.Or(f.caFile, file.CAFile, os.Getenv("SEGUE_TLS_CA"))}.LoadClientConfig()
+	if config.TLS == nil && f.useTLS {
+		config.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	return config, err
 }
 
 func (f *connectionFlags) newContext(command *cobra.Command) (context.Context, context.CancelFunc) {
@@ -106,19 +117,11 @@ type clientAction func(ctx context.Context, client *admin.Client, command *cobra
 // runWithClient adapts action to cobra.Command.RunE.
 func (f *connectionFlags) runWithClient(action clientAction) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		file, err := f.readClusterFile()
+		config, err := f.loadProxyConfig()
 		if err != nil {
 			return err
 		}
-		tlsConfig, err := f.loadTLSConfig()
-		if err != nil {
-			return err
-		}
-		client, err := admin.Dial(admin.Config{
-			Endpoint: cmp.Or(f.endpoint, file.Endpoint, os.Getenv("SEGUE_ENDPOINT"), defaultEndpoint),
-			Token:    cmp.Or(f.token, file.Token, os.Getenv("SEGUE_TOKEN")),
-			TLS:      tlsConfig,
-		})
+		client, err := admin.Dial(config)
 		if err != nil {
 			return err
 		}
@@ -137,7 +140,7 @@ func (f *connectionFlags) openStore() (objstore.Store, error) {
 	config := objstore.S3Config{
 		Endpoint:  cmp.Or(f.s3.Endpoint, file.ObjectStore.Endpoint, os.Getenv("SEGUE_S3_ENDPOINT")),
 		Bucket:    cmp.Or(f.s3.Bucket, file.ObjectStore.Bucket, os.Getenv("SEGUE_S3_BUCKET")),
-		Region:    cmp.Or(f.s3.Region, os.Getenv("SEGUE_S3_REGION")),
+		Region:    cmp.Or(f.s3.Region, file.ObjectStore.Region, os.Getenv("SEGUE_S3_REGION")),
 		AccessKey: cmp.Or(f.s3.AccessKey, file.ObjectStore.AccessKey, os.Getenv("SEGUE_S3_ACCESS_KEY")),
 		SecretKey: cmp.Or(f.s3.SecretKey, file.ObjectStore.SecretKey, os.Getenv("SEGUE_S3_SECRET_KEY")),
 	}
@@ -147,7 +150,8 @@ func (f *connectionFlags) openStore() (objstore.Store, error) {
 	if config.Endpoint != "" && !strings.Contains(config.Endpoint, "://") {
 		return nil, fmt.Errorf("the object store endpoint is %q, expected a URL such as https://HOST:PORT", config.Endpoint)
 	}
-	if config.TLS, err = f.loadTLSConfig(); err != nil {
+	authorities := security.TLSFiles{CAFile: cmp.Or(f.s3CAFile, file.ObjectStore.CAFile, os.Getenv("SEGUE_S3_TLS_CA"))}
+	if config.TLS, err = authorities.LoadClientConfig(); err != nil {
 		return nil, err
 	}
 	return objstore.NewS3(config)

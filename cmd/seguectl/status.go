@@ -80,13 +80,13 @@ func printStatus(output io.Writer, report admin.Report) error {
 
 func formatConversion(conversion admin.ConversionReport) string {
 	text := formatMiB(conversion.RemainingBytes) + " left"
-	switch {
+	switch timeLeft, isKnown := conversion.EstimateTimeLeft(); {
 	case conversion.Paused:
 		text += ", paused"
 	case conversion.Converted:
 		text = "no old-format file remains"
-	case conversion.BytesPerSecond > 0:
-		text += fmt.Sprintf(", %s/s, about %s", formatMiB(conversion.BytesPerSecond), time.Duration(conversion.RemainingBytes/conversion.BytesPerSecond)*time.Second)
+	case isKnown:
+		text += fmt.Sprintf(", %s/s, about %s", formatMiB(conversion.BytesPerSecond), timeLeft)
 	}
 	if conversion.LimitBytesPerSecond > 0 {
 		text += fmt.Sprintf(" (limit %s/s)", formatMiB(conversion.LimitBytesPerSecond))

@@ -5,7 +5,6 @@ package admin
 import (
 	"context"
 	"crypto/tls"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,10 +15,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/security"
 )
 
 const (
@@ -67,6 +66,7 @@ func Dial(config Config) (*Client, error) {
 	}
 	connection, err := grpc.NewClient("passthrough:///"+config.Endpoint,
 		grpc.WithTransportCredentials(transport),
+		security.WithToken(config.Token),
 		grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -86,10 +86,6 @@ func (c *Client) Close() error { return c.connection.Close() }
 func callWithRetry[Request, Response any](ctx context.Context, c *Client,
 	method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
-	if c.config.Token != "" {
-		// The Milvus SDKs send their token in this form, so the public port has one authentication path.
-		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", base64.StdEncoding.EncodeToString([]byte(c.config.Token)))
-	}
 	var deadline time.Time
 	for {
 		response, err := method(ctx, request)

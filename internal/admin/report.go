@@ -1,6 +1,10 @@
 package admin
 
-import "github.com/segue-db/segue/api/seguepb"
+import (
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
 
 // Report is the JSON form of a cluster's status. Scripts depend on its field names.
 type Report struct {
@@ -58,6 +62,15 @@ type ConversionReport struct {
 	BudgetBytesPerSecond uint64   `json:"budget_bytes_per_second"`
 	LimitBytesPerSecond  uint64   `json:"limit_bytes_per_second"`
 	Blockers             []string `json:"blockers"`
+}
+
+// EstimateTimeLeft divides the remaining bytes by the current rate. It has no estimate unless conversion is running.
+func (c ConversionReport) EstimateTimeLeft() (timeLeft time.Duration, isKnown bool) {
+	if c.Paused || c.Converted || c.BytesPerSecond == 0 {
+		return 0, false
+	}
+	const maxSeconds = 1 << 32
+	return time.Duration(min(c.RemainingBytes/c.BytesPerSecond, maxSeconds)) * time.Second, true
 }
 
 // NewReport converts a status. Empty lists and maps are encoded as [] and {}, never as null.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -36,8 +37,9 @@ type Config struct {
 // Client is one process's connection to etcd. Methods without a loop make one attempt, bounded by a
 // timeout of 2 s.
 type Client struct {
-	etcd   *clientv3.Client
-	logger *slog.Logger
+	etcd         *clientv3.Client
+	logger       *slog.Logger
+	isRegistered atomic.Bool
 }
 
 // New returns a client. It does not wait for a connection.

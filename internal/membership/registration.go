@@ -37,8 +37,10 @@ func (c *Client) KeepRegistered(ctx context.Context, node *seguepb.NodeRegistrat
 					return checkErr
 				}
 				if err = c.putRegistration(granted, node, true); err == nil {
+					c.isRegistered.Store(true)
 					hooks.OnChecked()
 					c.watchLeader(granted.ctx, hooks.SetLeader)
+					c.isRegistered.Store(false)
 					err = fmt.Errorf("lease %x was lost", granted.id)
 				}
 			}
@@ -53,6 +55,9 @@ func (c *Client) KeepRegistered(ctx context.Context, node *seguepb.NodeRegistrat
 		}
 	}
 }
+
+// IsRegistered reports whether KeepRegistered holds a lease for a registration that has passed its check.
+func (c *Client) IsRegistered() bool { return c.isRegistered.Load() }
 
 func (c *Client) putRegistration(granted *lease, node *seguepb.NodeRegistration, gateChecked bool) error {
 	node = proto.CloneOf(node)

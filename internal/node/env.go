@@ -22,6 +22,7 @@ import (
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/membership"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/security"
 	"github.com/segue-db/segue/internal/wal"
 )
 
@@ -68,6 +69,8 @@ type Env struct {
 	Cache      *filecache.Cache
 	Membership *membership.Client
 	Peers      *Peers
+	// Security authenticates the public port. It may be nil.
+	Security *security.Policy
 	// Log has each directive's log assignments before the components receive the directive.
 	Log *wal.Client
 

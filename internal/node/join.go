@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	mathrand "math/rand/v2"
 	"time"
 
@@ -16,36 +17,49 @@ import (
 )
 
 const (
-	clusterIDValue   = "cluster-id"
 	gatePollInterval = 5 * time.Second
+	// Coordinators poll more often, so that one of them rejects a claim within claimTimeout.
+	coordinatorPollInterval = time.Second
+	joinRetryDelay          = 100 * time.Millisecond
+	warningInterval         = 10 * time.Second
 )
 
-// ErrClusterMismatch reports that etcd and the bucket belong to different clusters.
-var ErrClusterMismatch = errors.New("etcd and the bucket belong to different clusters")
+// isPermanent reports whether err means that this process must not run in the cluster.
+func isPermanent(err error) bool {
+	return errors.Is(err, gate.ErrRefused) || errors.Is(err, format.ErrUnsupportedVersion) || errors.Is(err, ErrClusterMismatch)
+}
 
-// checkStore waits for the bucket and verifies that it enforces conditional writes.
-func checkStore(ctx context.Context, env *Env) error {
+// retryWithWarning repeats attempt until it succeeds, ctx ends, or a retry cannot help.
+func retryWithWarning(ctx context.Context, logger *slog.Logger, warning string, attempt func() error) error {
 	var lastWarning time.Time
 	for {
-		err := objstore.CheckConditionalWrites(ctx, env.Store)
-		if err == nil || ctx.Err() != nil || errors.Is(err, objstore.ErrConditionIgnored) ||
+		err := attempt()
+		if err == nil || ctx.Err() != nil || isPermanent(err) || errors.Is(err, objstore.ErrConditionIgnored) ||
 			errors.Is(err, objstore.ErrRejected) || errors.Is(err, objstore.ErrPreconditionFailed) {
 			return err
 		}
-		if time.Since(lastWarning) > 10*time.Second {
+		if time.Since(lastWarning) > warningInterval {
 			lastWarning = time.Now()
-			env.Logger.Warn("the bucket is unavailable; retrying", "error", err)
+			logger.Warn(warning, "error", err)
 		}
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(joinRetryDelay)
 	}
 }
 
+// checkStore waits for the bucket and verifies that it enforces conditional writes.
+func checkStore(ctx context.Context, env *Env) error {
+	return retryWithWarning(ctx, env.Logger, "the bucket is unavailable; retrying", func() error {
+		return objstore.CheckConditionalWrites(ctx, env.Store)
+	})
+}
+
 // openCluster reads the cluster record, and creates it if both the bucket and etcd are new.
-func openCluster(ctx context.Context, env *Env, logCount uint32) error {
+func (p *process) openCluster(ctx context.Context) error {
+	env := p.env
 	cluster, err := env.Catalog.ReadCluster(ctx)
 	if errors.Is(err, objstore.ErrNotFound) {
 		var knownID []byte
-		if err := objstore.Retry(ctx, func(ctx context.Context) (err error) {
+		if err := retryWithWarning(ctx, env.Logger, "etcd is unavailable; retrying", func() (err error) {
 			knownID, err = env.Membership.GetValue(ctx, clusterIDValue)
 			return err
 		}); err != nil {
@@ -58,7 +72,7 @@ func openCluster(ctx context.Context, env *Env, logCount uint32) error {
 			if knownID != nil {
 				return fmt.Errorf("%w: etcd has cluster %s, and the bucket has no cluster", ErrClusterMismatch, knownID)
 			}
-			cluster.ClusterId, cluster.LogCount = rand.Text(), logCount
+			cluster.ClusterId, cluster.LogCount = rand.Text(), p.config.LogCount
 			cluster.Gate, cluster.ConvertedGeneration = gate.New(env.Registration.GetGeneration()), env.Registration.GetGeneration()
 			return nil
 		})
@@ -71,35 +85,29 @@ func openCluster(ctx context.Context, env *Env, logCount uint32) error {
 	if cluster.GetGate().GetGeneration() > env.Registration.GetGeneration() {
 		return env.Gate.Check(ctx)
 	}
-	return bindEtcd(ctx, env)
+	return p.bindEtcd(ctx)
 }
 
-// bindEtcd marks an unused etcd as this cluster's, and refuses the etcd of another cluster.
-func bindEtcd(ctx context.Context, env *Env) error {
-	clusterID := env.Gate.GetCluster().GetClusterId()
-	var storedID []byte
-	err := objstore.Retry(ctx, func(ctx context.Context) (err error) {
-		storedID, err = env.Membership.PutValueIfAbsent(ctx, clusterIDValue, []byte(clusterID))
-		return err
-	})
-	if err == nil && string(storedID) != clusterID {
-		return fmt.Errorf("%w: etcd has cluster %s, and the bucket has cluster %s", ErrClusterMismatch, storedID, clusterID)
-	}
-	return err
+func (p *process) bindEtcd(ctx context.Context) error {
+	return retryWithWarning(ctx, p.env.Logger, "cannot bind etcd to the bucket; retrying", func() error { return p.binding.bind(ctx) })
 }
 
 // checkRegistration runs after each registration. Reading the gate only then ensures that a
 // finalization either lists this node or is seen by it.
-func checkRegistration(ctx context.Context, env *Env) error {
-	if err := bindEtcd(ctx, env); err != nil {
+func (p *process) checkRegistration(ctx context.Context) error {
+	if err := p.bindEtcd(ctx); err != nil {
 		return err
 	}
-	return env.Gate.Check(ctx)
+	return p.env.Gate.Check(ctx)
 }
 
-// pollGate returns the error of the first gate check that excludes this binary. It needs no etcd, so
-// it also stops a node that was paused or cut off during a finalization.
-func pollGate(ctx context.Context, env *Env) error {
+// pollCluster returns when the cluster record excludes this process. The gate check needs no etcd, so it
+// also stops a node that was paused or cut off during a finalization.
+func (p *process) pollCluster(ctx context.Context) error {
+	env, interval := p.env, gatePollInterval
+	if env.HasCapability(CapabilityCoordinate) {
+		interval = coordinatorPollInterval
+	}
 	notAdmitted := make(chan struct{}, 1)
 	env.Gate.Subscribe(func() {
 		if !env.Gate.IsAdmitted() {
@@ -111,12 +119,16 @@ func pollGate(ctx context.Context, env *Env) error {
 		case <-ctx.Done():
 			return nil
 		case <-notAdmitted:
-		case <-time.After(gatePollInterval/2 + mathrand.N(gatePollInterval)):
+		case <-time.After(interval/2 + mathrand.N(interval)):
 		}
-		if err := env.Gate.Check(ctx); errors.Is(err, gate.ErrRefused) || errors.Is(err, format.ErrUnsupportedVersion) {
+		err := env.Gate.Check(ctx)
+		if err == nil {
+			err = p.binding.review(ctx)
+		}
+		if isPermanent(err) {
 			return err
 		} else if err != nil && ctx.Err() == nil {
-			env.Logger.Warn("cannot read the version gate", "error", err)
+			env.Logger.Warn("cannot check the cluster record", "error", err)
 		}
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/membership"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/security"
 	"github.com/segue-db/segue/internal/wal"
 )
 
@@ -54,15 +55,18 @@ type Config struct {
 	CacheDirectory   string
 	S3               objstore.S3Config
 	Etcd             membership.Config
+	// Security may be nil, which turns authentication and TLS off.
+	Security *security.Policy
 	// LogCount applies if this node creates the cluster.
 	LogCount uint32
 }
 
 // process is the state of a running node.
 type process struct {
-	config Config
-	env    *Env
-	store  *objstore.S3
+	config  Config
+	env     *Env
+	store   *objstore.S3
+	binding *binding
 	// fail ends the process without draining.
 	fail          context.CancelCauseFunc
 	gateChecked   atomic.Bool
@@ -95,9 +99,12 @@ func Run(ctx context.Context, config Config, drainRequested <-chan struct{}, log
 	if err != nil {
 		return err
 	}
-	httpServer := &http.Server{Handler: p.env.HTTP, ReadHeaderTimeout: 10 * time.Second}
+	httpServer := &http.Server{
+		Handler: p.env.HTTP, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
 	defer httpServer.Close()
-	go func() { _ = httpServer.Serve(httpListener) }()
+	go func() { _ = httpServer.Serve(config.Security.WrapHTTPListener(httpListener)) }()
 	go func() {
 		select {
 		case <-drainRequested:
@@ -133,7 +140,8 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 			CoreCount: uint32(runtime.GOMAXPROCS(0)),
 		},
 		Logger: logger, Metrics: metrics, HTTP: http.NewServeMux(), Store: p.store, Catalog: catalog.New(p.store),
-		Codecs: config.Codecs, Peers: NewPeers(grpc.WithContextDialer(dial)), changes: make(chan struct{}, 1),
+		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1),
+		Peers: NewPeers(append(config.Security.GetNodeDialOptions(), grpc.WithContextDialer(dial))...),
 	}
 	p.env.Gate = gate.NewKeeper(p.env.Catalog, config.Generation)
 	p.env.Log = wal.NewClient(wal.ClientConfig{
@@ -146,13 +154,21 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 	if p.env.Cache, err = filecache.New(config.CacheDirectory, p.store, logger); err != nil {
 		return err
 	}
-	p.env.Membership, err = membership.New(config.Etcd, logger)
-	return err
+	if p.env.Membership, err = membership.New(config.Etcd, logger); err != nil {
+		return err
+	}
+	p.binding = &binding{nodeID: config.ID, keeper: p.env.Gate, etcd: p.env.Membership}
+	p.registerMetrics()
+	return nil
+}
+
+func (p *process) isReady() bool {
+	components, directive := p.components.Load(), p.env.GetDirective()
+	return components != nil && directive != nil && !directive.GetDrainPermitted() && areReady(*components)
 }
 
 func (p *process) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	components, directive := p.components.Load(), p.env.GetDirective()
-	if components == nil || directive == nil || directive.GetDrainPermitted() || !areReady(*components) {
+	if !p.isReady() {
 		http.Error(writer, "not ready", http.StatusServiceUnavailable)
 		return
 	}
@@ -174,7 +190,7 @@ func (p *process) requestDrain() {
 func (p *process) join(ctx context.Context, background *sync.WaitGroup) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return checkStore(groupContext, p.env) })
-	group.Go(func() error { return openCluster(groupContext, p.env, p.config.LogCount) })
+	group.Go(func() error { return p.openCluster(groupContext) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -185,7 +201,7 @@ func (p *process) join(ctx context.Context, background *sync.WaitGroup) error {
 			Check: func(ctx context.Context) error {
 				// While etcd is down the node keeps working: it polls the gate, and no finalization can list nodes.
 				p.gateChecked.Store(false)
-				return checkRegistration(ctx, p.env)
+				return p.checkRegistration(ctx)
 			},
 			OnChecked: func() {
 				p.gateChecked.Store(true)
@@ -197,7 +213,7 @@ func (p *process) join(ctx context.Context, background *sync.WaitGroup) error {
 	})
 	select {
 	case <-joined:
-		background.Go(func() { p.fail(pollGate(ctx, p.env)) })
+		background.Go(func() { p.fail(p.pollCluster(ctx)) })
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -221,7 +237,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	if err != nil {
 		return err
 	}
-	server := NewServer()
+	server := NewServer(p.config.Security.GetNodeServerOptions()...)
 	defer func() {
 		timer := time.AfterFunc(serverStopTimeout, server.Stop)
 		defer timer.Stop()

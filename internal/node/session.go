@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -31,6 +33,8 @@ type session struct {
 	drainChanges     chan<- struct{}
 	getRequestCounts func() (requestCount, errorCount uint64)
 
+	lastWarning time.Time
+
 	// The values at the previous report.
 	requestCount, errorCount uint64
 	cpuTime                  time.Duration
@@ -38,6 +42,8 @@ type session struct {
 }
 
 func (s *session) run(ctx context.Context) {
+	// The first seconds may pass without a coordinator.
+	s.lastWarning = time.Now().Add(-warningInterval / 2)
 	for ctx.Err() == nil {
 		address := s.env.leaderAddress.Load()
 		streamContext, cancel := context.WithCancel(ctx)
@@ -45,7 +51,7 @@ func (s *session) run(ctx context.Context) {
 		go func() {
 			defer close(finished)
 			if err := s.synchronize(streamContext); streamContext.Err() == nil {
-				s.env.Logger.Debug("no stream to the coordinator", "error", err)
+				s.logStreamError(err)
 			}
 			select {
 			case <-streamContext.Done():
@@ -65,6 +71,18 @@ func (s *session) run(ctx context.Context) {
 	}
 }
 
+// logStreamError warns of a refused token, and of any error before the first directive, which is how
+// a TLS mismatch appears. Other errors are normal during a failover.
+func (s *session) logStreamError(err error) {
+	needsOperator := status.Code(err) == codes.Unauthenticated || s.env.GetDirective() == nil
+	if needsOperator && time.Since(s.lastWarning) > warningInterval {
+		s.lastWarning = time.Now()
+		s.env.Logger.Warn("no stream to the coordinator", "error", err)
+	} else {
+		s.env.Logger.Debug("no stream to the coordinator", "error", err)
+	}
+}
+
 // synchronize sends reports and applies directives until the stream fails.
 func (s *session) synchronize(ctx context.Context) error {
 	connection, err := s.env.GetLeaderConnection()
@@ -73,7 +91,7 @@ func (s *session) synchronize(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := seguepb.NewCoordinatorClient(connection).Sync(ctx, grpc.WaitForReady(true))
+	stream, err := seguepb.NewCoordinatorClient(connection).Sync(ctx, grpc.WaitForReady(s.env.GetDirective() != nil))
 	if err != nil {
 		return err
 	}

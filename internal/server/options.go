@@ -26,6 +26,7 @@ type options struct {
 	node         node.Config
 	logLevel     slog.Level
 	pprofAddress string
+	security     securityOptions
 	proxy        proxy.Config
 	coordinator  coordinator.Config
 }
@@ -38,7 +39,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.node.ID, "id", "", "node ID, unique in the cluster and kept across restarts (default HOSTNAME-ROLE)")
 	flags.StringVar(&o.node.ListenAddress, "listen", "127.0.0.1:0", "address of the internal port")
 	flags.StringVar(&o.node.AdvertiseAddress, "advertise-address", "", "internal port as other nodes reach it (default: the --listen address)")
-	flags.StringVar(&o.node.HTTPListenAddress, "http-listen", "127.0.0.1:0", "address of /metrics, /healthz and /readyz")
+	flags.StringVar(&o.node.HTTPListenAddress, "http-listen", "127.0.0.1:0", "address of /metrics, /healthz, /readyz and a proxy's status page")
 	flags.StringVar(&o.node.DialProxyAddress, "dial-proxy", "", "HOST:PORT of an HTTP CONNECT proxy for all outbound connections")
 	flags.StringVar(&o.node.CacheDirectory, "cache-dir", "", "directory of this node's file cache (default: segue/ID in the user's cache directory)")
 	flags.StringSliceVar(&o.node.Etcd.Endpoints, "etcd", []string{"127.0.0.1:2379"}, "etcd endpoints")
@@ -50,6 +51,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.Uint32Var(&o.node.LogCount, "log-count", 4, "number of write logs; applies only when the cluster is created")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&o.pprofAddress, "pprof-listen", "", "loopback address of /debug/pprof/ (default: off)")
+	o.addSecurityFlags(flags)
 	o.addComponentFlags(flags)
 }
 
@@ -88,5 +90,5 @@ func (o *options) complete(flags *pflag.FlagSet) (err error) {
 	case o.node.LogCount < 1 || o.node.LogCount > maxLogCount:
 		return fmt.Errorf("--log-count %d is outside [1, %d]", o.node.LogCount, maxLogCount)
 	}
-	return nil
+	return o.completeSecurity()
 }

@@ -93,6 +93,7 @@ func runUntilSignal(options *options) error {
 		cancel()
 	}()
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: options.logLevel})).With("node", options.node.ID)
+	options.warnOfExposedListeners(logger)
 	if options.pprofAddress != "" {
 		profiler, err := startProfiler(options.pprofAddress, logger)
 		if err != nil {

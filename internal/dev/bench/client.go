@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -45,11 +47,15 @@ type client struct {
 	retryCount  atomic.Uint64
 }
 
-func dialClient(endpoint, token string, connectionCount int) (*client, error) {
+func dialClient(endpoint, token string, tlsConfig *tls.Config, connectionCount int) (*client, error) {
+	transport := insecure.NewCredentials()
+	if tlsConfig != nil {
+		transport = credentials.NewTLS(tlsConfig)
+	}
 	c := &client{token: base64.StdEncoding.EncodeToString([]byte(token))}
 	for range connectionCount {
 		connection, err := grpc.NewClient("passthrough:///"+endpoint,
-			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+			grpc.WithTransportCredentials(transport), grpc.WithNoProxy(),
 			// Fixed windows stop the pings that gRPC sends to size them.
 			grpc.WithStaticStreamWindowSize(4<<20), grpc.WithStaticConnWindowSize(16<<20),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)),

@@ -16,6 +16,7 @@ import (
 	"github.com/segue-db/segue/internal/admin"
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/security"
 )
 
 // The stages of a run.
@@ -31,6 +32,8 @@ const (
 // Target is the cluster under test.
 type Target struct {
 	Endpoint, Token string
+	// CAFile, if set, turns on TLS.
+	CAFile string
 	// Cluster is nil unless the cluster is local. A run needs it to set the store's conditions, to
 	// measure the processes and to drive the upgrade.
 	Cluster *localcluster.Cluster
@@ -104,11 +107,15 @@ func Run(ctx context.Context, scenario Scenario, target Target, progress io.Writ
 	}
 	r := &run{scenario: scenario, cluster: target.Cluster, progress: progress, result: &Result{}}
 	r.meter = usageMeter{cluster: target.Cluster, byProcess: map[localcluster.Process]time.Duration{}, byRole: map[string]time.Duration{}}
-	if r.client, err = dialClient(target.Endpoint, target.Token, scenario.ConnectionCount); err != nil {
+	tlsConfig, err := security.TLSFiles{CAFile: target.CAFile}.LoadClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	if r.client, err = dialClient(target.Endpoint, target.Token, tlsConfig, scenario.ConnectionCount); err != nil {
 		return nil, err
 	}
 	defer r.client.close()
-	if r.operator, err = admin.Dial(admin.Config{Endpoint: target.Endpoint, Token: target.Token}); err != nil {
+	if r.operator, err = admin.Dial(admin.Config{Endpoint: target.Endpoint, Token: target.Token, TLS: tlsConfig}); err != nil {
 		return nil, err
 	}
 	defer r.operator.Close()
@@ -132,7 +139,12 @@ func (r *run) prepareCluster(ctx context.Context) error {
 		if r.cluster == nil {
 			return nil
 		}
-		return r.cluster.SetStoreConditions(ctx, conditions)
+		if err := r.cluster.SetStoreConditions(ctx, conditions); !errors.Is(err, localcluster.ErrExternalStore) {
+			return err
+		}
+		// The result must not state conditions that were not applied.
+		r.scenario.Store = emulator.Conditions{}
+		return nil
 	}
 	if err := setConditions(emulator.Conditions{}); err != nil {
 		return err

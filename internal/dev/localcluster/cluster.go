@@ -65,6 +65,9 @@ func Create(directory string, config Config) (*Cluster, error) {
 		ObjectStore: ObjectStore{Endpoint: "http://" + store.Address, Bucket: "segue", AccessKey: "segue", SecretKey: rand.Text()},
 		Services:    []*Node{store, etcd, balancer, newService(ServiceRelay, relayPort)},
 	}
+	if err := state.useExternalServices(config.External); err != nil {
+		return nil, err
+	}
 	for _, role := range releases[config.Generation].roles {
 		for range config.getNodeCounts()[role] {
 			state.addNode(role, config.Generation)
@@ -74,6 +77,11 @@ func Create(directory string, config Config) (*Cluster, error) {
 	return cluster, cluster.withLock(func() error {
 		if _, err := cluster.ReadState(); !errors.Is(err, ErrNoCluster) {
 			return fmt.Errorf("%s already holds a cluster", directory)
+		}
+		if config.Secure {
+			if err := cluster.generateSecrets(state); err != nil {
+				return err
+			}
 		}
 		return cluster.writeState(state)
 	})
@@ -99,7 +107,7 @@ func (c *Cluster) UpdateConfig(change func(*Config)) error {
 // the processes that started keep running.
 func (c *Cluster) Up(ctx context.Context) error {
 	err := c.startNodes(ctx, func(state *State) ([]*Node, error) {
-		if etcd, _ := state.FindNode(ServiceEtcd); !etcd.IsRunning() {
+		if etcd, err := state.FindNode(ServiceEtcd); err == nil && !etcd.IsRunning() {
 			// The stored leases belong to processes that have exited.
 			if err := os.RemoveAll(c.GetDataDirectory(ServiceEtcd)); err != nil {
 				return nil, err
@@ -174,13 +182,20 @@ func (c *Cluster) DialAdmin() (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return admin.Dial(admin.Config{Endpoint: state.Endpoint, Token: state.Token})
+	tlsConfig, err := state.LoadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	return admin.Dial(admin.Config{Endpoint: state.Endpoint, Token: state.Token, TLS: tlsConfig})
 }
 
 // SetStoreConditions changes the emulator's conditions. They also apply after it restarts.
 func (c *Cluster) SetStoreConditions(ctx context.Context, conditions emulator.Conditions) error {
 	if err := conditions.Validate(); err != nil {
 		return err
+	}
+	if state, err := c.ReadState(); err == nil && state.HasExternalStore() {
+		return ErrExternalStore
 	}
 	return c.updateNode(ServiceStore, func(state *State, store *Node) error {
 		state.Config.Store = conditions
@@ -196,6 +211,9 @@ func (c *Cluster) GetStoreStatus(ctx context.Context) (emulator.StoreStatus, err
 	state, err := c.ReadState()
 	if err != nil {
 		return emulator.StoreStatus{}, err
+	}
+	if state.HasExternalStore() {
+		return emulator.StoreStatus{}, ErrExternalStore
 	}
 	return emulator.GetStoreStatus(ctx, state.ObjectStore.Endpoint)
 }
@@ -225,10 +243,10 @@ func (c *Cluster) updateRelay(ctx context.Context) error {
 	})
 }
 
-// Destroy kills every process, and deletes the bucket, the caches and the state. The logs remain.
+// Destroy kills every process, and deletes the emulator's bucket, the caches, the secrets and the state. The logs remain.
 func (c *Cluster) Destroy() error {
 	if err := c.Down(); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(c.GetDataDirectory("")), os.Remove(filepath.Join(c.directory, StateFileName)))
+	return errors.Join(os.RemoveAll(c.GetDataDirectory("")), os.RemoveAll(c.GetSecretsDirectory()), os.Remove(filepath.Join(c.directory, StateFileName)))
 }

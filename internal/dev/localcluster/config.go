@@ -84,6 +84,10 @@ type Config struct {
 	DevBinary string `json:"dev_binary"`
 	// Relayed starts every node behind the relay, so that PartitionNode needs no restart.
 	Relayed bool `json:"relayed,omitempty"`
+	// Secure generates tokens and certificates, and turns on authentication and TLS for clients and nodes.
+	Secure bool `json:"secure,omitempty"`
+	// External is read only by Create. It holds a secret, so it is kept out of benchmark results.
+	External ExternalServices `json:"-"`
 	// ServerFlags are extra arguments, by role or under AllRoles.
 	ServerFlags map[string][]string `json:"server_flags,omitempty"`
 	// Environment holds extra NAME=VALUE entries for the servers.

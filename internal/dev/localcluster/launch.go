@@ -60,9 +60,18 @@ func (c *Cluster) buildServerCommand(state *State, node *Node) (command, environ
 		filepath.Join(config.BinDirectory, releases[node.Generation].binary), node.Role,
 		"--id", node.ID, "--listen", node.Address, "--http-listen", node.HTTPAddress, "--cache-dir", c.GetDataDirectory(node.ID),
 		"--etcd", state.Etcd, "--s3-endpoint", store.Endpoint, "--s3-bucket", store.Bucket,
-		"--s3-access-key", store.AccessKey, "--s3-secret-key", store.SecretKey,
+		"--s3-access-key", store.AccessKey,
 	}
 	environment = []string{"GOMAXPROCS=" + strconv.Itoa(config.getCoreCount(node.Role))}
+	if state.HasExternalStore() {
+		environment = append(environment, "SEGUE_S3_SECRET_KEY="+store.SecretKey)
+	} else {
+		command = append(command, "--s3-secret-key", store.SecretKey)
+	}
+	if store.Region != "" {
+		command = append(command, "--s3-region", store.Region)
+	}
+	command = append(command, c.buildSecurityFlags(state, node)...)
 	if config.LogCount > 0 {
 		command = append(command, "--log-count", strconv.Itoa(config.LogCount))
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/security"
 )
 
 // StateFileName is the file in the cluster's directory that holds State.
@@ -26,14 +27,18 @@ var (
 
 // State is the content of cluster.json.
 type State struct {
-	Endpoint    string      `json:"endpoint"`
-	Proxies     []string    `json:"proxies"`
-	Token       string      `json:"token"`
-	ObjectStore ObjectStore `json:"object_store"`
-	Etcd        string      `json:"etcd"`
-	Nodes       []*Node     `json:"nodes"`
-	Services    []*Node     `json:"services"`
-	Config      Config      `json:"config"`
+	Endpoint string   `json:"endpoint"`
+	Proxies  []string `json:"proxies"`
+	// Token is the operator token, which also grants what ApplicationToken does. CAFile verifies the endpoint.
+	Token            string            `json:"token"`
+	ApplicationToken string            `json:"application_token,omitempty"`
+	CAFile           string            `json:"ca_file,omitempty"`
+	ObjectStore      ObjectStore       `json:"object_store"`
+	Etcd             string            `json:"etcd"`
+	EtcdTLS          security.TLSFiles `json:"etcd_tls,omitzero"`
+	Nodes            []*Node           `json:"nodes"`
+	Services         []*Node           `json:"services"`
+	Config           Config            `json:"config"`
 }
 
 // ObjectStore locates the cluster's bucket.
@@ -43,11 +48,19 @@ type ObjectStore struct {
 	Bucket    string `json:"bucket"`
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key"`
+	Region    string `json:"region,omitempty"`
+	CAFile    string `json:"ca_file,omitempty"`
 }
 
 // Connect returns a client of the bucket.
 func (o ObjectStore) Connect() (*objstore.S3, error) {
-	return objstore.NewS3(objstore.S3Config{Endpoint: o.Endpoint, Bucket: o.Bucket, AccessKey: o.AccessKey, SecretKey: o.SecretKey})
+	tlsConfig, err := security.TLSFiles{CAFile: o.CAFile}.LoadClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return objstore.NewS3(objstore.S3Config{
+		Endpoint: o.Endpoint, Bucket: o.Bucket, Region: o.Region, AccessKey: o.AccessKey, SecretKey: o.SecretKey, TLS: tlsConfig,
+	})
 }
 
 // Node is a server or a service.

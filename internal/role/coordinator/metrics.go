@@ -45,4 +45,26 @@ func (c *coordinator) collectMetrics(metrics chan<- prometheus.Metric) {
 		addGauge("segue_nodes", "Nodes by role and generation.", count, prometheus.Labels{"role": class.role, "generation": fmt.Sprint(class.generation)})
 	}
 	addGauge("segue_nodes_awaiting_drain_permit", "Nodes that have requested a drain permit and hold none.", blockedCount, nil)
+	addGauge("segue_finalize_blockers", "Reasons for which finalization would be refused.", float64(len(cluster.GetFinalizeBlockers())), nil)
+
+	storage := cluster.GetStorage()
+	for version, count := range storage.GetSegmentCounts() {
+		addGauge("segue_segments", "Segments by format version.", float64(count), prometheus.Labels{"version": fmt.Sprint(version)})
+	}
+	for version, count := range storage.GetBytesByVersion() {
+		addGauge("segue_stored_bytes", "Bytes of live files by format version.", float64(count), prometheus.Labels{"version": fmt.Sprint(version)})
+	}
+	remainingBytes, bytesPerSecond := float64(storage.GetConversionRemainingBytes()), float64(storage.GetConversionBytesPerSecond())
+	addFlag("segue_conversion_complete", "Whether no old-format file remains outside snapshots.", storage.GetConverted(), nil)
+	addFlag("segue_conversion_paused", "Whether an operator has paused conversion.", cluster.GetConversionPaused(), nil)
+	addGauge("segue_conversion_remaining_bytes", "Old-format bytes that await conversion.", remainingBytes, nil)
+	addGauge("segue_conversion_bytes_per_second", "The recent rate of conversion.", bytesPerSecond, nil)
+	if bytesPerSecond > 0 && !cluster.GetConversionPaused() {
+		addGauge("segue_conversion_remaining_seconds", "The remaining bytes divided by the rate.", remainingBytes/bytesPerSecond, nil)
+	}
+	addGauge("segue_maintenance_blockers", "Reasons that prevent progress, such as a failing segment.", float64(len(storage.GetBlockers())), nil)
+	addGauge("segue_background_budget_bytes_per_second", "The throttle's current budget.", float64(storage.GetBudgetBytesPerSecond()), nil)
+	addGauge("segue_unflushed_bytes", "Logged bytes that are in no segment yet.", float64(storage.GetUnflushedBytes()), nil)
+	addGauge("segue_unreferenced_bytes", "Bytes that await garbage collection.", float64(storage.GetUnreferencedBytes()), nil)
+	addGauge("segue_search_p99_seconds", "The recent p99 of searches, over all proxies.", float64(storage.GetSearchP99Ms())/1000, nil)
 }

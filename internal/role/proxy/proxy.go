@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -92,6 +93,7 @@ func (c *component) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open the public port: %w", err)
 	}
+	listener = c.env.Security.WrapPublicListener(listener)
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	server := c.newPublicServer()
 	defer server.Stop()
@@ -115,7 +117,7 @@ func (c *component) Run(ctx context.Context) error {
 }
 
 func (c *component) newPublicServer() *grpc.Server {
-	server := grpc.NewServer(append(milvusapi.GetServerOptions(),
+	server := grpc.NewServer(append(slices.Concat(milvusapi.GetServerOptions(), c.env.Security.GetPublicServerOptions()),
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.StaticStreamWindowSize(publicWindowBytes),

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// registerMetrics adds the metrics that every node has.
+func (p *process) registerMetrics() {
+	factory := promauto.With(p.env.Metrics)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "segue_node_info", Help: "Always 1; the labels describe this process.",
+		ConstLabels: prometheus.Labels{"id": p.config.ID, "role": p.config.Role, "generation": fmt.Sprint(p.config.Generation)},
+	}).Set(1)
+	addFlag := func(name, help string, getValue func() bool) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return map[bool]float64{true: 1}[getValue()] })
+	}
+	addFlag("segue_node_ready", "Whether /readyz succeeds.", p.isReady)
+	addFlag("segue_node_registered", "Whether this node holds an etcd lease and has passed the gate check.", p.env.Membership.IsRegistered)
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "segue_store_requests_total", Help: "Requests to the object store."}, func() float64 {
+		requestCount, _ := p.store.GetRequestCounts()
+		return float64(requestCount)
+	})
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "segue_store_errors_total", Help: "Requests to the object store that timed out or failed."}, func() float64 {
+		_, errorCount := p.store.GetRequestCounts()
+		return float64(errorCount)
+	})
+}

@@ -1,0 +1,22 @@
+package server
+
+import (
+	"context"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/statuspage"
+)
+
+// addStatusPage serves the leading coordinator's status at / and /status of the HTTP port.
+func addStatusPage(env *node.Env) {
+	page := env.Security.RequireOperator(statuspage.NewHandler(func(ctx context.Context) (*seguepb.ClusterStatus, error) {
+		connection, err := env.GetLeaderConnection()
+		if err != nil {
+			return nil, err
+		}
+		return seguepb.NewAdminClient(connection).GetStatus(ctx, &seguepb.GetStatusRequest{})
+	}))
+	env.HTTP.Handle("GET /{$}", page)
+	env.HTTP.Handle("GET /status", page)
+}
