@@ -107,7 +107,13 @@ func TestOutputsOfAnAmbiguousSwapAreKeptUntilALaterSwapSucceeds(t *testing.T) {
 			once.Do(func() { delayed <- apply })
 			return errors.New("timeout")
 		})
+		// A listing finds the outputs while the task runs, so the next pass needs none to delete them.
+		release := c.holdTasks(isFlush)
 		c.write(collectionID, makeKeys(0, 100), false)
+		time.Sleep(time.Second)
+		c.manager.requestCollectionPass(collectionID)
+		time.Sleep(2 * time.Second)
+		release()
 		time.Sleep(3 * recordTimeout)
 		require.NoError(t, (<-delayed)(), "the first request arrives late")
 		c.leaderStore.SetInterceptor(nil)
