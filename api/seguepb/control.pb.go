@@ -215,8 +215,10 @@ type NodeReport struct {
 	CpuUtilization float32 `protobuf:"fixed32,12,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
 	// The node holds a drain permit, possibly of an earlier coordinator.
 	DrainPermitted bool `protobuf:"varint,13,opt,name=drain_permitted,json=drainPermitted,proto3" json:"drain_permitted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node decodes directives that refer to the previous one.
+	AcceptsDeltas bool `protobuf:"varint,14,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -340,6 +342,13 @@ func (x *NodeReport) GetDrainPermitted() bool {
 	return false
 }
 
+func (x *NodeReport) GetAcceptsDeltas() bool {
+	if x != nil {
+		return x.AcceptsDeltas
+	}
+	return false
+}
+
 type ReplicaReport struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -354,7 +363,11 @@ type ReplicaReport struct {
 	// Rows that are deleted, replaced or out of range, by segment ID.
 	DeadRowCounts map[string]uint64 `protobuf:"bytes,7,rep,name=dead_row_counts,json=deadRowCounts,proto3" json:"dead_row_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Why the replica cannot load, if it cannot.
-	Error         string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	// dead_row_counts is that of the stream's previous report.
+	DeadRowCountsOmitted bool `protobuf:"varint,9,opt,name=dead_row_counts_omitted,json=deadRowCountsOmitted,proto3" json:"dead_row_counts_omitted,omitempty"`
+	// The replica had caught up with the log, and now applies records more slowly than they are written.
+	Lagging       bool `protobuf:"varint,10,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +458,20 @@ func (x *ReplicaReport) GetError() string {
 	return ""
 }
 
+func (x *ReplicaReport) GetDeadRowCountsOmitted() bool {
+	if x != nil {
+		return x.DeadRowCountsOmitted
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
+}
+
 type NodeDirective struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -459,9 +486,11 @@ type NodeDirective struct {
 	// Query nodes: the replicas to hold.
 	Replicas []*ReplicaAssignment `protobuf:"bytes,7,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Proxies.
-	Routing       *Routing `protobuf:"bytes,8,opt,name=routing,proto3" json:"routing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Routing *Routing `protobuf:"bytes,8,opt,name=routing,proto3" json:"routing,omitempty"`
+	// routing is that of the stream's previous directive.
+	RoutingUnchanged bool `protobuf:"varint,9,opt,name=routing_unchanged,json=routingUnchanged,proto3" json:"routing_unchanged,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeDirective) Reset() {
@@ -550,14 +579,23 @@ func (x *NodeDirective) GetRouting() *Routing {
 	return nil
 }
 
+func (x *NodeDirective) GetRoutingUnchanged() bool {
+	if x != nil {
+		return x.RoutingUnchanged
+	}
+	return false
+}
+
 type ReplicaAssignment struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection *CollectionRecord      `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	ShardId    uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// Without the snapshots and the retired files.
-	Manifest      *Manifest `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Manifest *Manifest `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// If set, an absent collection or manifest is that of this replica in the stream's previous directive.
+	BaseCollectionId uint64 `protobuf:"varint,4,opt,name=base_collection_id,json=baseCollectionId,proto3" json:"base_collection_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaAssignment) Reset() {
@@ -609,6 +647,13 @@ func (x *ReplicaAssignment) GetManifest() *Manifest {
 		return x.Manifest
 	}
 	return nil
+}
+
+func (x *ReplicaAssignment) GetBaseCollectionId() uint64 {
+	if x != nil {
+		return x.BaseCollectionId
+	}
+	return 0
 }
 
 type Routing struct {
@@ -676,9 +721,13 @@ type CollectionRoute struct {
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Collection *CollectionRecord      `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
 	// Parallel to collection.shards.
-	Shards        []*ShardRoute `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards []*ShardRoute `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// If set, the route is that of this collection in the stream's previous directive, and shards replaces
+	// its entries at shard_indexes.
+	BaseCollectionId uint64   `protobuf:"varint,4,opt,name=base_collection_id,json=baseCollectionId,proto3" json:"base_collection_id,omitempty"`
+	ShardIndexes     []uint32 `protobuf:"varint,5,rep,packed,name=shard_indexes,json=shardIndexes,proto3" json:"shard_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CollectionRoute) Reset() {
@@ -728,6 +777,20 @@ func (x *CollectionRoute) GetCollection() *CollectionRecord {
 func (x *CollectionRoute) GetShards() []*ShardRoute {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *CollectionRoute) GetBaseCollectionId() uint64 {
+	if x != nil {
+		return x.BaseCollectionId
+	}
+	return 0
+}
+
+func (x *CollectionRoute) GetShardIndexes() []uint32 {
+	if x != nil {
+		return x.ShardIndexes
 	}
 	return nil
 }
@@ -1508,7 +1571,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xbb\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xe2\x04\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -1524,7 +1587,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	" \x01(\x04R\x11storeRequestCount\x12*\n" +
 	"\x11store_error_count\x18\v \x01(\x04R\x0fstoreErrorCount\x12'\n" +
 	"\x0fcpu_utilization\x18\f \x01(\x02R\x0ecpuUtilization\x12'\n" +
-	"\x0fdrain_permitted\x18\r \x01(\bR\x0edrainPermitted\"\x8c\x03\n" +
+	"\x0fdrain_permitted\x18\r \x01(\bR\x0edrainPermitted\x12%\n" +
+	"\x0eaccepts_deltas\x18\x0e \x01(\bR\racceptsDeltas\"\xdd\x03\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -1533,10 +1597,13 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x10serving_revision\x18\x05 \x01(\x04R\x0fservingRevision\x12$\n" +
 	"\x0elive_row_count\x18\x06 \x01(\x04R\fliveRowCount\x12O\n" +
 	"\x0fdead_row_counts\x18\a \x03(\v2'.segue.ReplicaReport.DeadRowCountsEntryR\rdeadRowCounts\x12\x14\n" +
-	"\x05error\x18\b \x01(\tR\x05error\x1a@\n" +
+	"\x05error\x18\b \x01(\tR\x05error\x125\n" +
+	"\x17dead_row_counts_omitted\x18\t \x01(\bR\x14deadRowCountsOmitted\x12\x18\n" +
+	"\alagging\x18\n" +
+	" \x01(\bR\alagging\x1a@\n" +
 	"\x12DeadRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc9\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf6\x02\n" +
 	"\rNodeDirective\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -1545,26 +1612,30 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\rdrain_blocker\x18\x05 \x01(\tR\fdrainBlocker\x12(\n" +
 	"\x04logs\x18\x06 \x03(\v2\x14.segue.LogAssignmentR\x04logs\x124\n" +
 	"\breplicas\x18\a \x03(\v2\x18.segue.ReplicaAssignmentR\breplicas\x12(\n" +
-	"\arouting\x18\b \x01(\v2\x0e.segue.RoutingR\arouting\"\x94\x01\n" +
+	"\arouting\x18\b \x01(\v2\x0e.segue.RoutingR\arouting\x12+\n" +
+	"\x11routing_unchanged\x18\t \x01(\bR\x10routingUnchanged\"\xc2\x01\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +
 	"collection\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12+\n" +
-	"\bmanifest\x18\x03 \x01(\v2\x0f.segue.ManifestR\bmanifest\"\xe5\x01\n" +
+	"\bmanifest\x18\x03 \x01(\v2\x0f.segue.ManifestR\bmanifest\x12,\n" +
+	"\x12base_collection_id\x18\x04 \x01(\x04R\x10baseCollectionId\"\xe5\x01\n" +
 	"\aRouting\x12-\n" +
 	"\x12directory_revision\x18\x01 \x01(\x04R\x11directoryRevision\x128\n" +
 	"\vcollections\x18\x02 \x03(\v2\x16.segue.CollectionRouteR\vcollections\x125\n" +
 	"\aaliases\x18\x03 \x03(\v2\x1b.segue.Routing.AliasesEntryR\aaliases\x1a:\n" +
 	"\fAliasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x89\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdc\x01\n" +
 	"\x0fCollectionRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\n" +
 	"collection\x18\x02 \x01(\v2\x17.segue.CollectionRecordR\n" +
 	"collection\x12)\n" +
-	"\x06shards\x18\x03 \x03(\v2\x11.segue.ShardRouteR\x06shards\"Y\n" +
+	"\x06shards\x18\x03 \x03(\v2\x11.segue.ShardRouteR\x06shards\x12,\n" +
+	"\x12base_collection_id\x18\x04 \x01(\x04R\x10baseCollectionId\x12#\n" +
+	"\rshard_indexes\x18\x05 \x03(\rR\fshardIndexes\"Y\n" +
 	"\n" +
 	"ShardRoute\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12-\n" +

@@ -36,7 +36,8 @@ const (
 //
 // Served by the leading coordinator. A standby answers UNAVAILABLE.
 type CoordinatorClient interface {
-	// Each node keeps one stream. Every message holds the sender's whole state.
+	// Each node keeps one stream. Every message states the sender's whole state, and may refer to the
+	// stream's previous message for a part that is unchanged.
 	Sync(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[NodeReport, NodeDirective], error)
 	// Returns when the caller may transfer the bytes to or from the bucket.
 	AcquireBudget(ctx context.Context, in *BudgetRequest, opts ...grpc.CallOption) (*BudgetResponse, error)
@@ -158,7 +159,8 @@ func (c *coordinatorClient) GetCollectionState(ctx context.Context, in *Collecti
 //
 // Served by the leading coordinator. A standby answers UNAVAILABLE.
 type CoordinatorServer interface {
-	// Each node keeps one stream. Every message holds the sender's whole state.
+	// Each node keeps one stream. Every message states the sender's whole state, and may refer to the
+	// stream's previous message for a part that is unchanged.
 	Sync(grpc.BidiStreamingServer[NodeReport, NodeDirective]) error
 	// Returns when the caller may transfer the bytes to or from the bucket.
 	AcquireBudget(context.Context, *BudgetRequest) (*BudgetResponse, error)

@@ -2,11 +2,21 @@ package membership
 
 import (
 	"context"
+	"errors"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-const leaderTTLSeconds = 2
+const (
+	leaderTTLSeconds = 2
+	// etcd expires a lease up to 2.5 s after its holder has failed, and grants no shorter one. So the
+	// leader renews at heartbeatInterval, and a standby revokes a lease that has not been renewed for 1 s.
+	heartbeatInterval = 200 * time.Millisecond
+	// silentRoundCount consecutive observations let the heartbeats that an etcd stall has delayed arrive.
+	silentRoundCount = 2
+)
 
 // Campaign waits until the coordinator at address is elected, or ctx ends. The returned context ends
 // when another coordinator is seen to be elected. It does not end while etcd is merely unreachable, so
@@ -37,7 +47,7 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 	isLeader := false
 	for {
 		if granted, err := c.grantLease(ctx, leaderTTLSeconds); err == nil {
-			isSuperseded := false
+			isSuperseded, silentCount := false, 0
 			for {
 				holder, holderLease, err := c.putIfAbsent(granted.ctx, leaderKey, []byte(address), granted.id)
 				if err == nil && holderLease == granted.id {
@@ -45,12 +55,22 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 						isLeader = true
 						close(elected)
 					}
-					<-granted.ctx.Done()
+					c.sendHeartbeats(granted)
 					break
 				}
 				// A key with this address and another lease is from an earlier lease or process, and will expire.
 				isSuperseded = err == nil && isLeader && string(holder) != address
-				if isSuperseded || !c.waitForLeaderChange(granted.ctx) {
+				if isSuperseded {
+					break
+				}
+				if silentCount++; err != nil || !c.isLeaseSilent(granted.ctx, holderLease) {
+					silentCount = 0
+				}
+				if silentCount >= silentRoundCount {
+					c.logger.Warn("the leader has not renewed its lease for 1 s; revoking it", "leader_address", string(holder))
+					silentCount = 0
+					c.revokeLease(granted.ctx, holderLease)
+				} else if !c.waitForLeaderChange(granted.ctx) {
 					break
 				}
 			}
@@ -63,6 +83,33 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 			return
 		}
 	}
+}
+
+// sendHeartbeats renews a lease until it is lost or its context ends.
+func (c *Client) sendHeartbeats(granted *lease) {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-granted.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		ctx, cancel := context.WithTimeout(granted.ctx, requestTimeout)
+		_, err := c.etcd.KeepAliveOnce(ctx, granted.id)
+		cancel()
+		if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			return
+		}
+	}
+}
+
+// isLeaseSilent reports whether a lease was last renewed more than 1 s ago. etcd rounds TTL down to seconds.
+func (c *Client) isLeaseSilent(ctx context.Context, id clientv3.LeaseID) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := c.etcd.TimeToLive(ctx, id)
+	return err == nil && response.GrantedTTL-response.TTL >= 2
 }
 
 // waitForLeaderChange returns when the leader key changes or retryDelay passes; false means that ctx ended.

@@ -138,10 +138,14 @@ func (c *Client) grantLease(ctx context.Context, ttlSeconds int64) (*lease, erro
 	}()
 	return &lease{id: granted.ID, ctx: leaseContext, revoke: func() {
 		cancel()
-		revokeContext, cancelRevoke := context.WithTimeout(context.WithoutCancel(ctx), retryDelay)
-		defer cancelRevoke()
-		_, _ = c.etcd.Revoke(revokeContext, granted.ID) // Otherwise the lease expires.
+		c.revokeLease(context.WithoutCancel(ctx), granted.ID)
 	}}, nil
+}
+
+func (c *Client) revokeLease(ctx context.Context, id clientv3.LeaseID) {
+	ctx, cancel := context.WithTimeout(ctx, retryDelay)
+	defer cancel()
+	_, _ = c.etcd.Revoke(ctx, id) // Otherwise the lease expires.
 }
 
 // sleep reports whether retryDelay passed before ctx ended.

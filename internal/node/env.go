@@ -5,7 +5,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -76,7 +75,7 @@ type Env struct {
 
 	changes        chan struct{}
 	directive      atomic.Pointer[seguepb.NodeDirective]
-	leaderAddress  atomic.Pointer[string]
+	leader         atomic.Pointer[leader]
 	drainRequested atomic.Bool
 }
 
@@ -101,19 +100,6 @@ func (e *Env) GetDirective() *seguepb.NodeDirective { return e.directive.Load() 
 
 // IsDrainRequested reports whether the process has received SIGTERM.
 func (e *Env) IsDrainRequested() bool { return e.drainRequested.Load() }
-
-// ErrNoLeader reports that no leading coordinator is known yet.
-var ErrNoLeader = errors.New("no coordinator has been elected")
-
-// GetLeaderConnection returns the connection to the last known leading coordinator, which may have
-// stopped leading. Callers retry UNAVAILABLE with a new call of this method.
-func (e *Env) GetLeaderConnection() (*grpc.ClientConn, error) {
-	address := e.leaderAddress.Load()
-	if address == nil {
-		return nil, ErrNoLeader
-	}
-	return e.Peers.GetConnection(*address)
-}
 
 // NewPacer returns a pacer that draws on the cluster's background budget, at conversion priority if
 // conversion is set. It waits while there is no coordinator.

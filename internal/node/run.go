@@ -220,13 +220,10 @@ func (p *process) join(ctx context.Context, background *sync.WaitGroup) error {
 	}
 }
 
-// setLeader keeps the last address while there is no leader, because a leader outlives its etcd key.
 func (p *process) setLeader(address string) {
-	if current := p.env.leaderAddress.Load(); address == "" || current != nil && *current == address {
-		return
+	if p.env.replaceLeader(address) {
+		Notify(p.leaderChanges)
 	}
-	p.env.leaderAddress.Store(&address)
-	Notify(p.leaderChanges)
 }
 
 func (p *process) serve(ctx context.Context, listener net.Listener, background *sync.WaitGroup) error {

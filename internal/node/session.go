@@ -45,7 +45,7 @@ func (s *session) run(ctx context.Context) {
 	// The first seconds may pass without a coordinator.
 	s.lastWarning = time.Now().Add(-warningInterval / 2)
 	for ctx.Err() == nil {
-		address := s.env.leaderAddress.Load()
+		current := s.env.leader.Load()
 		streamContext, cancel := context.WithCancel(ctx)
 		finished := make(chan struct{})
 		go func() {
@@ -63,7 +63,7 @@ func (s *session) run(ctx context.Context) {
 			case <-finished:
 				isOpen = false
 			case <-s.leaderChanges:
-				isOpen = s.env.leaderAddress.Load() == address
+				isOpen = s.env.leader.Load() == current
 			}
 		}
 		cancel()
@@ -105,11 +105,16 @@ func (s *session) synchronize(ctx context.Context) error {
 		cancel()
 		<-senderFinished
 	}()
+	var previous *seguepb.NodeDirective
 	for {
 		directive, err := stream.Recv()
+		if err == nil {
+			err = DecodeDirective(previous, directive)
+		}
 		if err != nil {
 			return err
 		}
+		previous = directive
 		if directive.GetEpoch() < s.env.GetDirective().GetEpoch() {
 			continue
 		}
@@ -132,8 +137,10 @@ func (s *session) synchronize(ctx context.Context) error {
 }
 
 func (s *session) sendReports(ctx context.Context, stream seguepb.Coordinator_SyncClient, appliedRevision *atomic.Uint64) {
+	var encoder reportEncoder
 	for {
 		report := s.buildReport(appliedRevision.Load())
+		encoder.encodeReport(report, s.reportTime)
 		if stream.Send(report) != nil {
 			return
 		}
@@ -159,6 +166,7 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 	report := &seguepb.NodeReport{
 		Registration:      registration,
 		DirectiveRevision: directiveRevision,
+		AcceptsDeltas:     true,
 		Ready:             areReady(s.components),
 		DrainRequested:    s.env.IsDrainRequested(),
 		DrainPermitted:    s.env.GetDirective().GetDrainPermitted(),

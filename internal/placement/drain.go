@@ -21,8 +21,9 @@ type shardMargin struct {
 }
 
 type drainPlanner struct {
-	readyCounts   map[string]int
-	proxyCount    int
+	readyCounts map[string]int
+	// nodeCounts includes the nodes that are not ready or are restarting.
+	nodeCounts    map[string]int
 	marginsByNode map[string][]*shardMargin
 }
 
@@ -65,12 +66,12 @@ func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []str
 }
 
 func newDrainPlanner(nodes []Node, shards []Shard, replicas Replicas) *drainPlanner {
-	planner := &drainPlanner{readyCounts: map[string]int{}, marginsByNode: map[string][]*shardMargin{}}
+	planner := &drainPlanner{readyCounts: map[string]int{}, nodeCounts: map[string]int{}, marginsByNode: map[string][]*shardMargin{}}
 	availableNodes := make(map[string]*Node, len(nodes))
 	for index := range nodes {
 		node := &nodes[index]
-		if node.HasCapability(CapabilityProxy) {
-			planner.proxyCount++
+		for _, capability := range node.Capabilities {
+			planner.nodeCounts[capability]++
 		}
 		if node.IsAvailable() {
 			availableNodes[node.ID] = node
@@ -102,6 +103,10 @@ func (p *drainPlanner) addReadyCounts(node *Node, delta int) {
 // findBlocker returns what prevents node from stopping, or "". What the node does not provide now,
 // because it is not ready or a replica is still loading, cannot block it.
 func (p *drainPlanner) findBlocker(node *Node) string {
+	if index := slices.IndexFunc(node.Capabilities, func(capability string) bool { return p.nodeCounts[capability] == 1 }); index >= 0 && node.Ready {
+		return fmt.Sprintf("it is the only node with the capability %q: start another node, with a new --id, in a role that has it "+
+			"(`segue --help` lists the capabilities of each role)", node.Capabilities[index])
+	}
 	for _, margin := range p.marginsByNode[node.ID] {
 		if margin.servingCount <= margin.requiredCount {
 			return fmt.Sprintf("%s has %d other serving replicas and needs %d", margin.key, margin.servingCount-1, margin.requiredCount)
@@ -117,8 +122,8 @@ func (p *drainPlanner) findBlocker(node *Node) string {
 			return fmt.Sprintf("no other ready node has the capability %q", capability)
 		}
 	}
-	if otherCount := p.readyCounts[CapabilityProxy]; node.HasCapability(CapabilityProxy) && 2*otherCount < p.proxyCount {
-		return fmt.Sprintf("only %d of %d proxies would stay ready, and half are needed", otherCount, p.proxyCount)
+	if otherCount := p.readyCounts[CapabilityProxy]; node.HasCapability(CapabilityProxy) && 2*otherCount < p.nodeCounts[CapabilityProxy] {
+		return fmt.Sprintf("only %d of %d proxies would stay ready, and half are needed", otherCount, p.nodeCounts[CapabilityProxy])
 	}
 	return ""
 }

@@ -199,3 +199,8 @@ func TestPlannersDoNotModifyTheirArguments(t *testing.T) {
 	PlanLogs(parseNodes(CapabilityLog, "A", "B"), owners, true)
 	require.True(t, slices.Equal(current[firstKey], splitIDs("AB")) && slices.Equal(owners, splitIDs("AA")))
 }
+
+func TestOnlyNodeOfACapabilityNamesWhatToAdd(t *testing.T) {
+	plan := PlanDrains(parseNodes(CapabilityQuery, "Asd"), []Shard{{Key: firstKey, ReplicaCount: 1}}, Replicas{firstKey: {"A"}}, nil)
+	require.Contains(t, plan.Blockers["A"], `the only node with the capability "query": start another node`)
+}

@@ -336,3 +336,27 @@ func TestFencedOwnerDoesNotConfirmADirectoryRefresh(t *testing.T) {
 		require.Error(c, err)
 	})
 }
+
+func TestReplicaLagCausesBackpressureWhileTheAssignmentIsFresh(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		sequence := c.appendValues("1")
+		_, err := c.client.ReadIndex(c.ctx, testLog)
+		require.NoError(c, err)
+		require.False(c, c.client.IsLagging(testLog, sequence))
+		time.Sleep(maxLag)
+		require.True(c, c.client.IsLagging(testLog, sequence))
+		require.False(c, c.client.IsLagging(testLog, sequence+1))
+
+		assignments := owner.makeAssignments()
+		assignments[0].ReplicasLagging = true
+		owner.SetAssignments(assignments)
+		owner.fresh.Store(true)
+		require.ErrorIs(c, c.client.CheckAppend(c.ctx, testLog), ErrBackpressure)
+		// A request that has passed its check is still accepted.
+		c.appendValues("2")
+		owner.fresh.Store(false)
+		time.Sleep(statusMaxAge)
+		require.NoError(c, c.client.CheckAppend(c.ctx, testLog))
+	})
+}

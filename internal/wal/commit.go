@@ -115,7 +115,9 @@ func (t *term) getStatus() *seguepb.AppendStatus {
 	if !t.isAdmittingLocked() {
 		return nil
 	}
-	return &seguepb.AppendStatus{EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100)}
+	// Without a coordinator, the end of the lag would never be announced.
+	lagging := t.owned.assignment.Load().GetReplicasLagging() && t.config.IsAssignmentFresh()
+	return &seguepb.AppendStatus{EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100) || lagging}
 }
 
 // closeAdmission stops stating the end, and refuses the requests that no PUT has included.

@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -17,12 +18,15 @@ const (
 	pollInterval = time.Second
 	// sampleInterval is the least distance between retained samples.
 	sampleInterval = 200 * time.Millisecond
+	// maxLag is the age of an unapplied read index at which a replica asks for backpressure.
+	maxLag = time.Second
 )
 
 // readIndexSample states that every write acknowledged before requestedAt is below end.
 type readIndexSample struct {
 	requestedAt time.Duration
 	end         uint64
+	receivedAt  time.Duration
 }
 
 // ReadIndex returns a sequence that is above every write acknowledged before the call. Concurrent
@@ -42,6 +46,15 @@ func (c *Client) IsFresh(log uint32, appliedEnd uint64) bool {
 		}
 	}
 	return false
+}
+
+// IsLagging reports whether a replica that has applied the log up to appliedEnd has not applied a read
+// index that arrived at least a second ago. It is false while no read index arrives. It does not block.
+func (c *Client) IsLagging(log uint32, appliedEnd uint64) bool {
+	now := c.config.Clock()
+	return slices.ContainsFunc(*c.getLog(log).readIndexSamples.Load(), func(sample readIndexSample) bool {
+		return sample.end > appliedEnd && now-sample.receivedAt >= maxLag && now-sample.requestedAt < MaxStaleness
+	})
 }
 
 func (l *logClient) fetchReadIndex() (uint64, error) {
@@ -80,7 +93,7 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 		return 0, fmt.Errorf("get the read index of log %d: %w", l.bucket.log, err)
 	}
 	route.unresponsive.Store(result.fromBucket)
-	l.recordSample(readIndexSample{requestedAt, result.end})
+	l.recordSample(readIndexSample{requestedAt, result.end, l.config.Clock()})
 	l.feed.announceEnd(result.end)
 	return result.end, nil
 }

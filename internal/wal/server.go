@@ -71,7 +71,7 @@ type ServerConfig struct {
 	// Connect returns the shared connection to a node, without blocking.
 	Connect func(address string) (grpc.ClientConnInterface, error)
 	// IsAssignmentFresh reports whether the coordinator would have delivered a changed assignment.
-	// A fenced owner acquires its log again only then.
+	// Only then does a fenced owner acquire its log again, or replica lag cause backpressure.
 	IsAssignmentFresh func() bool
 	// NotifyChange, if set, is called when a report should be sent at once. It must not block.
 	NotifyChange func()
@@ -104,7 +104,8 @@ type ownership struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   chan struct{}
-	shards atomic.Pointer[[]*seguepb.ShardLogState]
+	// assignment is the latest one.
+	assignment atomic.Pointer[seguepb.LogAssignment]
 	// term is nil between terms.
 	term atomic.Pointer[term]
 	// lastEnd is the end of the last term, valid after done is closed.
@@ -152,12 +153,12 @@ func (s *Server) SetAssignments(assignments []*seguepb.LogAssignment) {
 		case current == nil || current.ctx.Err() != nil:
 			next := &ownership{done: make(chan struct{})}
 			next.ctx, next.cancel = context.WithCancel(s.ctx)
-			next.shards.Store(&assignment.Shards)
+			next.assignment.Store(assignment)
 			next.term.Store(newTerm(s, assignment.GetLog(), next))
 			s.ownerships[assignment.GetLog()] = next
 			go s.runOwnership(assignment.GetLog(), next, current)
 		default:
-			current.shards.Store(&assignment.Shards)
+			current.assignment.Store(assignment)
 			if term := current.term.Load(); term != nil {
 				term.pruneMemory()
 			}

@@ -79,6 +79,9 @@ func (t *term) writeFence() (fence validatedFence, err error) {
 // waitForPredecessor gives the node that the ownership key names time to release the log. It
 // returns a lower bound of the log's end, or 0. Safety does not depend on it.
 func (t *term) waitForPredecessor() uint64 {
+	if t.owned.assignment.Load().GetPreviousOwnerDown() {
+		return 0
+	}
 	ctx, cancel := context.WithTimeout(t.ctx, releaseWaitTimeout)
 	defer cancel()
 	value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log))

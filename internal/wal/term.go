@@ -186,7 +186,7 @@ func (t *term) pruneMemory() {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	firstUnflushed := t.usage.pruneFlushed(*t.owned.shards.Load(), t.server.directory.hasCollection)
+	firstUnflushed := t.usage.pruneFlushed(t.owned.assignment.Load().GetShards(), t.server.directory.hasCollection)
 	t.tail.evictFlushed(firstUnflushed, t.config.Clock())
 }
 
@@ -198,7 +198,7 @@ func (t *term) collectReport() *seguepb.LogReport {
 		FirstKnownSequence: t.usage.firstKnown, PutLatenciesUs: t.putLatencies, Backpressure: t.refusedForUnflushed,
 	}
 	t.putLatencies, t.refusedForUnflushed = nil, false
-	for _, shard := range *t.owned.shards.Load() {
+	for _, shard := range t.owned.assignment.Load().GetShards() {
 		report.Shards = append(report.Shards, t.usage.measureShard(shard))
 	}
 	return report

@@ -38,7 +38,9 @@ func (s *shardState) setRecords(collection *seguepb.CollectionRecord, manifest *
 	if manifest == s.manifest && collection == s.assignment.GetCollection() {
 		return
 	}
-	if manifest != s.manifest {
+	sent := s.assignment.GetManifest()
+	if manifest != s.manifest || sent == nil {
+		sent = &seguepb.Manifest{Header: manifest.GetHeader(), Contents: manifest.GetContents(), Sealed: manifest.GetSealed()}
 		s.manifest, s.sizeBytes, s.versions = manifest, 0, placement.VersionSet{}
 		s.versions.AddContents(manifest.GetContents())
 		for _, segment := range manifest.GetContents().GetSegments() {
@@ -49,11 +51,7 @@ func (s *shardState) setRecords(collection *seguepb.CollectionRecord, manifest *
 			}
 		}
 	}
-	s.assignment = &seguepb.ReplicaAssignment{
-		Collection: collection,
-		ShardId:    s.key.ShardID,
-		Manifest:   &seguepb.Manifest{Header: manifest.GetHeader(), Contents: manifest.GetContents(), Sealed: manifest.GetSealed()},
-	}
+	s.assignment = &seguepb.ReplicaAssignment{Collection: collection, ShardId: s.key.ShardID, Manifest: sent}
 }
 
 func getRangeWidth(hashRange *seguepb.HashRange) uint64 {

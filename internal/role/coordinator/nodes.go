@@ -115,7 +115,7 @@ func (s *scheduler) openSession(registration *seguepb.NodeRegistration) *session
 		s.addNodeLocked(node)
 	}
 	node.session = &session{nodeID: id, directives: make(chan *seguepb.NodeDirective, 1), replaced: make(chan struct{})}
-	node.adopted = false
+	node.adopted, s.sessionTime = false, time.Now()
 	return node.session
 }
 
@@ -199,7 +199,8 @@ func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
 	}
 }
 
-// indexReplicasLocked replaces the node's replica reports, and returns whether the serving set changed.
+// indexReplicasLocked replaces the node's replica reports, and returns whether a replica has started
+// or stopped serving or lagging.
 func (s *scheduler) indexReplicasLocked(node *nodeState, reports []*seguepb.ReplicaReport) bool {
 	if len(reports) == 0 && len(node.replicas) == 0 {
 		return false
@@ -208,12 +209,14 @@ func (s *scheduler) indexReplicasLocked(node *nodeState, reports []*seguepb.Repl
 	replicas := make(map[placement.ShardKey]*seguepb.ReplicaReport, len(reports))
 	serving := make(map[placement.ShardKey]bool, len(reports))
 	failedSince := map[placement.ShardKey]time.Time{}
+	lagChanged := false
 	for _, report := range reports {
 		key := placement.ShardKey{CollectionID: report.GetCollectionId(), ShardID: report.GetShardId()}
 		if node.replicas[key] == nil && replicas[key] == nil {
 			s.reporters[key] = append(s.reporters[key], id)
 		}
 		replicas[key] = report
+		lagChanged = lagChanged || report.GetLagging() != node.replicas[key].GetLagging()
 		if report.GetServing() {
 			serving[key] = true
 		} else if report.GetError() != "" {
@@ -230,7 +233,7 @@ func (s *scheduler) indexReplicasLocked(node *nodeState, reports []*seguepb.Repl
 			delete(s.reporters, key)
 		}
 	}
-	changed := !maps.Equal(serving, node.serving)
+	changed := lagChanged || !maps.Equal(serving, node.serving)
 	node.replicas, node.serving, node.failedSince = replicas, serving, failedSince
 	return changed
 }

@@ -21,6 +21,8 @@ const (
 	minPassInterval  = 2 * time.Millisecond
 	// maxSettlingPeriod is how long a new leader waits for reports before its first decision.
 	maxSettlingPeriod = 1500 * time.Millisecond
+	// A leader that has its predecessor's assignment stops waiting when no node has connected for this long.
+	settlingQuietPeriod = 400 * time.Millisecond
 	// rebalanceDelay is how long the set of nodes must be stable before replicas or logs move for balance.
 	rebalanceDelay = 3 * time.Second
 	// logActivationTimeout is how long an owner may take to activate a log before another node gets it.
@@ -33,6 +35,8 @@ type logState struct {
 	shards  []*seguepb.ShardLogState
 	// activeTime is when the log was last assigned or seen active.
 	activeTime time.Time
+	// previousOwnerDown is set if the log was last taken from a node that was not live.
+	previousOwnerDown bool
 	// assignment goes to every node, and ownerAssignment, which adds the shards, to the owner.
 	assignment, ownerAssignment *seguepb.LogAssignment
 }
@@ -87,7 +91,7 @@ type scheduler struct {
 	persistence
 
 	queryDisruptionTime, logDisruptionTime      time.Time
-	livenessCheckTime, resumeTime               time.Time
+	livenessCheckTime, resumeTime, sessionTime  time.Time
 	firstDrainRequestTime, lastDrainRequestTime time.Time
 }
 
@@ -142,7 +146,10 @@ func (s *scheduler) setBucketReachable(reachable bool) {
 func (s *scheduler) setListingFailed(failed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.listingFailed = failed
+	if s.listingFailed != failed {
+		s.listingFailed = failed
+		s.requestPass()
+	}
 }
 
 func (s *scheduler) isEtcdDownLocked() bool { return s.listingFailed || s.storeFailed }
@@ -205,7 +212,7 @@ func (s *scheduler) runPass() bool {
 	previous := s.replicas
 	s.replicas = placement.PlanReplicas(nodes, shards, previous, s.bucketReachable && now.Sub(s.queryDisruptionTime) > rebalanceDelay)
 	s.releaseReplicasLocked(previous, slices.Concat(states, releasedParents), now)
-	s.assignLogsLocked(nodes, now)
+	s.assignLogsLocked(nodes, states, now)
 	s.updateAssignmentLocked(states)
 
 	s.updateRoutingLocked()
@@ -225,6 +232,10 @@ func (s *scheduler) isSettledLocked(now time.Time) bool {
 	// Without a stored assignment, etcd may have been wiped, and nodes may serve that are not registered yet.
 	if !s.restored {
 		return false
+	}
+	// A log owner may have failed together with the leader, and its logs accept no write until the first pass.
+	if !s.sessionTime.IsZero() && now.Sub(s.sessionTime) >= settlingQuietPeriod {
+		return true
 	}
 	for id, registration := range s.registrations {
 		// The previous leader may have crashed, and no decision waits for a coordinator.
@@ -302,7 +313,7 @@ func (s *scheduler) listLogOwnersLocked() []string {
 	return ownerIDs
 }
 
-func (s *scheduler) assignLogsLocked(nodes []placement.Node, now time.Time) {
+func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardState, now time.Time) {
 	// A takeover needs both the bucket and etcd. Without them it would only stop an owner that may still work.
 	canTakeOver := s.bucketReachable && !s.isEtcdDownLocked()
 	for log := range s.logs {
@@ -315,15 +326,19 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, now time.Time) {
 		}
 	}
 	rebalance := canTakeOver && now.Sub(s.logDisruptionTime) > rebalanceDelay && s.areLogsActiveLocked()
+	laggingLogs := s.findLaggingLogsLocked(shards)
 	for log, ownerID := range placement.PlanLogs(nodes, s.listLogOwnersLocked(), rebalance) {
 		state := &s.logs[log]
-		if owner := s.nodes[state.ownerID]; !canTakeOver && owner != nil && owner.session != nil && !owner.drain.granted {
+		previous := s.nodes[state.ownerID]
+		// A broken stream does not show that the owner has stopped, and no successor could acknowledge a write.
+		if !canTakeOver && previous != nil && !previous.drain.granted {
 			ownerID = state.ownerID
 		}
 		// Without a successor the previous owner stays: it may be cut off from the coordinator alone.
 		if ownerID != "" && ownerID != state.ownerID {
 			s.logger.Info("assigning log", "log", log, "owner_id", ownerID, "previous_owner_id", state.ownerID)
 			state.ownerID, state.activeTime = ownerID, now
+			state.previousOwnerDown = previous != nil && !previous.live
 		}
 		address := state.assignment.GetOwnerAddress()
 		if owner := s.nodes[state.ownerID]; owner != nil && owner.registration.GetAddress() != "" {
@@ -333,10 +348,35 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, now time.Time) {
 			state.assignment = &seguepb.LogAssignment{Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address}
 			state.ownerAssignment = nil
 		}
-		if state.ownerAssignment == nil {
-			state.ownerAssignment = &seguepb.LogAssignment{Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address, Shards: state.shards}
+		if lagging := laggingLogs[uint32(log)]; state.ownerAssignment == nil || state.ownerAssignment.GetReplicasLagging() != lagging {
+			state.ownerAssignment = &seguepb.LogAssignment{
+				Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address, Shards: state.shards,
+				ReplicasLagging: lagging, PreviousOwnerDown: state.previousOwnerDown,
+			}
 		}
 	}
+}
+
+// findLaggingLogsLocked returns the logs with a shard whose reads are about to fail as stale: a replica
+// lags, and no other one serves without lag. One slow or paused replica therefore delays no write.
+func (s *scheduler) findLaggingLogsLocked(shards []*shardState) map[uint32]bool {
+	laggingLogs := map[uint32]bool{}
+	for _, shard := range shards {
+		hasLagging, hasCurrent := false, false
+		for _, id := range s.replicas[shard.key] {
+			if node := s.nodes[id]; node != nil && node.live {
+				report := node.replicas[shard.key]
+				hasLagging = hasLagging || report.GetLagging()
+				if hasCurrent = report.GetServing() && !report.GetLagging(); hasCurrent {
+					break
+				}
+			}
+		}
+		if hasLagging && !hasCurrent {
+			laggingLogs[shard.shard.GetLog()] = true
+		}
+	}
+	return laggingLogs
 }
 
 // waitUntil returns when a pass that began after the call leaves conditionLocked true, or when ctx ends.

@@ -164,7 +164,7 @@ func TestNewLeaderKeepsTheAssignment(t *testing.T) {
 	}
 }
 
-func TestOutageSuspendsPermitsButNotFailover(t *testing.T) {
+func TestOutageSuspendsPermitsAndLogMoves(t *testing.T) {
 	for name, blocker := range map[string]string{"etcd": "etcd is unavailable", "bucket": "the bucket is unavailable"} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, Config{}, func(c *testCluster) {
@@ -186,10 +186,13 @@ func TestOutageSuspendsPermitsButNotFailover(t *testing.T) {
 				c.stopNode("log-0")
 				c.requireRoutableFor(50 * time.Second)
 				require.Equal(c, holders, c.listHolders())
-				require.NotContains(c, c.listLogOwners(), "log-0")
+				// Only etcd can show that the owner is gone, and not cut off from the coordinator alone.
+				require.Equal(c, name == "etcd", slices.Contains(c.listLogOwners(), "log-0"))
 				require.Equal(c, blocker, c.getDirective("query-0").GetDrainBlocker())
 				require.False(c, c.getDirective("query-0").GetDrainPermitted())
 				setOutage(false)
+				time.Sleep(1200 * time.Millisecond)
+				require.NotContains(c, c.listLogOwners(), "log-0")
 				c.waitUntil("query-0 may stop", func() bool { return c.getDirective("query-0").GetDrainPermitted() })
 			})
 		})
@@ -313,5 +316,42 @@ func TestRegistrationCountsForPlacementOnlyAfterItsGateCheck(t *testing.T) {
 		host.applyReport(unchecked, &seguepb.NodeReport{Registration: newRegistration("query-1", 1, node.CapabilityQuery), Ready: true})
 		time.Sleep(time.Second)
 		require.Len(c, host.ListReplicas(key.CollectionID, key.ShardID), 2)
+	})
+}
+
+func TestNewLeaderMovesTheLogsOfAnOwnerThatFailedWithItsPredecessor(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		time.Sleep(time.Second)
+		c.runLocked(func() { c.extraRegistrations = append(c.extraRegistrations, c.nodes["log-0"].registration) })
+		c.stopNode(c.getLeader().registration.GetId())
+		c.stopNode("log-0")
+		time.Sleep(settlingQuietPeriod + 250*time.Millisecond)
+		require.NotContains(c, c.listLogOwners(), "log-0")
+		require.True(c, slices.ContainsFunc(c.getDirective("log-1").GetLogs(), (*seguepb.LogAssignment).GetPreviousOwnerDown))
+	})
+}
+
+func TestWritesAreRefusedOnlyWhileEveryReplicaOfAShardLags(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		c.createCollection("items", 1)
+		countLaggingLogs := func(laggingIDs ...string) (count int) {
+			c.runLocked(func() {
+				for id, member := range c.nodes {
+					member.lagging = slices.Contains(laggingIDs, id)
+				}
+			})
+			time.Sleep(300 * time.Millisecond)
+			for _, log := range slices.Concat(c.getDirective("log-0").GetLogs(), c.getDirective("log-1").GetLogs()) {
+				if log.GetReplicasLagging() {
+					count++
+				}
+			}
+			return count
+		}
+		require.Zero(c, countLaggingLogs("query-0"))
+		require.Equal(c, 1, countLaggingLogs("query-0", "query-1"))
+		require.Zero(c, countLaggingLogs("query-1"))
 	})
 }

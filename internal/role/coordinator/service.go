@@ -31,11 +31,15 @@ func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
 	// Receiving has its own goroutine, so that a blocked Send does not make the node look silent.
 	received := make(chan error, 1)
 	go func() { received <- t.receiveReports(stream, session, first) }()
+	var previous *seguepb.NodeDirective
 	for {
 		select {
 		case directive := <-session.directives:
-			if err := stream.Send(directive); err != nil {
+			if err := stream.Send(node.EncodeDirective(previous, directive)); err != nil {
 				return err
+			}
+			if first.GetAcceptsDeltas() {
+				previous = directive
 			}
 		case err := <-received:
 			if errors.Is(err, io.EOF) {
@@ -52,7 +56,10 @@ func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
 
 // receiveReports returns when the stream ends.
 func (t *term) receiveReports(stream seguepb.Coordinator_SyncServer, session *session, report *seguepb.NodeReport) (err error) {
+	var previous *seguepb.NodeReport
 	for ; err == nil; report, err = stream.Recv() {
+		node.DecodeReport(previous, report)
+		previous = report
 		t.scheduler.applyReport(session, report)
 		t.maintainer.ObserveReport(report)
 		if report.GetWriteGeneration() > t.keeper.GetCluster().GetGate().GetGeneration() {

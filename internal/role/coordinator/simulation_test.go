@@ -154,6 +154,8 @@ type testNode struct {
 	drainRequested bool
 	// paused stops the node's reports and its handling of directives.
 	paused bool
+	// lagging marks each replica in the reports.
+	lagging bool
 }
 
 func newRegistration(id string, generation format.Generation, capabilities ...string) *seguepb.NodeRegistration {
@@ -404,7 +406,9 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(),
 	}
 	for key := range s.node.loadTimes {
-		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{CollectionId: key.CollectionID, ShardId: key.ShardID, Serving: s.node.isServing(key)})
+		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{
+			CollectionId: key.CollectionID, ShardId: key.ShardID, Serving: s.node.isServing(key), Lagging: s.node.lagging,
+		})
 	}
 	for _, log := range s.node.directive.GetLogs() {
 		if log.GetOwnerId() == s.node.registration.GetId() {

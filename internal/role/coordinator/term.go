@@ -173,7 +173,10 @@ func (t *term) pollRegistrations() {
 			// etcd may have come back empty.
 			node.Notify(t.scheduler.assignmentChanged)
 		}
-		failed = err != nil
+		if failed = err != nil; failed {
+			// Logs wait for the end of the outage.
+			node.Notify(t.sessionChanges)
+		}
 		t.scheduler.setListingFailed(failed)
 		sleepContext(t.ctx, minRegistrationPollInterval)
 	}

@@ -13,7 +13,7 @@ import (
 // adminForwarder passes operator calls to the leading coordinator, and its status codes back unchanged.
 type adminForwarder struct {
 	seguepb.UnimplementedAdminServer
-	connect func() (*grpc.ClientConn, error)
+	connect func() (grpc.ClientConnInterface, error)
 }
 
 func forwardCall[Request, Response any](

@@ -17,7 +17,7 @@ const leaderRetryDelay = 50 * time.Millisecond
 
 // leaderClient sends catalog calls to the leading coordinator.
 type leaderClient struct {
-	connect      func() (*grpc.ClientConn, error)
+	connect      func() (grpc.ClientConnInterface, error)
 	retryTimeout time.Duration
 }
 

@@ -44,7 +44,7 @@ func TestCatalogCallsRetryUntilThereIsALeaderAndAdminCallsKeepTheirStatus(t *tes
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 	defer peers.Close()
-	connect := func() (*grpc.ClientConn, error) { return peers.GetConnection(listener.Addr().String()) }
+	connect := func() (grpc.ClientConnInterface, error) { return peers.GetConnection(listener.Addr().String()) }
 
 	client := &leaderClient{connect: connect, retryTimeout: testTimeout}
 	assert.ErrorIs(t, client.DropCollection(t.Context(), "products"), milvusapi.ErrCollectionNotFound)

@@ -43,6 +43,8 @@ type replica struct {
 	targetChanges chan struct{}
 	// caughtUp is set once the replica has applied a read index requested after its first load.
 	caughtUp atomic.Bool
+	// reportedLagging is the value in the latest report.
+	reportedLagging atomic.Bool
 	// loadError and followError are the failures of the latest attempts, or nil.
 	loadError, followError atomic.Pointer[error]
 	pinnedRevision         atomic.Uint64
@@ -187,6 +189,9 @@ func (r *replica) followLog(ctx context.Context) error {
 			if err == nil && r.followError.Load() != nil {
 				r.followError.Store(nil)
 			}
+			if r.isLagging() != r.reportedLagging.Load() {
+				r.env.NotifyChange()
+			}
 			return err
 		})
 		trimmed, isTrimmed := errors.AsType[*wal.TrimmedError](err)
@@ -239,6 +244,11 @@ func (r *replica) catchUp(ctx context.Context) error {
 
 func (r *replica) isFresh() bool { return r.env.Log.IsFresh(r.selector.Log, r.shard.GetEndSequence()) }
 
+// isLagging is false for a replica that is loading or has failed, since refusing writes would not help it.
+func (r *replica) isLagging() bool {
+	return r.canAnswer() && r.followError.Load() == nil && r.env.Log.IsLagging(r.selector.Log, r.shard.GetEndSequence())
+}
+
 // canAnswer is false until the replica has caught up, and while it has met an unreadable object.
 func (r *replica) canAnswer() bool {
 	return r.caughtUp.Load() && !isUnreadable(r.loadError.Load()) && !isUnreadable(r.followError.Load())
@@ -253,7 +263,8 @@ func (r *replica) buildReport() *seguepb.ReplicaReport {
 		CollectionId: r.selector.CollectionID, Serving: r.canAnswer() && r.isFresh(), PinnedRevision: r.pinnedRevision.Load(),
 	}
 	r.shard.FillReport(report)
-	report.ShardId = r.shardID
+	report.ShardId, report.Lagging = r.shardID, r.isLagging()
+	r.reportedLagging.Store(report.Lagging)
 	for _, err := range []*error{r.followError.Load(), r.loadError.Load()} {
 		if err != nil {
 			report.Error = (*err).Error()

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	const collectionCount, shardCount = 4, 3
+	var assignments [collectionCount][shardCount]*seguepb.ReplicaAssignment
+	var routes [collectionCount]*seguepb.CollectionRoute
+	var sent, received *seguepb.NodeDirective
+	wholeBytes, deltaBytes := 0, 0
+	for step := range uint64(500) {
+		next := &seguepb.NodeDirective{Epoch: 1, Revision: step, DrainBlocker: "blocker", Routing: &seguepb.Routing{DirectoryRevision: step}}
+		for collection, route := range routes {
+			if route == nil || random.IntN(20) == 0 {
+				record := &seguepb.CollectionRecord{Id: uint64(collection + 1), CreatedUnixMs: int64(step), Attributes: map[string][]byte{"padding": make([]byte, 200)}}
+				route = &seguepb.CollectionRoute{Name: fmt.Sprint(step), Collection: record, Shards: []*seguepb.ShardRoute{{}, {}, {}}}
+			} else if random.IntN(4) == 0 {
+				route = &seguepb.CollectionRoute{Name: route.Name, Collection: route.Collection, Shards: append([]*seguepb.ShardRoute(nil), route.Shards...)}
+				route.Shards[random.IntN(shardCount)] = &seguepb.ShardRoute{Addresses: []string{fmt.Sprint(step)}}
+			}
+			if routes[collection] = route; random.IntN(30) == 0 {
+				continue
+			}
+			next.Routing.Collections = append(next.Routing.Collections, route)
+			for shard, assignment := range assignments[collection] {
+				manifest := assignment.GetManifest()
+				if manifest == nil || random.IntN(10) == 0 {
+					manifest = &seguepb.Manifest{Contents: &seguepb.ShardContents{FlushSequence: step}}
+				}
+				assignments[collection][shard] = &seguepb.ReplicaAssignment{Collection: route.Collection, ShardId: uint32(shard), Manifest: manifest}
+				next.Replicas = append(next.Replicas, assignments[collection][shard])
+			}
+		}
+		if random.IntN(5) == 0 {
+			next.Routing = sent.GetRouting()
+		}
+		delta := proto.CloneOf(EncodeDirective(sent, next))
+		wholeBytes, deltaBytes = wholeBytes+proto.Size(next), deltaBytes+proto.Size(delta)
+		require.NoError(t, DecodeDirective(received, delta))
+		require.True(t, proto.Equal(next, delta), "step %d", step)
+		sent, received = next, delta
+	}
+	require.Less(t, deltaBytes, wholeBytes/4)
+}
+
+// A field that EncodeDirective does not copy would reach a node only in a stream's first directive.
+func TestDeltaEncodingCoversEveryField(t *testing.T) {
+	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
+		&seguepb.NodeDirective{}: 9, &seguepb.ReplicaAssignment{}: 4, &seguepb.Routing{}: 3, &seguepb.CollectionRoute{}: 5,
+	} {
+		require.Equal(t, expectedCount, message.ProtoReflect().Descriptor().Fields().Len(), "%T has a field that delta.go does not handle", message)
+	}
+}
+
+func TestDeltaWithoutItsBaseIsRefused(t *testing.T) {
+	require.Error(t, DecodeDirective(nil, &seguepb.NodeDirective{Replicas: []*seguepb.ReplicaAssignment{{BaseCollectionId: 1}}}))
+	require.Error(t, DecodeDirective(nil, &seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*seguepb.CollectionRoute{{BaseCollectionId: 1}}}}))
+}
+
+func TestDeadRowCountsAreSentAfterAnIntervalOrWithANewManifest(t *testing.T) {
+	var encoder reportEncoder
+	var previous *seguepb.NodeReport
+	startTime := time.Now()
+	for _, step := range []struct {
+		elapsed                        time.Duration
+		revision, count, expectedCount uint64
+	}{{0, 1, 1, 1}, {time.Second, 1, 2, 1}, {2 * time.Second, 2, 3, 3}, {3 * time.Second, 2, 4, 3}, {8 * time.Second, 2, 4, 4}, {time.Minute, 2, 4, 4}} {
+		report := &seguepb.NodeReport{Replicas: []*seguepb.ReplicaReport{{ServingRevision: step.revision, DeadRowCounts: map[string]uint64{"a": step.count}}}}
+		encoder.encodeReport(report, startTime.Add(step.elapsed))
+		DecodeReport(previous, report)
+		require.Equal(t, step.expectedCount, report.Replicas[0].DeadRowCounts["a"], step.elapsed)
+		previous = report
+	}
+}
