@@ -33,6 +33,7 @@ func (f latencyFlag) Set(value string) error {
 // addConditionFlags binds the store's controls. Their defaults are the values in conditions.
 func addConditionFlags(flags *pflag.FlagSet, conditions *emulator.Conditions) {
 	flags.Float64Var(&conditions.MiBPerSecond, "mib-per-second", conditions.MiBPerSecond, "the store's bandwidth, shared by all clients; 0 is unlimited")
+	flags.Float64Var(&conditions.ConnectionMiBPerSecond, "connection-mib-per-second", conditions.ConnectionMiBPerSecond, "bandwidth of each connection; 0 is unlimited")
 	flags.Var(latencyFlag{conditions}, "latency-ms", "the store's first-byte latency")
 	flags.Float64Var(&conditions.ErrorFraction, "error-fraction", conditions.ErrorFraction, "fraction of the store's requests that get status 503")
 	flags.Float64Var(&conditions.LostResponseFraction, "lost-response-fraction", conditions.LostResponseFraction, "fraction of the store's requests that are applied without a response")

@@ -13,6 +13,8 @@ import (
 type Conditions struct {
 	// MiBPerSecond is shared by all clients and both directions; 0 is unlimited.
 	MiBPerSecond float64 `json:"mib_per_second"`
+	// ConnectionMiBPerSecond limits each request; 0 is unlimited. S3 gives about 90.
+	ConnectionMiBPerSecond float64 `json:"connection_mib_per_second"`
 	// The first byte of a response is delayed by a log-normal time with these percentiles.
 	LatencyP50Milliseconds float64 `json:"latency_p50_ms"`
 	LatencyP99Milliseconds float64 `json:"latency_p99_ms"`
@@ -34,6 +36,8 @@ func (c Conditions) Validate() error {
 	switch {
 	case !(c.MiBPerSecond >= 0):
 		return fmt.Errorf("mib_per_second is %g, expected at least 0", c.MiBPerSecond)
+	case !(c.ConnectionMiBPerSecond >= 0):
+		return fmt.Errorf("connection_mib_per_second is %g, expected at least 0", c.ConnectionMiBPerSecond)
 	case !(c.LatencyP50Milliseconds >= 0 && c.LatencyP99Milliseconds >= c.LatencyP50Milliseconds):
 		return fmt.Errorf("latency p50 is %g ms and p99 is %g ms, expected 0 <= p50 <= p99", c.LatencyP50Milliseconds, c.LatencyP99Milliseconds)
 	case c.LatencyP50Milliseconds == 0 && c.LatencyP99Milliseconds > 0:

@@ -12,14 +12,15 @@ const (
 	maxQuantumBytes = 1 << 20
 	minQuantumBytes = 16 << 10
 	// linkBurst is the idle time that the link credits, so that late wake-ups do not lower its rate.
-	linkBurst = 10 * time.Millisecond
+	linkBurst       = 10 * time.Millisecond
+	connectionBurst = 2 * time.Millisecond
 )
 
 // link is a first-in, first-out queue in front of a fixed bandwidth. A transfer has one quantum in the
 // queue at a time, so a small request waits for one quantum of every concurrent large transfer.
 type link struct {
-	bytesPerSecond           atomic.Int64
-	receivedBytes, sentBytes atomic.Uint64
+	bytesPerSecond, connectionBytesPerSecond atomic.Int64
+	receivedBytes, sentBytes                 atomic.Uint64
 
 	mutex sync.Mutex
 	// idleAt is when the queue becomes empty.
@@ -76,6 +77,8 @@ type linkConnection struct {
 	link *link
 	// unchargedBytes were transferred but have not passed the link; negative if charged in advance.
 	unchargedBytes int64
+	// idleAt is when the charged bytes have passed the connection's own limit.
+	idleAt time.Time
 }
 
 func (c *linkConnection) addTraffic(byteCount int) {
@@ -87,8 +90,17 @@ func (c *linkConnection) addTraffic(byteCount int) {
 // charge queues the uncharged bytes and the first quantum of a response of responseBytes.
 func (c *linkConnection) charge(responseBytes int64) {
 	advance := min(responseBytes, c.link.getQuantum())
-	c.link.transfer(max(c.unchargedBytes+advance, 0))
+	byteCount, startTime := max(c.unchargedBytes+advance, 0), time.Now()
+	c.link.transfer(byteCount)
 	c.unchargedBytes = -advance
+	if rate := c.link.connectionBytesPerSecond.Load(); rate > 0 {
+		// The credit covers the time that the bytes took to arrive, and late wake-ups.
+		if earliest := startTime.Add(-connectionBurst); c.idleAt.Before(earliest) {
+			c.idleAt = earliest
+		}
+		c.idleAt = c.idleAt.Add(time.Duration(float64(byteCount) / float64(rate) * float64(time.Second)))
+		time.Sleep(time.Until(c.idleAt))
+	}
 }
 
 func (c *linkConnection) Read(buffer []byte) (int, error) {

@@ -94,6 +94,7 @@ func (s *store) setConditions(conditions Conditions) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.status.Conditions = conditions
+	s.link.connectionBytesPerSecond.Store(int64(conditions.ConnectionMiBPerSecond * (1 << 20)))
 	s.link.setRate(int64(conditions.MiBPerSecond * (1 << 20)))
 	return nil
 }
