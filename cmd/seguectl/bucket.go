@@ -56,7 +56,7 @@ func describeFileOrKey(ctx context.Context, connection *connectionFlags, name st
 		}
 		return inspect.DescribeObject(codecs, data)
 	}
-	store, err := connection.openStore()
+	store, err := connection.openStore(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("not a local file, and %w", err)
 	}
@@ -68,7 +68,7 @@ func newCheckCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "check", Short: "Verify every checksum in the bucket, and list missing and unreferenced files", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			store, err := connection.openStore()
+			store, err := connection.openStore(command.Context())
 			if err != nil {
 				return err
 			}

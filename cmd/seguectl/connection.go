@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/security"
 )
@@ -132,7 +133,7 @@ func (f *connectionFlags) runWithClient(action clientAction) func(*cobra.Command
 	}
 }
 
-func (f *connectionFlags) openStore() (objstore.Store, error) {
+func (f *connectionFlags) openStore(ctx context.Context) (objstore.Store, error) {
 	file, err := f.readClusterFile()
 	if err != nil {
 		return nil, err
@@ -154,5 +155,13 @@ func (f *connectionFlags) openStore() (objstore.Store, error) {
 	if config.TLS, err = authorities.LoadClientConfig(); err != nil {
 		return nil, err
 	}
-	return objstore.NewS3(config)
+	store, err := objstore.NewS3(config)
+	if err != nil {
+		return nil, err
+	}
+	// Later requests are retried without a limit, so an unreachable store must be reported here.
+	if _, err := store.List(ctx, catalog.ClusterKey, "", 1); err != nil {
+		return nil, fmt.Errorf("bucket %s: %w", config.Bucket, err)
+	}
+	return store, nil
 }

@@ -57,6 +57,9 @@ func computeRecall(ctx context.Context, m *model, samples []*recallSample) {
 		})
 	}
 	workers.Wait()
+	if ctx.Err() != nil {
+		return // An incomplete search would overstate the recall.
+	}
 	for i, sample := range samples {
 		var nearest []float32
 		for _, result := range results {

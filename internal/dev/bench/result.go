@@ -209,11 +209,11 @@ func (r *Result) evaluate(runErr error) {
 	for _, name := range slices.Sorted(maps.Keys(r.Scenario.Limits)) {
 		value, found := figures[name].(float64)
 		limit := r.Scenario.Limits[name]
-		r.Targets = append(r.Targets, TargetResult{name, value, limit, found && value <= limit})
+		r.Targets = append(r.Targets, TargetResult{name, value, limit, found && value <= limit && runErr == nil})
 	}
 	if r.Scenario.RequireFlat {
 		limit := max(1.25*r.BaselineP99Milliseconds, r.BaselineP99Milliseconds+2)
-		met := r.WorstWindowP99Milliseconds <= limit && limit < InfiniteMilliseconds
+		met := r.WorstWindowP99Milliseconds <= limit && limit < InfiniteMilliseconds && runErr == nil
 		r.Targets = append(r.Targets, TargetResult{"worst_window_p99_ms (flat)", r.WorstWindowP99Milliseconds, limit, met})
 	}
 }
