@@ -33,6 +33,13 @@ Generation 2 must need 40% of generation 1's 536 bytes per row at 128 dimensions
 
 We use 1.9 and 192. Below 1.9, the lost recall would have to be bought back with lists.
 
+## Huge pages
+
+Requesting huge pages for the index and the vectors (`MADV_COLLAPSE`; its success was not checked) took
+version 2 from 89-101 µs to 85-92 µs, and version 1 from 91-102 µs to 86-108 µs, in 3 alternated runs on 1M
+rows. The ranges overlap, so it is not enabled. In a profile on a loaded machine, stalled prefetches take 31%
+of a version 2 search, and 47% of a version 1 search of one sixth of 10M rows.
+
 ## Not built
 
 Spilled assignment, two-level ranking, and NEON kernels. The prototype study found no gain from spilling at
