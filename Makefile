@@ -5,7 +5,7 @@ ARCHIVE := segue-$(PLATFORM)
 VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
 
-.PHONY: help build demo test test-race test-clients lint generate install dist clean
+.PHONY: help fixtures test-cross-version build demo test test-race test-clients lint generate install dist clean
 
 help: ## List the targets.
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-20s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
@@ -25,6 +25,16 @@ test-race: ## Run the unit and property tests under the race detector (needs a C
 test-clients: build $(VENV)/installed ## Test with the unmodified Milvus clients (needs Python 3.10 or later).
 	$(VENV)/bin/pytest -q test/clients/python
 
+test-cross-version: ## Upgrade a loaded cluster from the servers of FROM=<commit> (needs git).
+	@test -n "$(FROM)" || { echo "usage: make test-cross-version FROM=<commit>" >&2; exit 2; }
+	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && \
+	git archive -o "$$directory/source.tar" "$(FROM)" && tar -xf "$$directory/source.tar" -C "$$directory" && \
+	CGO_ENABLED=0 go -C "$$directory" build -trimpath -o bin/ ./cmd/segue ./cmd/segue-gen1 && \
+	SEGUE_PREVIOUS_BIN_DIRECTORY="$$directory/bin" go test -count=1 -v -run PreviousRelease ./test/cluster
+
+fixtures: ## Replace the frozen buckets and protobuf descriptors in test/fixtures.
+	SEGUE_WRITE_FIXTURES=1 go test -count=1 -run TestWriteFixtures ./test/cluster ./test/fixtures
+
 lint: $(TOOLS)/golangci-lint $(VENV)/installed ## Run golangci-lint, ruff and mypy.
 	$(TOOLS)/golangci-lint run ./...
 	$(VENV)/bin/ruff check .
@@ -42,7 +52,7 @@ dist: build ## Build a release archive in dist/.
 	rm -rf dist/$(ARCHIVE)
 	mkdir -p dist/$(ARCHIVE)/bin
 	cp $(addprefix bin/,$(BINARIES)) dist/$(ARCHIVE)/bin
-	cp -R README.md CHANGELOG.md docs dist/$(ARCHIVE)
+	cp -R README.md CHANGELOG.md docs deploy dist/$(ARCHIVE)
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 	rm -rf dist/$(ARCHIVE)
 

@@ -21,8 +21,13 @@ import (
 	"github.com/segue-db/segue/internal/node"
 )
 
-// ExitRefused is the exit status of a binary that the version gate refuses (EX_CONFIG).
-const ExitRefused = 78
+// A supervisor should not restart a node that exits with one of these statuses.
+const (
+	// ExitClusterMismatch reports an etcd or a bucket that another cluster uses (EX_NOPERM).
+	ExitClusterMismatch = 77
+	// ExitRefused reports a binary that the version gate refuses (EX_CONFIG).
+	ExitRefused = 78
+)
 
 const standaloneRole = "standalone"
 
@@ -52,8 +57,11 @@ func Main(binary Binary) {
 	root.AddCommand(newRoleCommand(binary, standaloneRole, slices.Compact(allCapabilities)))
 	if err := root.Execute(); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", binary.Name, err)
-		if errors.Is(err, gate.ErrRefused) {
+		switch {
+		case errors.Is(err, gate.ErrRefused):
 			os.Exit(ExitRefused)
+		case errors.Is(err, node.ErrClusterMismatch):
+			os.Exit(ExitClusterMismatch)
 		}
 		os.Exit(1)
 	}

@@ -10,10 +10,12 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/security"
 )
 
 const dimension = 16
@@ -44,11 +46,24 @@ func (c *collection) requireSuccess(status *commonpb.Status, err error) {
 	require.Zero(c.t, status.GetCode(), status.GetReason())
 }
 
-func (c *testCluster) createCollection(name string, shardCount int32) *collection {
-	connection, err := grpc.NewClient(c.readState().Endpoint,
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
+// dial uses TLS if any of files is set.
+func (c *testCluster) dial(address, token string, files security.TLSFiles, options ...grpc.DialOption) *grpc.ClientConn {
+	tlsConfig, err := files.LoadClientConfig()
+	require.NoError(c.t, err)
+	transport := insecure.NewCredentials()
+	if tlsConfig != nil {
+		transport = credentials.NewTLS(tlsConfig)
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		append(options, grpc.WithTransportCredentials(transport), grpc.WithNoProxy(), security.WithToken(token))...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func (c *testCluster) createCollection(name string, shardCount int32) *collection {
+	state := c.readState()
+	connection := c.dial(state.Endpoint, state.ApplicationToken, security.TLSFiles{CAFile: state.CAFile}, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	created := &collection{
 		testCluster: c, name: name, client: milvuspb.NewMilvusServiceClient(connection),
 		random: rand.New(rand.NewPCG(1, 2)), versions: map[int64]int64{},

@@ -56,7 +56,8 @@ type testCluster struct {
 	store objstore.Store
 }
 
-func startCluster(t *testing.T, config localcluster.Config) *testCluster {
+// createCluster starts no process.
+func createCluster(t *testing.T, config localcluster.Config) *testCluster {
 	basePort, release, err := localcluster.ReservePorts(maxNodeCount)
 	require.NoError(t, err)
 	t.Cleanup(release)
@@ -72,12 +73,17 @@ func startCluster(t *testing.T, config localcluster.Config) *testCluster {
 			c.printLogs()
 		}
 	})
-	require.NoError(t, cluster.Up(ctx))
 	c.admin, err = cluster.DialAdmin()
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = c.admin.Close() })
 	c.store, err = c.readState().ObjectStore.Connect()
 	require.NoError(t, err)
+	return c
+}
+
+func startCluster(t *testing.T, config localcluster.Config) *testCluster {
+	c := createCluster(t, config)
+	require.NoError(t, c.Up(c.ctx))
 	return c
 }
 

@@ -1,0 +1,41 @@
+# promtool test rules deploy/prometheus/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a standby alone is no leader
+    interval: 1m
+    input_series:
+      - {series: 'segue_coordinator_leader{instance="a"}', values: 1x5 stale}
+      - {series: 'segue_coordinator_leader{instance="b"}', values: 0x10}
+    alert_rule_test:
+      - {alertname: SegueNoLeader, eval_time: 5m, exp_alerts: []}
+      - alertname: SegueNoLeader
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No coordinator leads. Flushes, compaction and failover wait."}
+  - name: conversion alerts only when it neither advances nor is paused
+    interval: 1m
+    input_series:
+      - {series: segue_conversion_remaining_bytes, values: 1000-1x99 900x200}
+      - {series: segue_conversion_paused, values: 0x199 1x100}
+    alert_rule_test:
+      - {alertname: SegueConversionStalled, eval_time: 100m, exp_alerts: []}
+      - alertname: SegueConversionStalled
+        eval_time: 170m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Conversion is not paused, and has made no progress."}
+      - {alertname: SegueConversionStalled, eval_time: 250m, exp_alerts: []}
+  - name: failures are compared for each operation
+    interval: 1m
+    input_series:
+      - {series: 'segue_proxy_request_duration_seconds_count{operation="search"}', values: 0+10000x20}
+      - {series: 'segue_proxy_request_duration_seconds_count{operation="write"}', values: 0+100x20}
+      - {series: 'segue_proxy_request_failures_total{operation="search", reason="other"}', values: 0+5x20}
+      - {series: 'segue_proxy_request_failures_total{operation="write", reason="unavailable"}', values: 0+5x20}
+    alert_rule_test:
+      - alertname: SegueRequestsFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, operation: write}
+            exp_annotations: {summary: More than 1% of write requests fail.}
