@@ -44,6 +44,8 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(connection),
 		newConversionCommand(connection),
 		newSnapshotCommand(connection),
+		newImportCommand(connection),
+		newExportCommand(connection),
 		newInspectCommand(connection),
 		newCheckCommand(connection),
 	)

@@ -8,6 +8,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
@@ -119,6 +120,11 @@ func (c *Catalog) RaiseTrimPoint(ctx context.Context, log uint32, sequence uint6
 // costs a swap, so callers reserve large blocks.
 func (c *Catalog) AllocateIDs(ctx context.Context, count int64) (first int64, err error) {
 	counter, err := update(ctx, c, location{AutoIDKey, format.KindCounter}, func(counter *seguepb.CounterRecord) error {
+		if counter.Value == 0 {
+			// Clusters start 2^18 IDs apart for each millisecond between their first calls, so a cluster
+			// does not allocate the IDs of rows that were imported from another.
+			counter.Value = uint64(time.Now().UnixMilli()) << 18
+		}
 		counter.Value += uint64(count)
 		return nil
 	})

@@ -122,7 +122,9 @@ func TestConcurrentCallersGetDistinctEpochsAndIDs(t *testing.T) {
 	}
 	group.Wait()
 	require.ElementsMatch(t, []uint64{1, 2, 3, 4}, epochs)
-	require.ElementsMatch(t, []int64{1, 11, 21, 31}, firstIDs)
+	base := min(firstIDs[0], firstIDs[1], firstIDs[2], firstIDs[3])
+	require.ElementsMatch(t, []int64{base, base + 10, base + 20, base + 30}, firstIDs)
+	require.Greater(t, base, int64(1)<<58, "the IDs of a cluster start at a value that depends on the time")
 }
 
 func TestFutureRecordVersionIsNotCorruption(t *testing.T) {

@@ -1,12 +1,15 @@
 package dataset
 
 import (
-	"encoding/binary"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/vectorfile"
 )
 
 func TestSyntheticRowsDependOnlyOnSeedAndIndex(t *testing.T) {
@@ -44,41 +47,12 @@ func TestSyntheticLocalIntrinsicDimensionIsAbout25(t *testing.T) {
 	require.InDelta(t, 25, estimate, 4)
 }
 
-func encodeNpy(header string, body []byte) []byte {
-	data := binary.LittleEndian.AppendUint16([]byte("\x93NUMPY\x01\x00"), uint16(len(header)))
-	return append(append(data, header...), body...)
-}
-
-func TestFilesDecodeAndTruncatedFilesFail(t *testing.T) {
-	expected := Matrix{2, []float32{1, 2, 3, 4}}
-	values, err := binary.Append(nil, binary.LittleEndian, expected.Values)
+func TestReadFileReturnsEveryRow(t *testing.T) {
+	expected, path := Matrix{2, []float32{1, 2, 3, 4}}, filepath.Join(t.TempDir(), "base.fvecs")
+	require.NoError(t, os.WriteFile(path, vectorfile.AppendFvecs(nil, expected.Values, 2), 0o644))
+	matrix, err := ReadFile(path)
 	require.NoError(t, err)
-	for _, file := range []struct {
-		decode func([]byte) (Matrix, error)
-		data   []byte
-	}{
-		{decodeFvecs, slices.Concat([]byte{2, 0, 0, 0}, values[:8], []byte{2, 0, 0, 0}, values[8:])},
-		{decodeNpy, encodeNpy("{'descr': '<f4', 'fortran_order': False, 'shape': (2, 2), }\n", values)},
-		{decodeNpy, encodeNpy("{'descr': '|u1', 'fortran_order': False, 'shape': (2, 2), }\n", []byte{1, 2, 3, 4})},
-	} {
-		matrix, err := file.decode(file.data)
-		require.NoError(t, err)
-		require.Equal(t, expected, matrix)
-		_, err = file.decode(file.data[:len(file.data)-1])
-		require.Error(t, err)
-	}
-}
-
-func FuzzDecodeFile(f *testing.F) {
-	f.Add(encodeNpy("{'descr': '|u1', 'fortran_order': False, 'shape': (1, 2), }\n", []byte{1, 2}))
-	f.Add([]byte{1, 0, 0, 0, 0, 0, 0, 0})
-	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, decode := range []func([]byte) (Matrix, error){decodeFvecs, decodeNpy} {
-			if matrix, err := decode(data); err == nil {
-				require.LessOrEqual(t, matrix.RowCount()*matrix.Dimension, len(data))
-			}
-		}
-	})
+	require.Equal(t, expected, matrix)
 }
 
 func BenchmarkFillRow(b *testing.B) {

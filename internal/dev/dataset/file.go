@@ -1,20 +1,16 @@
 package dataset
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
-)
+	"strings"
 
-const maxDimension = 32768
+	"github.com/segue-db/segue/internal/vectorfile"
+)
 
 // Matrix is a set of vectors in memory.
 type Matrix struct {
@@ -31,85 +27,29 @@ func (m Matrix) GetRow(index int) []float32 {
 	return m.Values[index*m.Dimension : (index+1)*m.Dimension]
 }
 
-// ReadFile reads an .fvecs file, or an .npy file that holds a two-dimensional array of float32,
-// float64 or uint8 in C order.
+// ReadFile reads a whole .fvecs or .npy file.
 func ReadFile(path string) (Matrix, error) {
-	decode := map[string]func([]byte) (Matrix, error){".fvecs": decodeFvecs, ".npy": decodeNpy}[filepath.Ext(path)]
-	if decode == nil {
-		return Matrix{}, fmt.Errorf("data file %s: the extension must be .fvecs or .npy", path)
-	}
-	data, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return Matrix{}, err
 	}
-	matrix, err := decode(data)
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return Matrix{}, err
+	}
+	reader, err := vectorfile.NewReader(vectorfile.Format(strings.TrimPrefix(filepath.Ext(path), ".")), file, info.Size())
+	if err == nil && reader.RowCount == 0 {
+		err = errors.New("no vector")
+	}
+	var values []float32
+	if err == nil {
+		values, err = reader.ReadRows(0, int(reader.RowCount))
+	}
 	if err != nil {
 		return Matrix{}, fmt.Errorf("data file %s: %w", path, err)
 	}
-	return matrix, nil
-}
-
-func decodeFloat32(data []byte) float32 {
-	return math.Float32frombits(binary.LittleEndian.Uint32(data))
-}
-
-func decodeFvecs(data []byte) (Matrix, error) {
-	if len(data) < 4 {
-		return Matrix{}, errors.New("no vector")
-	}
-	dimension := int(binary.LittleEndian.Uint32(data))
-	rowSize := 4 + 4*dimension
-	if dimension < 1 || dimension > maxDimension || len(data)%rowSize != 0 {
-		return Matrix{}, fmt.Errorf("%d bytes are not a sequence of vectors of dimension %d", len(data), dimension)
-	}
-	matrix := Matrix{Dimension: dimension, Values: make([]float32, 0, len(data)/rowSize*dimension)}
-	for row := range slices.Chunk(data, rowSize) {
-		if stated := int(binary.LittleEndian.Uint32(row)); stated != dimension {
-			return Matrix{}, fmt.Errorf("row %d has dimension %d, expected %d", matrix.RowCount(), stated, dimension)
-		}
-		for offset := 4; offset < rowSize; offset += 4 {
-			matrix.Values = append(matrix.Values, decodeFloat32(row[offset:]))
-		}
-	}
-	return matrix, nil
-}
-
-var npyHeaderPattern = regexp.MustCompile(`^\{'descr': '(<f4|<f8|\|u1)', 'fortran_order': False, 'shape': \((\d{1,12}), (\d{1,5})\)`)
-
-func decodeNpy(data []byte) (Matrix, error) {
-	if len(data) < 12 || !bytes.HasPrefix(data, []byte("\x93NUMPY")) {
-		return Matrix{}, errors.New("no NumPy signature")
-	}
-	headerStart, headerLength := 10, int(binary.LittleEndian.Uint16(data[8:]))
-	if data[6] > 1 {
-		headerStart, headerLength = 12, int(binary.LittleEndian.Uint32(data[8:]))
-	}
-	if headerLength > len(data)-headerStart {
-		return Matrix{}, fmt.Errorf("header length %d exceeds the file", headerLength)
-	}
-	header, body := data[headerStart:headerStart+headerLength], data[headerStart+headerLength:]
-	match := npyHeaderPattern.FindStringSubmatch(string(header))
-	if match == nil {
-		return Matrix{}, fmt.Errorf("header %.100q is not that of a two-dimensional float32, float64 or uint8 array in C order", header)
-	}
-	rowCount, _ := strconv.Atoi(match[2])
-	dimension, _ := strconv.Atoi(match[3])
-	valueSize := int(match[1][2] - '0')
-	if dimension < 1 || dimension > maxDimension || rowCount*dimension*valueSize != len(body) {
-		return Matrix{}, fmt.Errorf("shape (%d, %d) does not match %d bytes of data", rowCount, dimension, len(body))
-	}
-	matrix := Matrix{Dimension: dimension, Values: make([]float32, rowCount*dimension)}
-	for i := range matrix.Values {
-		switch valueSize {
-		case 1:
-			matrix.Values[i] = float32(body[i])
-		case 4:
-			matrix.Values[i] = decodeFloat32(body[4*i:])
-		default:
-			matrix.Values[i] = float32(math.Float64frombits(binary.LittleEndian.Uint64(body[8*i:])))
-		}
-	}
-	return matrix, nil
+	return Matrix{Dimension: reader.Dimension, Values: values}, nil
 }
 
 // MatrixSource serves a Matrix. Its last 1% of rows are held out as queries. A row beyond the others

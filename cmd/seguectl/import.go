@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/spf13/cobra"
+
+	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/bulk"
+)
+
+const formatUsage = "parquet, jsonl, npy or fvecs (default: by the file extension)"
+
+func newImportCommand(connection *connectionFlags) *cobra.Command {
+	var options bulk.ImportOptions
+	var firstKey int64
+	command := &cobra.Command{
+		Use:   "import FILE... --collection NAME",
+		Short: "Upsert the rows of Parquet, JSON Lines, NumPy or fvecs files",
+		Long:  "Upsert the rows of Parquet, JSON Lines, NumPy or fvecs files. After an interruption, run the same command again.",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, paths []string) error {
+			if command.Flags().Changed("first-key") {
+				options.FirstKey = &firstKey
+			}
+			display := newProgressDisplay(command.ErrOrStderr(), "import")
+			options.Paths, options.Observer = paths, display
+			rowCount, err := bulk.Import(ctx, milvuspb.NewMilvusServiceClient(client.GetConnection()), options)
+			display.clearBar()
+			if err != nil && rowCount > 0 {
+				return fmt.Errorf("%w\n%d rows were imported; running the command again does not duplicate them", err, rowCount)
+			}
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "imported %d rows into %s %s\n", rowCount, options.Collection, display.formatDuration(rowCount))
+			}
+			return err
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Collection, "collection", "", "the collection")
+	flags.StringVar((*string)(&options.Format), "format", "", formatUsage)
+	flags.BoolVar(&options.Create, "create", false, "create the collection if it is absent, from the schema that export stored or from the first row")
+	flags.StringVar(&options.KeyField, "key-field", "", "with --create, the column of the primary key (default id)")
+	flags.StringSliceVar(&options.VectorFields, "vector-field", nil, "with --create, the vector columns; for npy and fvecs, the field that receives the vectors")
+	flags.StringVar(&options.Metric, "metric", "", "with --create and no stored schema: L2, IP or COSINE (default COSINE)")
+	flags.Int32Var(&options.ShardCount, "shards", 0, "with --create, the number of shards (default: the stored number, or 4)")
+	flags.Int64Var(&firstKey, "first-key", 0, "number the rows of files without keys from this key")
+	flags.StringToStringVar(&options.Renames, "rename", nil, "COLUMN=FIELD pairs")
+	flags.StringSliceVar(&options.Ignored, "ignore", nil, "columns to omit")
+	flags.IntVar(&options.Parallelism, "parallelism", bulk.DefaultParallelism, "concurrent requests")
+	flags.DurationVar(&options.RetryTimeout, "retry-timeout", bulk.DefaultRetryTimeout, "how long to repeat one request")
+	cobra.CheckErr(command.MarkFlagRequired("collection"))
+	return command
+}

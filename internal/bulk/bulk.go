@@ -1,0 +1,83 @@
+// Package bulk imports files into a collection and exports a collection to a file, through the public
+// Milvus gRPC port. docs/import-export.md describes the formats and the guarantees.
+package bulk
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// Format is a file format.
+type Format string
+
+// The formats.
+const (
+	Parquet   Format = "parquet"
+	JSONLines Format = "jsonl"
+	NumPy     Format = "npy"
+	Fvecs     Format = "fvecs"
+)
+
+// Short names for the field types.
+const (
+	typeBool   = seguepb.DataType_DATA_TYPE_BOOL
+	typeInt8   = seguepb.DataType_DATA_TYPE_INT8
+	typeInt16  = seguepb.DataType_DATA_TYPE_INT16
+	typeInt32  = seguepb.DataType_DATA_TYPE_INT32
+	typeInt64  = seguepb.DataType_DATA_TYPE_INT64
+	typeFloat  = seguepb.DataType_DATA_TYPE_FLOAT
+	typeDouble = seguepb.DataType_DATA_TYPE_DOUBLE
+	typeString = seguepb.DataType_DATA_TYPE_STRING
+	typeJSON   = seguepb.DataType_DATA_TYPE_JSON
+	typeArray  = seguepb.DataType_DATA_TYPE_ARRAY
+	typeVector = seguepb.DataType_DATA_TYPE_FLOAT_VECTOR
+)
+
+var formatsByExtension = map[string]Format{
+	".parquet": Parquet, ".pq": Parquet, ".jsonl": JSONLines, ".ndjson": JSONLines, ".json": JSONLines,
+	".npy": NumPy, ".npz": NumPy, ".fvecs": Fvecs,
+}
+
+// resolveFormat returns format, or the format of path's extension if format is empty.
+func resolveFormat(format Format, path string) (Format, error) {
+	formats := []Format{Parquet, JSONLines, NumPy, Fvecs}
+	if format == "" {
+		if format = formatsByExtension[strings.ToLower(filepath.Ext(path))]; format == "" {
+			return "", fmt.Errorf("the extension %q names no format; pass --format with one of %v", filepath.Ext(path), formats)
+		}
+	}
+	if !slices.Contains(formats, format) {
+		return "", fmt.Errorf("--format is %q, expected one of %v", format, formats)
+	}
+	return format, nil
+}
+
+// Progress is the state of an import or an export.
+type Progress struct {
+	// RowCount is the number of rows that the cluster has acknowledged, or that are in the output file.
+	RowCount int64
+	// Fraction estimates the completed part, in [0, 1].
+	Fraction float64
+}
+
+// Observer receives the events of an import or an export. Calls are never concurrent.
+type Observer interface {
+	ReportProgress(Progress)
+	// ReportNotice describes a decision that the user should know of, or a retry.
+	ReportNotice(message string)
+}
+
+// RowError is an invalid row of an input file.
+type RowError struct {
+	// Row counts from 1. In JSON Lines it is the line number.
+	Row int64
+	Err error
+}
+
+func (e *RowError) Error() string { return fmt.Sprintf("row %d: %v", e.Row, e.Err) }
+
+func (e *RowError) Unwrap() error { return e.Err }

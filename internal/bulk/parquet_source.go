@@ -1,0 +1,261 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+	"github.com/apache/arrow-go/v18/parquet"
+	"github.com/apache/arrow-go/v18/parquet/file"
+	"github.com/apache/arrow-go/v18/parquet/pqarrow"
+	parquetschema "github.com/apache/arrow-go/v18/parquet/schema"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/tidwall/gjson"
+)
+
+const (
+	readBufferBytes    = 256 << 10
+	maxAllocationBytes = 1 << 30
+)
+
+// boundedAllocator panics instead of exhausting the memory on a size in a damaged file.
+type boundedAllocator struct{ memory.GoAllocator }
+
+func checkAllocation(size int) {
+	if size > maxAllocationBytes {
+		panic(fmt.Sprintf("a buffer needs %d bytes, and the limit is %d", size, maxAllocationBytes))
+	}
+}
+
+func (a *boundedAllocator) Allocate(size int) []byte {
+	checkAllocation(size)
+	return a.GoAllocator.Allocate(size)
+}
+
+func (a *boundedAllocator) Reallocate(size int, buffer []byte) []byte {
+	checkAllocation(size)
+	return a.GoAllocator.Reallocate(size, buffer)
+}
+
+// recoverDecoderPanic is deferred around calls to the Parquet library, which panics on some damaged files.
+func recoverDecoderPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("the Parquet file is damaged: %v", cause)
+	}
+}
+
+// rangeIndex is a named pandas index that is stored only in the metadata.
+type rangeIndex struct {
+	name        string
+	start, step int64
+}
+
+// parquetSource reads Parquet.
+type parquetSource struct {
+	reader     *pqarrow.FileReader
+	definition *definition
+	// columns describes the columns of columnReaders, and then rangeIndexes.
+	columns       []inputColumn
+	columnReaders []*pqarrow.ColumnReader
+	rangeIndexes  []rangeIndex
+	// rowBytes is the highest mean size of a row among the row groups.
+	rowBytes          int
+	nextRow, rowCount int64
+}
+
+func newParquetSource(input inputFile, options *ImportOptions) (_ *parquetSource, err error) {
+	defer recoverDecoderPanic(&err)
+	allocator := &boundedAllocator{}
+	properties := parquet.NewReaderProperties(allocator)
+	properties.BufferedStreamEnabled, properties.BufferSize = true, readBufferBytes
+	reader, err := file.NewParquetReader(input, file.WithReadProps(properties))
+	if err != nil {
+		return nil, fmt.Errorf("the file is truncated or is not Parquet: %w", err)
+	}
+	s := &parquetSource{rowCount: reader.NumRows()}
+	for _, pair := range reader.MetaData().KeyValueMetadata() {
+		switch pair.GetKey() {
+		case definitionKey:
+			if s.definition, err = decodeDefinition([]byte(pair.GetValue())); err != nil {
+				return nil, err
+			}
+		case "ARROW:schema":
+			// Without it, the large, fixed-size, view and dictionary types are read as plain lists and strings.
+			pair.Key = "ignored"
+		case "pandas":
+			s.addRangeIndexes(pair.GetValue(), options)
+		}
+	}
+	if s.reader, err = pqarrow.NewFileReader(reader, pqarrow.ArrowReadProperties{}, allocator); err != nil {
+		return nil, err
+	}
+	if err := s.openColumns(options); err != nil {
+		return nil, err
+	}
+	return s, s.estimateRowBytes()
+}
+
+func (s *parquetSource) addRangeIndexes(pandasMetadata string, options *ImportOptions) {
+	for _, index := range gjson.Get(pandasMetadata, "index_columns").Array() {
+		// The length of the range differs from the row count if another program has filtered the rows.
+		start, stop, step := index.Get("start").Int(), index.Get("stop").Int(), index.Get("step").Int()
+		if name, isUsed := options.mapName(index.Get("name").Str); isUsed && name != "" && step != 0 && (stop-start+step-step/max(step, -step))/step == s.rowCount {
+			s.rangeIndexes = append(s.rangeIndexes, rangeIndex{name, start, step})
+		}
+	}
+}
+
+func (s *parquetSource) openColumns(options *ImportOptions) error {
+	leaves, rowGroups := map[int]bool{}, make([]int, s.reader.ParquetReader().NumRowGroups())
+	for leaf := range s.reader.ParquetReader().MetaData().Schema.NumColumns() {
+		leaves[leaf] = true
+	}
+	for index := range rowGroups {
+		rowGroups[index] = index
+	}
+	for index, field := range s.reader.Manifest.Fields {
+		name, isUsed := options.mapName(field.Field.Name)
+		if !isUsed || strings.HasPrefix(name, "__index_level_") && name != options.KeyField {
+			continue
+		}
+		described := inputColumn{name: name, dataType: inferArrowType(field.Field.Type)}
+		if field.IsLeaf() && s.reader.ParquetReader().MetaData().Schema.Column(field.ColIndex).LogicalType().Equals(parquetschema.JSONLogicalType{}) {
+			described.dataType = schemapb.DataType_JSON
+		}
+		openReader := func() (*pqarrow.ColumnReader, error) {
+			return s.reader.GetFieldReader(context.Background(), index, leaves, rowGroups)
+		}
+		if list, isList := field.Field.Type.(*arrow.ListType); isList && isArrowNumber(list.Elem()) && s.rowCount > 0 {
+			reader, err := openReader()
+			if err != nil {
+				return err
+			}
+			firstRow, err := readArray(reader, 1)
+			if err != nil {
+				return fmt.Errorf("column %q: %w", name, err)
+			}
+			start, end := firstRow.(*array.List).ValueOffsets(0)
+			described.dimension = int(end - start)
+		}
+		reader, err := openReader()
+		if err != nil {
+			return fmt.Errorf("column %q: %w", name, err)
+		}
+		s.columns, s.columnReaders = append(s.columns, described), append(s.columnReaders, reader)
+	}
+	s.rangeIndexes = slices.DeleteFunc(s.rangeIndexes, func(index rangeIndex) bool {
+		return slices.ContainsFunc(s.columns, func(stored inputColumn) bool { return stored.name == index.name })
+	})
+	for _, index := range s.rangeIndexes {
+		s.columns = append(s.columns, inputColumn{name: index.name, dataType: schemapb.DataType_Int64})
+	}
+	return nil
+}
+
+func (s *parquetSource) estimateRowBytes() error {
+	metadata, rowCount := s.reader.ParquetReader().MetaData(), int64(0)
+	for index := range metadata.NumRowGroups() {
+		group := metadata.RowGroup(index)
+		s.rowBytes, rowCount = max(s.rowBytes, int(group.TotalByteSize()/max(group.NumRows(), 1))), rowCount+group.NumRows()
+	}
+	if rowCount != s.rowCount || rowCount < 0 {
+		return fmt.Errorf("the Parquet file is damaged: it declares %d rows, and its row groups have %d", s.rowCount, rowCount)
+	}
+	// Dictionary encoding makes the stored size of a vector an underestimate.
+	vectorBytes := 0
+	for _, described := range s.columns {
+		vectorBytes += 4 * described.dimension
+	}
+	s.rowBytes = max(s.rowBytes, vectorBytes)
+	return nil
+}
+
+func readArray(reader *pqarrow.ColumnReader, rowCount int) (arrow.Array, error) {
+	chunked, err := reader.NextBatch(int64(rowCount))
+	if err != nil {
+		return nil, err
+	}
+	if chunked.Len() != rowCount {
+		return nil, fmt.Errorf("the Parquet file is damaged: read %d values, expected %d", chunked.Len(), rowCount)
+	}
+	if len(chunked.Chunks()) == 1 {
+		return chunked.Chunk(0), nil
+	}
+	return array.Concatenate(chunked.Chunks(), memory.DefaultAllocator)
+}
+
+func (s *parquetSource) listColumns() []inputColumn { return s.columns }
+
+func (s *parquetSource) getDefinition() *definition { return s.definition }
+
+func (s *parquetSource) readChunk(byteCount int) (_ chunk, err error) {
+	defer recoverDecoderPanic(&err)
+	firstRow := s.nextRow
+	if firstRow == s.rowCount {
+		return chunk{}, errNoMoreTasks
+	}
+	if len(s.columnReaders) == 0 {
+		return chunk{}, errors.New("the file has no column to import")
+	}
+	rowCount := int(min(int64(getChunkRowCount(byteCount, s.rowBytes)), s.rowCount-firstRow))
+	s.nextRow += int64(rowCount)
+	arrays := make([]arrow.Array, len(s.columnReaders))
+	for index, reader := range s.columnReaders {
+		if arrays[index], err = readArray(reader, rowCount); err != nil {
+			return chunk{}, fmt.Errorf("rows %d to %d: column %q: %w", firstRow+1, s.nextRow, s.columns[index].name, err)
+		}
+		if s.columns[index].dataType == schemapb.DataType_JSON && !arrow.IsNested(arrays[index].DataType().ID()) {
+			arrays[index] = jsonArray{arrays[index]}
+		}
+	}
+	return chunk{float64(rowCount) / float64(s.rowCount), func(builder *rowBuilder) (err error) {
+		defer recoverDecoderPanic(&err)
+		builder.reserveRows(rowCount)
+		for row := range rowCount {
+			rowNumber := firstRow + int64(row) + 1
+			if err := s.decodeRow(builder, arrays, row, rowNumber); err != nil {
+				return &RowError{rowNumber, err}
+			}
+			if err := builder.finishRow(rowNumber); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}, nil
+}
+
+func (s *parquetSource) decodeRow(builder *rowBuilder, arrays []arrow.Array, row int, rowNumber int64) error {
+	for index, described := range s.columns {
+		output, err := builder.findTarget(described.name)
+		if err != nil {
+			return err
+		}
+		var text []byte
+		switch {
+		case index >= len(arrays):
+			pandasIndex := s.rangeIndexes[index-len(arrays)]
+			if text = strconv.AppendInt(nil, pandasIndex.start+(rowNumber-1)*pandasIndex.step, 10); output != nil {
+				err = builder.appendJSONValue(output, string(text))
+			}
+		case isArrowNull(arrays[index], row):
+			continue
+		case output == nil:
+			text, err = formatArrowValue(nil, arrays[index], row)
+		default:
+			err = builder.appendArrowValue(output, arrays[index], row)
+		}
+		if err != nil {
+			return fmt.Errorf("field %q: %w", described.name, err)
+		}
+		if output == nil {
+			builder.addDynamicMember(string(appendJSONString(nil, described.name)), ":", string(text))
+		}
+	}
+	return nil
+}
