@@ -68,7 +68,7 @@ func Create(directory string, config Config) (*Cluster, error) {
 	if err := state.useExternalServices(config.External); err != nil {
 		return nil, err
 	}
-	for _, role := range releases[config.Generation].roles {
+	for _, role := range config.getRelease(config.Generation).roles {
 		for range config.getNodeCounts()[role] {
 			state.addNode(role, config.Generation)
 		}

@@ -51,11 +51,19 @@ var releases = map[uint32]release{
 	NewGeneration: {"segue", []string{RoleCoordinator, RoleProxy, RoleQuery, RoleData, RoleStream}},
 }
 
-func checkRole(role string, generation uint32) error {
-	if _, known := releases[generation]; !known {
+// getRelease returns the roles of a generation, and the path of its binary. An unknown generation has no roles.
+func (c *Config) getRelease(generation uint32) release {
+	if path := c.Binaries[generation]; path != "" {
+		return release{path, releases[min(generation, NewGeneration)].roles}
+	}
+	return release{filepath.Join(c.BinDirectory, releases[generation].binary), releases[generation].roles}
+}
+
+func (c *Config) checkRole(role string, generation uint32) error {
+	if len(c.getRelease(generation).roles) == 0 {
 		return fmt.Errorf("generation is %d, expected one of %v", generation, slices.Sorted(maps.Keys(releases)))
 	}
-	if roles := releases[generation].roles; !slices.Contains(roles, role) {
+	if roles := c.getRelease(generation).roles; !slices.Contains(roles, role) {
 		return fmt.Errorf("generation %d has no role %q; its roles are %v", generation, role, roles)
 	}
 	return nil
@@ -80,6 +88,9 @@ type Config struct {
 	BasePort int `json:"base_port"`
 	// BinDirectory holds segue and segue-gen1. Default: the directory of DevBinary.
 	BinDirectory string `json:"bin_directory"`
+	// Binaries replaces the server of a generation by an absolute path. It may add a generation after
+	// NewGeneration, which then has the same roles.
+	Binaries map[uint32]string `json:"binaries,omitempty"`
 	// DevBinary is segue-dev, which runs the services. Default: this executable, so tests must set it.
 	DevBinary string `json:"dev_binary"`
 	// Relayed starts every node behind the relay, so that PartitionNode needs no restart.
@@ -116,7 +127,7 @@ func (c *Config) applyDefaults() (err error) {
 }
 
 func (c *Config) validate() error {
-	if err := checkRole(RoleQuery, c.Generation); err != nil {
+	if err := c.checkRole(RoleQuery, c.Generation); err != nil {
 		return err
 	}
 	nodeCount := 0

@@ -57,7 +57,7 @@ func (c *Cluster) buildServiceCommand(state *State, service *Node) []string {
 func (c *Cluster) buildServerCommand(state *State, node *Node) (command, environment []string) {
 	config, store := &state.Config, state.ObjectStore
 	command = []string{
-		filepath.Join(config.BinDirectory, releases[node.Generation].binary), node.Role,
+		config.getRelease(node.Generation).binary, node.Role,
 		"--id", node.ID, "--listen", node.Address, "--http-listen", node.HTTPAddress, "--cache-dir", c.GetDataDirectory(node.ID),
 		"--etcd", state.Etcd, "--s3-endpoint", store.Endpoint, "--s3-bucket", store.Bucket,
 		"--s3-access-key", store.AccessKey,

@@ -20,7 +20,7 @@ type NodeOptions struct {
 	Wipe bool
 }
 
-func checkNodeOptions(node *Node, options NodeOptions) error {
+func (c *Config) checkNodeOptions(node *Node, options NodeOptions) error {
 	switch {
 	case node.ID == ServiceStore && options.Wipe:
 		return errors.New("the store cannot be wiped: it holds the database")
@@ -29,7 +29,7 @@ func checkNodeOptions(node *Node, options NodeOptions) error {
 	case node.IsService():
 		return nil
 	}
-	return checkRole(node.Role, cmp.Or(options.Generation, node.Generation))
+	return c.checkRole(node.Role, cmp.Or(options.Generation, node.Generation))
 }
 
 // LaunchNode starts a node or service and returns at once. It does nothing if the node is running.
@@ -41,7 +41,7 @@ func (c *Cluster) LaunchNode(ctx context.Context, id string, options NodeOptions
 }
 
 func (c *Cluster) relaunchLocked(state *State, node *Node, options NodeOptions) error {
-	if err := checkNodeOptions(node, options); err != nil || node.IsRunning() {
+	if err := state.Config.checkNodeOptions(node, options); err != nil || node.IsRunning() {
 		return err
 	}
 	if options.Wipe {
@@ -79,11 +79,11 @@ func (c *Cluster) StartNode(ctx context.Context, id string, options NodeOptions)
 func (c *Cluster) AddNode(ctx context.Context, role string, options NodeOptions) (id string, err error) {
 	err = c.updateState(func(state *State) error {
 		generation := cmp.Or(options.Generation, state.Config.Generation)
-		if options.Generation == 0 && checkRole(role, generation) != nil {
+		if options.Generation == 0 && state.Config.checkRole(role, generation) != nil {
 			// The role exists only in the other generation, as when an operator upgrades by hand.
 			generation = OldGeneration + NewGeneration - generation
 		}
-		if err := checkRole(role, generation); err != nil {
+		if err := state.Config.checkRole(role, generation); err != nil {
 			return err
 		}
 		id = state.addNode(role, generation).ID
@@ -138,7 +138,7 @@ func (c *Cluster) RestartNode(ctx context.Context, id string, options NodeOption
 	if err != nil {
 		return err
 	}
-	if err := checkNodeOptions(node, options); err != nil {
+	if err := state.Config.checkNodeOptions(node, options); err != nil {
 		return err
 	}
 	if node.IsRunning() && !node.IsService() && countActive(state, node.Role) == 1 {
@@ -255,11 +255,11 @@ func (c *Cluster) PartitionNode(ctx context.Context, id string, partition emulat
 
 // WipeNode deletes the cache of a node that is not running, or the data of a stopped etcd.
 func (c *Cluster) WipeNode(id string) error {
-	return c.updateNode(id, func(_ *State, node *Node) error {
+	return c.updateNode(id, func(state *State, node *Node) error {
 		if node.IsRunning() {
 			return fmt.Errorf("%s is running", id)
 		}
-		if err := checkNodeOptions(node, NodeOptions{Wipe: true}); err != nil {
+		if err := state.Config.checkNodeOptions(node, NodeOptions{Wipe: true}); err != nil {
 			return err
 		}
 		return os.RemoveAll(c.GetDataDirectory(id))

@@ -32,7 +32,10 @@ type rollout struct {
 	cluster    *Cluster
 	client     *admin.Client
 	generation uint32
-	options    UpgradeOptions
+	// previousGeneration is the generation that the nodes leave.
+	previousGeneration uint32
+	roles              []string
+	options            UpgradeOptions
 
 	// terminated holds the processes that have a permit and have received SIGTERM.
 	terminated   map[Process]bool
@@ -45,7 +48,7 @@ type rollout struct {
 // step returns what it is waiting for, or "" when it is complete. status is nil if no coordinator answers.
 type step func(ctx context.Context, state *State, status *seguepb.ClusterStatus) (blocker string, err error)
 
-func (c *Cluster) newRollout(generation uint32, options UpgradeOptions) (*rollout, error) {
+func (c *Cluster) newRollout(previousGeneration, generation uint32, options UpgradeOptions) (*rollout, error) {
 	state, err := c.ReadState()
 	if err != nil {
 		return nil, err
@@ -53,9 +56,13 @@ func (c *Cluster) newRollout(generation uint32, options UpgradeOptions) (*rollou
 	if !slices.ContainsFunc(state.Services, (*Node).IsRunning) {
 		return nil, fmt.Errorf("the cluster in %s is down; run `segue-dev up` first", c.directory)
 	}
+	if err := state.Config.checkRole(RoleQuery, generation); err != nil {
+		return nil, err
+	}
 	client, err := c.DialAdmin()
 	return &rollout{
-		cluster: c, client: client, generation: generation, options: options,
+		cluster: c, client: client, options: options,
+		generation: generation, previousGeneration: previousGeneration, roles: state.Config.getRelease(generation).roles,
 		terminated: map[Process]bool{}, downSince: map[string]time.Time{}, failureCount: map[string]int{},
 	}, err
 }
@@ -100,7 +107,7 @@ func (r *rollout) repeatStep(ctx context.Context, next step) error {
 	}
 }
 
-func (r *rollout) hasRole(node *Node) bool { return checkRole(node.Role, r.generation) == nil }
+func (r *rollout) hasRole(node *Node) bool { return slices.Contains(r.roles, node.Role) }
 
 func (r *rollout) restartExitedNodes(state *State) error {
 	launches := map[string]NodeOptions{}
@@ -178,7 +185,7 @@ func (r *rollout) restartAll(ctx context.Context) error {
 func (r *rollout) addNodes(ctx context.Context) error {
 	var added []*Node
 	err := r.cluster.updateState(func(state *State) error {
-		previousRoles := releases[OldGeneration+NewGeneration-r.generation].roles
+		previousRoles := state.Config.getRelease(r.previousGeneration).roles
 		state.Config.Generation = r.generation
 		state.Nodes = slices.DeleteFunc(state.Nodes, func(node *Node) bool { return node.Stopped && !r.hasRole(node) })
 		for _, node := range state.Nodes {
@@ -186,7 +193,7 @@ func (r *rollout) addNodes(ctx context.Context) error {
 				node.Generation = r.generation
 			}
 		}
-		for _, role := range releases[r.generation].roles {
+		for _, role := range r.roles {
 			nodes := state.ListRole(role)
 			if !slices.Contains(previousRoles, role) {
 				for range state.Config.getNodeCounts()[role] - len(nodes) {

@@ -33,6 +33,8 @@ const (
 type UpgradeOptions struct {
 	// Until is StageRestarted, StageFinalized or, by default, StageConverted. Rollback ignores it.
 	Until Stage
+	// Generation is the newer of the two generations. The default is NewGeneration.
+	Generation uint32
 	// OneAtATime drains the next node only when the previous one is ready.
 	OneAtATime bool
 	// WipeCaches empties each node's cache during its restart.
@@ -42,14 +44,15 @@ type UpgradeOptions struct {
 	OnProgress func(message string)
 }
 
-// Upgrade moves the cluster to NewGeneration with the operator's calls and signals alone. It continues
+// Upgrade moves the cluster to options.Generation with the operator's calls and signals alone. It continues
 // an interrupted run. Like a process supervisor, it restarts the nodes that exit meanwhile.
 func (c *Cluster) Upgrade(ctx context.Context, options UpgradeOptions) error {
 	options.Until = cmp.Or(options.Until, StageConverted)
 	if stages := []Stage{StageRestarted, StageFinalized, StageConverted}; !slices.Contains(stages, options.Until) {
 		return fmt.Errorf("the final stage is %q, expected one of %v", options.Until, stages)
 	}
-	run, err := c.newRollout(NewGeneration, options)
+	newer := cmp.Or(options.Generation, NewGeneration)
+	run, err := c.newRollout(newer-1, newer, options)
 	if err != nil {
 		return err
 	}
@@ -70,10 +73,11 @@ func (c *Cluster) Upgrade(ctx context.Context, options UpgradeOptions) error {
 	return nil
 }
 
-// Rollback moves the cluster to OldGeneration in the same way. Once the gate is committed, it changes
+// Rollback moves the cluster to the generation before options.Generation in the same way. Once the gate is committed, it changes
 // nothing and returns admin.ErrRefused.
 func (c *Cluster) Rollback(ctx context.Context, options UpgradeOptions) error {
-	run, err := c.newRollout(OldGeneration, options)
+	newer := cmp.Or(options.Generation, NewGeneration)
+	run, err := c.newRollout(newer, newer-1, options)
 	if err != nil {
 		return err
 	}
@@ -90,7 +94,8 @@ func (r *rollout) reopenGate(ctx context.Context, _ *State, status *seguepb.Clus
 		return noCoordinator, nil
 	case !status.GetRollbackAllowed():
 		return "", fmt.Errorf("rollback is %w: the gate is %s at generation %d", admin.ErrRefused, status.GetGate(), status.GetWriteGeneration())
-	case status.GetGate() == "open":
+	case status.GetGate() == "open" || status.GetGate() == "committed":
+		// A gate that is committed and allows a rollback is that of the previous upgrade.
 		return "", nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

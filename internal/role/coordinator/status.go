@@ -32,6 +32,8 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 	}
 	for _, node := range s.listMembersLocked() {
 		id := node.registration.GetId()
+		// The gate of the previous upgrade is still committed while the nodes of the next one start.
+		result.RollbackAllowed = result.RollbackAllowed || node.registration.GetGeneration() > result.WriteGeneration
 		result.Nodes = append(result.Nodes, &seguepb.NodeStatus{
 			Registration:   node.registration,
 			Ready:          node.live && node.report.GetReady(),
