@@ -39,6 +39,7 @@ func newVerifyCommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", 2*time.Minute, "minimum time under load, for each seed")
 	flags.DurationVar(&config.OutageDuration, "outage", 0, "instead of the upgrade, stop the coordinators, etcd and the bucket for this time each")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "inject only these of "+strings.Join(verify.ListFaults(), ", "))
+	flags.StringSliceVar(&config.FaultRoles, "fault-roles", nil, "select the nodes of a fault only from these roles")
 	flags.StringSliceVar(&config.Endpoints, "endpoint", nil, "HOST:PORT of each proxy or balancer of a running cluster")
 	flags.StringVar(&config.Token, "token", "", "with --endpoint: the cluster's token")
 	flags.IntVar(&config.CollectionCount, "collections", 4, "number of collections; the first is idle")

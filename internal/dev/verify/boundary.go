@@ -86,7 +86,11 @@ func (r *run) commitGate(ctx context.Context) error {
 		if err != nil || status.GetGate() == gateCommitted {
 			return err
 		}
-		return errors.Join(r.requestFinalize(ctx), fmt.Errorf("the gate is %s", status.GetGate()))
+		if err := r.requestFinalize(ctx); err != nil {
+			sleepContext(ctx, time.Second)
+			return err
+		}
+		return fmt.Errorf("the gate is %s", status.GetGate())
 	})
 }
 

@@ -28,6 +28,8 @@ import (
 
 const (
 	requestTimeout = 6 * time.Second
+	// Half of the writes wait until the proxy itself states their outcome.
+	longWriteTimeout = 40 * time.Second
 	// boundedTimestamp is the guarantee_timestamp that the SDKs send with the Bounded level.
 	boundedTimestamp = 2
 )
@@ -86,7 +88,11 @@ type refusalError struct{ error }
 func callMethod[Request, Response any](ctx context.Context, c *client, operation *history.Operation,
 	method func(milvuspb.MilvusServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	timeout := requestTimeout
+	if operation != nil && operation.IsWrite() && operation.Rows[0].Slot%2 == 0 {
+		timeout = longWriteTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if c.token != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", c.token)

@@ -86,7 +86,7 @@ func (r *run) drawNodes(random *rand.Rand, roles ...string) []*localcluster.Node
 	nodes := r.listNodes(roles...)
 	var presentRoles []string
 	for _, node := range nodes {
-		if !slices.Contains(presentRoles, node.Role) {
+		if !slices.Contains(presentRoles, node.Role) && (len(r.config.FaultRoles) == 0 || slices.Contains(r.config.FaultRoles, node.Role)) {
 			presentRoles = append(presentRoles, node.Role)
 		}
 	}

@@ -49,6 +49,8 @@ type Config struct {
 	OutageDuration time.Duration
 	// Faults restricts the faults to these names of ListFaults.
 	Faults []string
+	// FaultRoles restricts the faults that select nodes by role to these roles.
+	FaultRoles []string
 	// CollectionCount defaults to 4, and ShardCount to a random value from 1 to 3 for each collection.
 	CollectionCount, ShardCount int
 	// WriteRate and ReadRate are requests per second, by default 40 and 80.

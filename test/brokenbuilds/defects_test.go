@@ -1,0 +1,128 @@
+//go:build brokenbuilds
+
+package brokenbuilds
+
+import "github.com/segue-db/segue/internal/dev/verify/history"
+
+// defect is a textual change to one source file of the servers.
+type defect struct {
+	name, path string
+	// original must occur exactly once in the file.
+	original, replacement string
+	// expectedRules are the rules of which the checker must report at least one.
+	expectedRules []history.Rule
+	// faults and faultRoles shorten the search. Without faults, the nodes are only restarted out of order.
+	faults, faultRoles []string
+}
+
+var lostWriteRules = []history.Rule{history.RuleMissingRow, history.RuleStaleRow}
+
+var defects = []defect{
+	{
+		name: "acknowledge-before-put", path: "internal/wal/commit.go",
+		original: "	err := t.bucket.createChunk(t.ctx, sequence, object)\n",
+		replacement: `	t.mutex.Lock()
+	t.finishAppendsLocked(appends, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, sequence, nil)
+	t.mutex.Unlock()
+	appends = nil
+	err := t.bucket.createChunk(t.ctx, sequence, object)
+`,
+		expectedRules: lostWriteRules,
+	},
+	{
+		name: "flush-drops-tombstones", path: "internal/role/worker/flush.go",
+		original:      "if !a.isInShard(key) {",
+		replacement:   "if !a.isInShard(key) || mutation.Operation == record.Delete && position.Sequence()%50 == 0 {",
+		expectedRules: []history.Rule{history.RuleStaleRow},
+	},
+	{
+		name: "split-exposes-both-copies", path: "internal/shard/segment.go",
+		original:      "if !schema.ContainsHash(hashRange, schema.HashKey(keys.Bytes(row))) {",
+		replacement:   "if !schema.ContainsHash(hashRange, schema.HashKey(keys.Bytes(row))) && row%16 != 0 {",
+		expectedRules: []history.Rule{history.RuleDuplicateRow, history.RuleWrongCount},
+	},
+	{
+		name: "compaction-exposes-neither-copy", path: "internal/compaction/commit.go",
+		original: "	addOutputs(manifest, result, runID)\n	return nil\n}\n\n// commitTombstoneMerge",
+		replacement: `	if manifest.GetHeader().GetRevision()%8 != 0 {
+		addOutputs(manifest, result, runID)
+	}
+	return nil
+}
+
+// commitTombstoneMerge`,
+		expectedRules: []history.Rule{history.RuleMissingRow},
+	},
+	{
+		name: "collector-ignores-snapshot-pins", path: "internal/gc/gc.go",
+		original:      "p.markContents(p.referenced, contents)",
+		replacement:   "_ = contents",
+		expectedRules: []history.Rule{history.RuleSnapshot},
+	},
+	{
+		name: "collector-keeps-retired-files", path: "internal/gc/gc.go",
+		original:      "	p.plan.DeletedKeys = slices.Sorted(maps.Keys(deleted))",
+		replacement:   "	p.plan.DeletedKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(deleted)), func(key string) bool { return key[len(key)-1] == 'n' })",
+		expectedRules: []history.Rule{history.RuleBucket},
+	},
+	{
+		name: "snapshot-skips-flush", path: "internal/role/maintenance/snapshot.go",
+		original:      "if err := m.flushCollection(ctx, collectionID); err != nil {",
+		replacement:   "if err := ctx.Err(); err != nil {",
+		expectedRules: lostWriteRules,
+	},
+	{
+		name: "trim-passes-flush-sequence", path: "internal/compaction/flush.go",
+		original:      "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence())",
+		replacement:   "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence()+1<<20)",
+		expectedRules: lostWriteRules,
+		faults:        []string{"kill"}, faultRoles: []string{"data", "stream"},
+	},
+	{
+		name: "old-binary-skips-gate", path: "internal/gate/gate.go",
+		original:      "if gate.GetGeneration() > generation {",
+		replacement:   "if gate.GetGeneration() > generation+1 {",
+		expectedRules: []history.Rule{history.RuleRollback},
+	},
+	{
+		name: "new-binary-skips-finalize", path: "internal/gate/keeper.go",
+		original: "func(*seguepb.Gate) bool { return false })",
+		replacement: `func(gate *seguepb.Gate) bool {
+		return Propose(gate, k.generation) && Arm(gate, gate.GetProposalNumber())
+	})`,
+		expectedRules: []history.Rule{history.RuleRollback},
+	},
+	{
+		name: "strong-read-skips-read-index", path: "internal/role/query/read.go",
+		original:      "if err := held.shard.WaitForSequence(ctx, ends[log]); err != nil {",
+		replacement:   "if err := held.shard.WaitForSequence(ctx, ends[log]-1); err != nil {",
+		expectedRules: lostWriteRules,
+		faults:        []string{"pause", "partition"},
+	},
+	{
+		name: "replica-ignores-staleness", path: "internal/wal/readindex.go",
+		original:      "	samples := *c.getLog(log).readIndexSamples.Load()\n",
+		replacement:   "	samples := *c.getLog(log).readIndexSamples.Load()\n	if len(samples) > 0 {\n		return true\n	}\n",
+		expectedRules: lostWriteRules,
+		faults:        []string{"partition"}, faultRoles: []string{"query"},
+	},
+	{
+		name: "unknown-outcome-reported-as-refusal", path: "internal/role/proxy/writer.go",
+		original: "		err = w.appendParts(ctx, parts)\n",
+		replacement: `		limited, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if err = w.appendParts(limited, parts); err != nil {
+			err = newRefusal(err)
+		}
+`,
+		expectedRules: []history.Rule{history.RuleRefusedWrite},
+		faults:        []string{"store"},
+	},
+	{
+		name: "owner-applies-retry-twice", path: "internal/wal/commit.go",
+		original:      "	response := &seguepb.AppendResponse{Sequence: t.requests.sequences[id]}\n",
+		replacement:   "	response := &seguepb.AppendResponse{}\n",
+		expectedRules: []history.Rule{history.RuleStaleRow, history.RuleWriteOrder, history.RuleMissingRow},
+		faults:        []string{"write-crash", "partition"}, faultRoles: []string{"data", "stream", "proxy"},
+	},
+}
