@@ -53,6 +53,7 @@ type S3 struct {
 	client                   *s3.Client
 	bucket                   *string
 	requestCount, errorCount atomic.Uint64
+	multipart                multipartSupport
 }
 
 // NewS3 returns a client. It sends no request.
@@ -178,7 +179,10 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 
 // Put implements Store. The service verifies a CRC-32C, which costs far less than a signed SHA-256.
 func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOptions) (string, error) {
-	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, format.Checksum(data)))
+	if options.Parallel && options.IfMatch == "" && options.Pacer == nil && len(data) >= 2*minPartBytes && s.canUseMultipart(ctx) {
+		return s.createInParts(ctx, key, data)
+	}
+	checksum := formatChecksum(data)
 	input := &s3.PutObjectInput{
 		Bucket: s.bucket, Key: &key, Body: bytes.NewReader(data), ContentLength: aws.Int64(int64(len(data))), ChecksumCRC32C: &checksum,
 	}
@@ -199,6 +203,10 @@ func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOption
 		return "", s.finish(http.MethodPut, key, err)
 	}
 	return aws.ToString(output.ETag), s.finish(http.MethodPut, key, nil)
+}
+
+func formatChecksum(data []byte) string {
+	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, format.Checksum(data)))
 }
 
 // Delete implements Store.

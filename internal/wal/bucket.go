@@ -156,7 +156,7 @@ func (b bucketLog) createChunk(ctx context.Context, sequence uint64, data []byte
 	put := func(ctx context.Context) (created bool, err error) {
 		ctx, cancel := context.WithTimeout(ctx, putAttemptTimeout+getTransferDuration(len(data), minBytesPerSecond))
 		defer cancel()
-		if _, err = b.store.Put(ctx, key, data, objstore.PutOptions{}); !errors.Is(err, objstore.ErrPreconditionFailed) {
+		if _, err = b.store.Put(ctx, key, data, objstore.PutOptions{Parallel: true}); !errors.Is(err, objstore.ErrPreconditionFailed) {
 			return err == nil, err
 		}
 		// The prefix has the owner's nonce and the checksum of the whole payload.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -43,8 +44,10 @@ var errMalformedResponse = errors.New("malformed response")
 type client struct {
 	connections []*grpc.ClientConn
 	token       string
-	callCount   atomic.Uint64
-	retryCount  atomic.Uint64
+	// searchParameters is the JSON object of each search's params; empty selects the defaults.
+	searchParameters string
+	callCount        atomic.Uint64
+	retryCount       atomic.Uint64
 }
 
 func dialClient(endpoint, token string, tlsConfig *tls.Config, connectionCount int) (*client, error) {
@@ -200,7 +203,7 @@ func (c *client) search(ctx context.Context, a *answer, filter string, limit int
 	request := &milvuspb.SearchRequest{
 		CollectionName: a.model.name, Dsl: filter, DslType: commonpb.DslType_BoolExprV1, Nq: 1,
 		SearchInput:  &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: placeholders},
-		SearchParams: []*commonpb.KeyValuePair{{Key: "anns_field", Value: vectorField}, {Key: "topk", Value: strconv.Itoa(limit)}, {Key: "params", Value: "{}"}},
+		SearchParams: []*commonpb.KeyValuePair{{Key: "anns_field", Value: vectorField}, {Key: "topk", Value: strconv.Itoa(limit)}, {Key: "params", Value: cmp.Or(c.searchParameters, "{}")}},
 	}
 	if request.ConsistencyLevel, request.GuaranteeTimestamp = getConsistency(a.strong); withVersions {
 		request.OutputFields = []string{versionField}

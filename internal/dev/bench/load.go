@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,8 @@ import (
 
 const (
 	loadBatchBytes = 2 << 20
+	// loadConcurrency batches fill the chunk that one log is writing, and its next one.
+	loadConcurrency = 32
 	// settledDuration is how long no background task must run before the measurement starts.
 	settledDuration = 2 * time.Second
 	// driftDuration is the time in which the clusters of the written rows move by their radius.
@@ -125,7 +126,7 @@ func (r *run) loadRows(ctx context.Context) error {
 
 func (r *run) insertRows(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(min(2*runtime.NumCPU(), 32))
+	group.SetLimit(loadConcurrency)
 	batchRowCount := int64(max(loadBatchBytes/(4*r.scenario.Dimension+32), 1))
 	var insertedCount atomic.Int64
 	reportedAt := time.Now()

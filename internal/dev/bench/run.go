@@ -115,6 +115,7 @@ func Run(ctx context.Context, scenario Scenario, target Target, progress io.Writ
 		return nil, err
 	}
 	defer r.client.close()
+	r.client.searchParameters = scenario.SearchParameters
 	if r.operator, err = admin.Dial(admin.Config{Endpoint: target.Endpoint, Token: target.Token, TLS: tlsConfig}); err != nil {
 		return nil, err
 	}

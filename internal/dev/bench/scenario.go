@@ -35,6 +35,8 @@ type Scenario struct {
 	WriteRate        float64 `json:"write_rate"`
 	FilteredFraction float64 `json:"filtered_fraction"`
 	StrongFraction   float64 `json:"strong_fraction"`
+	// SearchParameters is a JSON object, such as {"nprobe": 64}; empty selects the defaults.
+	SearchParameters string `json:"search_parameters,omitempty"`
 	// Concurrency, if positive, replaces SearchRate by that many clients in a closed loop. The baseline
 	// then has no writes, and a second stage of the same duration has.
 	Concurrency     int `json:"concurrency,omitempty"`

@@ -349,6 +349,9 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 			state.ownerAssignment = nil
 		}
 		if lagging := laggingLogs[uint32(log)]; state.ownerAssignment == nil || state.ownerAssignment.GetReplicasLagging() != lagging {
+			if lagging && !state.ownerAssignment.GetReplicasLagging() {
+				s.logger.Warn("every replica of a shard lags; refusing writes", "log", log)
+			}
 			state.ownerAssignment = &seguepb.LogAssignment{
 				Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address, Shards: state.shards,
 				ReplicasLagging: lagging, PreviousOwnerDown: state.previousOwnerDown,

@@ -1,0 +1,105 @@
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// minPartBytes is S3's minimum for every part but the last.
+	minPartBytes = 5 << 20
+	maxPartCount = 8
+)
+
+// multipartSupport records whether the store enforces If-None-Match when it completes a multipart upload.
+type multipartSupport struct {
+	// probeStarted is cleared again after a probe that had a transient error.
+	probeStarted, isEnforced atomic.Bool
+}
+
+// canUseMultipart is false until a probe, which the first call starts, has succeeded.
+func (s *S3) canUseMultipart(ctx context.Context) bool {
+	if s.multipart.probeStarted.CompareAndSwap(false, true) {
+		go func() {
+			isEnforced, err := s.probeMultipart(context.WithoutCancel(ctx))
+			s.multipart.isEnforced.Store(isEnforced)
+			s.multipart.probeStarted.Store(err == nil || errors.Is(err, ErrRejected))
+		}()
+	}
+	return s.multipart.isEnforced.Load()
+}
+
+// probeMultipart reports whether a multipart upload creates an absent key and fails on an existing one.
+func (s *S3) probeMultipart(ctx context.Context) (isEnforced bool, err error) {
+	key := ProbePrefix + rand.Text()
+	defer func() { _ = s.Delete(ctx, key) }() // Garbage collection removes a leftover probe.
+	if _, err := s.createInParts(ctx, key, []byte("first")); err != nil {
+		return false, err
+	}
+	if _, err = s.createInParts(ctx, key, []byte("rejected")); errors.Is(err, ErrPreconditionFailed) {
+		return true, nil
+	}
+	return false, err
+}
+
+// createInParts is a PUT with If-None-Match whose bytes use several connections. The object appears, and
+// the condition is evaluated, only in the last request.
+func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag string, err error) {
+	ctx, cancel := withTransferTimeout(ctx, len(data))
+	defer cancel()
+	upload, err := s.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: s.bucket, Key: &key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c,
+	})
+	if err = s.finish(http.MethodPost, key, err); err != nil {
+		return "", err
+	}
+	defer func() {
+		if err != nil {
+			go s.abortUpload(context.WithoutCancel(ctx), key, upload.UploadId)
+		}
+	}()
+	parts := make([]types.CompletedPart, min(max(len(data)/minPartBytes, 1), maxPartCount))
+	group, groupContext := errgroup.WithContext(ctx)
+	for index := range parts {
+		group.Go(func() error {
+			part := data[index*len(data)/len(parts) : (index+1)*len(data)/len(parts)]
+			number, checksum := aws.Int32(int32(index+1)), formatChecksum(part)
+			output, err := s.client.UploadPart(groupContext, &s3.UploadPartInput{
+				Bucket: s.bucket, Key: &key, UploadId: upload.UploadId, PartNumber: number,
+				Body: bytes.NewReader(part), ContentLength: aws.Int64(int64(len(part))), ChecksumCRC32C: &checksum,
+			}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+			if err == nil {
+				parts[index] = types.CompletedPart{PartNumber: number, ETag: output.ETag, ChecksumCRC32C: &checksum}
+			}
+			return s.finish(http.MethodPut, key, err)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return "", err
+	}
+	output, err := s.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: s.bucket, Key: &key, UploadId: upload.UploadId, IfNoneMatch: aws.String("*"),
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+	if err = s.finish(http.MethodPost, key, err); err != nil {
+		return "", err
+	}
+	return aws.ToString(output.ETag), nil
+}
+
+// abortUpload frees the parts of an upload. After a failure or a crash, only a lifecycle rule of the bucket does.
+func (s *S3) abortUpload(ctx context.Context, key string, uploadID *string) {
+	ctx, cancel := withTransferTimeout(ctx, 0)
+	defer cancel()
+	_, _ = s.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: s.bucket, Key: &key, UploadId: uploadID})
+}
