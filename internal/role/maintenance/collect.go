@@ -23,9 +23,10 @@ const (
 	passInterval, passIntervalPerShard = time.Second, 10 * time.Millisecond
 	passTimeout                        = 5 * time.Minute
 	maxPassCount                       = 16
-	// listingInterval is the mean time between two listings of a collection.
+	// listingInterval is the mean time between two listings of a collection in which no task has failed.
 	listingInterval = 10 * time.Minute
 	// orphanListingDelay lets the uploads of a failed task end before the listing that looks for them.
+	// A PUT can arrive later still, so the delay between listings then doubles up to listingInterval.
 	orphanListingDelay = 2 * time.Second
 	deleteConcurrency  = 16
 )
@@ -42,7 +43,9 @@ type garbageState struct {
 	backoff            backoff
 	// passTime and listTime are the earliest times of the next pass and the next listing.
 	passTime, listTime time.Time
-	unreferencedBytes  uint64
+	// listDelay is the mean time from the next listing to the one after it.
+	listDelay         time.Duration
+	unreferencedBytes uint64
 
 	// No file older than cleanGeneration remains outside snapshots. While suspects is not nil, it has
 	// the unreferenced files that may be older than suspectGeneration.
@@ -53,11 +56,12 @@ type garbageState struct {
 func newGarbageState(gracePeriod time.Duration, cleanGeneration format.Generation) garbageState {
 	return garbageState{
 		collector: &gc.Collector{GracePeriod: gracePeriod}, listing: map[string]uint64{}, shardIDs: map[uint32]bool{}, cleanGeneration: cleanGeneration,
+		listDelay: orphanListingDelay,
 	}
 }
 
 func (g *garbageState) requestListing(listTime time.Time) {
-	if listTime.Before(g.listTime) {
+	if g.listDelay = orphanListingDelay; listTime.Before(g.listTime) {
 		g.listTime = listTime
 	}
 }
@@ -88,7 +92,7 @@ func (m *Manager) scheduleCollectionPassLocked(collection *collectionState, now 
 	state.running, state.isPending = true, false
 	m.collectionPassCount++
 	if lists {
-		state.listTime = now.Add(listingInterval/2 + rand.N(listingInterval))
+		state.listTime, state.listDelay = now.Add(state.listDelay/2+rand.N(state.listDelay)), min(2*state.listDelay, listingInterval)
 	}
 	var plan gc.Plan
 	m.startJob(func() (err error) {

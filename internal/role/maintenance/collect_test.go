@@ -268,3 +268,24 @@ func TestInvalidSnapshotRequestsAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestObjectsThatArriveAfterAListingAreDeleted(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		requireDeletion := func(keys ...string) {
+			time.Sleep(15 * time.Second)
+			for _, key := range keys {
+				_, err := c.store.Put(t.Context(), key, nil, objstore.PutOptions{})
+				require.NoError(t, err)
+			}
+			c.waitUntil(time.Minute, "deletion", func() bool { return len(c.listKeys(keys[0])) == 0 && len(c.listKeys(keys[len(keys)-1])) == 0 })
+		}
+		keptID, droppedID := c.createCollection("kept", 1, noMetric), c.createCollection("dropped", 1, noMetric)
+		time.Sleep(2 * listingInterval)
+		c.dropCollection("dropped")
+		requireDeletion(catalog.FormatDataKey(droppedID, "1-late", "a"))
+
+		c.stopLeader()
+		c.startLeader()
+		requireDeletion(catalog.FormatDataKey(droppedID, "1-late", "b"), catalog.FormatDataKey(keptID, "1-late", "b"))
+	})
+}

@@ -37,17 +37,17 @@ type connectFunc = func(address string) (grpc.ClientConnInterface, error)
 
 // Manager is the maintenance loop of one leadership term. Its methods are safe for concurrent use.
 type Manager struct {
-	env       *node.Env
-	mirror    *catalog.Mirror
-	host      Host
-	config    Config
-	logger    *slog.Logger
-	logClient logClient
-	connect   connectFunc
-	budget    *budget
-	inbox     inbox
-	wake      chan struct{}
-	trimWake  chan struct{}
+	env                 *node.Env
+	mirror              *catalog.Mirror
+	host                Host
+	config              Config
+	logger              *slog.Logger
+	logClient           logClient
+	connect             connectFunc
+	budget              *budget
+	inbox               inbox
+	wake                chan struct{}
+	trimWake, sweepWake chan struct{}
 	// ctx ends when Run returns.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -88,7 +88,7 @@ func newManager(env *node.Env, mirror *catalog.Mirror, host Host, config Config,
 		env: env, mirror: mirror, host: host, config: config.applyDefaults(), logClient: client, connect: connect,
 		logger: env.Logger.With("component", "maintenance"),
 		budget: newBudget(config.DisableThrottle),
-		wake:   make(chan struct{}, 1), trimWake: make(chan struct{}, 1), stepped: make(chan struct{}),
+		wake:   make(chan struct{}, 1), trimWake: make(chan struct{}, 1), sweepWake: make(chan struct{}, 1), stepped: make(chan struct{}),
 		inheritedCollectionID: mirror.GetDirectory().GetLastCollectionId(),
 		cluster:               env.Gate.GetCluster(),
 		collections:           map[uint64]*collectionState{},

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/objstore"
 )
 
@@ -52,26 +54,34 @@ func (m *Manager) deleteCollection(ctx context.Context, collection *collectionSt
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.deletedCollectionIDs[collection.id] = true
+	node.Notify(m.sweepWake)
 	return nil
 }
 
 // runSweeper hands the remains of interrupted operations to garbage collection: incomplete snapshots,
-// and the objects of collections that the directory does not name.
+// and the objects of collections that the directory does not name. A PUT of an earlier leader or of a
+// cancelled task can arrive after any sweep, so the interval doubles from the start of the term and from
+// each deletion of a collection.
 func (m *Manager) runSweeper() {
-	for {
+	for interval := orphanListingDelay; ; interval = min(2*interval, listingInterval) {
 		ctx, cancel := context.WithTimeout(m.ctx, passTimeout)
 		err := m.dropIncompleteSnapshots(ctx)
 		if err == nil {
 			err = m.dropAbandonedCollections(ctx)
 		}
 		cancel()
-		interval := listingInterval
 		if err != nil && m.ctx.Err() == nil {
 			m.logger.Warn("the search for abandoned objects failed", "error", err)
 			interval = trimInterval
 		}
-		if !sleep(m.ctx, interval, nil) {
+		select {
+		case <-m.ctx.Done():
 			return
+		case <-time.After(interval):
+		case <-m.sweepWake:
+			if interval = orphanListingDelay; !sleep(m.ctx, interval, nil) {
+				return
+			}
 		}
 	}
 }
