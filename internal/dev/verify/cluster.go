@@ -37,7 +37,7 @@ func drawCoordinatorFlags(random *rand.Rand) []string {
 		"--flush-bytes=" + drawElement(random, "8192", "32768", "1048576"),
 		"--segment-bytes=" + drawElement(random, "32768", "131072", "1048576"),
 		"--min-training-rows=" + drawElement(random, "256", "512", "2048"),
-		"--split-rows=" + drawElement(random, "700", "1200", "2000"),
+		"--split-rows=" + drawElement(random, "400", "700", "1200"),
 		"--gc-grace-period=" + drawElement(random, "-1s", "-1s", "1s", "10s"),
 		"--crash-grace-period=" + drawElement(random, "1s", "3s", "15s"),
 	}

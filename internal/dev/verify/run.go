@@ -99,6 +99,8 @@ type run struct {
 	snapshots             []*snapshot
 	nameCount, faultCount atomic.Int64
 	stageCount            uint64
+	// restoresPaused is set while conversion must finish: each restore of an old snapshot creates old files.
+	restoresPaused atomic.Bool
 	// finalizeRequested is set before the first call of FinalizeUpgrade, and committed after a status reported that.
 	finalizeRequested, committed atomic.Bool
 }

@@ -123,7 +123,10 @@ func (r *run) repeatRollout(ctx context.Context, rollout func(context.Context, l
 }
 
 func (r *run) waitForConversion(ctx context.Context) error {
+	pauseTime := r.getTime() + r.config.Duration/10
+	defer r.restoresPaused.Store(false)
 	return retryUntilSuccess(ctx, stageTimeout, func(ctx context.Context) error {
+		r.restoresPaused.Store(r.getTime() > pauseTime)
 		status, err := r.getStatus(ctx)
 		if err == nil && (status.GetGate() != gateCommitted || !status.GetStorage().GetConverted()) {
 			return fmt.Errorf("the gate is %s and the storage status is {%v}", status.GetGate(), status.GetStorage())
