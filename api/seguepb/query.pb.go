@@ -75,27 +75,32 @@ func (ReadError) EnumDescriptor() ([]byte, []int) {
 	return file_seguepb_query_proto_rawDescGZIP(), []int{0}
 }
 
-type ReadRequestBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*ReadRequest         `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+// Reads use the connections of package framed. The first frame in each direction is a ReadHandshake.
+// Each later frame is a ReadRequest or a ReadResponse. Responses may be returned in any order.
+type ReadHandshake struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set by the client.
+	Authorization string `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
+	// Set by a server that refuses the connection.
+	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadRequestBatch) Reset() {
-	*x = ReadRequestBatch{}
+func (x *ReadHandshake) Reset() {
+	*x = ReadHandshake{}
 	mi := &file_seguepb_query_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadRequestBatch) String() string {
+func (x *ReadHandshake) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadRequestBatch) ProtoMessage() {}
+func (*ReadHandshake) ProtoMessage() {}
 
-func (x *ReadRequestBatch) ProtoReflect() protoreflect.Message {
+func (x *ReadHandshake) ProtoReflect() protoreflect.Message {
 	mi := &file_seguepb_query_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -107,60 +112,23 @@ func (x *ReadRequestBatch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadRequestBatch.ProtoReflect.Descriptor instead.
-func (*ReadRequestBatch) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadHandshake.ProtoReflect.Descriptor instead.
+func (*ReadHandshake) Descriptor() ([]byte, []int) {
 	return file_seguepb_query_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ReadRequestBatch) GetRequests() []*ReadRequest {
+func (x *ReadHandshake) GetAuthorization() string {
 	if x != nil {
-		return x.Requests
+		return x.Authorization
 	}
-	return nil
+	return ""
 }
 
-type ReadResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*ReadResponse        `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadResponseBatch) Reset() {
-	*x = ReadResponseBatch{}
-	mi := &file_seguepb_query_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadResponseBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadResponseBatch) ProtoMessage() {}
-
-func (x *ReadResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[1]
+func (x *ReadHandshake) GetError() string {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Error
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadResponseBatch.ProtoReflect.Descriptor instead.
-func (*ReadResponseBatch) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ReadResponseBatch) GetResponses() []*ReadResponse {
-	if x != nil {
-		return x.Responses
-	}
-	return nil
+	return ""
 }
 
 // A search if search is set, a count if count is set, and otherwise a query that returns rows in
@@ -185,7 +153,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_seguepb_query_proto_msgTypes[2]
+	mi := &file_seguepb_query_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +165,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[2]
+	mi := &file_seguepb_query_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +178,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ReadRequest) GetRequestId() uint64 {
@@ -307,7 +275,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_seguepb_query_proto_msgTypes[3]
+	mi := &file_seguepb_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +287,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[3]
+	mi := &file_seguepb_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +300,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Search) GetFieldId() uint32 {
@@ -417,15 +385,17 @@ type ReadResponse struct {
 	// The rows of each query vector are sorted by (distance, key).
 	Distances []float32 `protobuf:"fixed32,6,rep,packed,name=distances,proto3" json:"distances,omitempty"`
 	// Rows per query vector.
-	HitCounts     []uint32 `protobuf:"varint,7,rep,packed,name=hit_counts,json=hitCounts,proto3" json:"hit_counts,omitempty"`
-	Count         uint64   `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"`
+	HitCounts []uint32 `protobuf:"varint,7,rep,packed,name=hit_counts,json=hitCounts,proto3" json:"hit_counts,omitempty"`
+	Count     uint64   `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"`
+	// The time spent executing the request, without any wait for a worker or a read index.
+	ExecutionUs   uint32 `protobuf:"varint,9,opt,name=execution_us,json=executionUs,proto3" json:"execution_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_seguepb_query_proto_msgTypes[4]
+	mi := &file_seguepb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +407,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[4]
+	mi := &file_seguepb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +420,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadResponse) GetRequestId() uint64 {
@@ -509,6 +479,13 @@ func (x *ReadResponse) GetCount() uint64 {
 	return 0
 }
 
+func (x *ReadResponse) GetExecutionUs() uint32 {
+	if x != nil {
+		return x.ExecutionUs
+	}
+	return 0
+}
+
 type PrefetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []*FileReference       `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
@@ -519,7 +496,7 @@ type PrefetchRequest struct {
 
 func (x *PrefetchRequest) Reset() {
 	*x = PrefetchRequest{}
-	mi := &file_seguepb_query_proto_msgTypes[5]
+	mi := &file_seguepb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +508,7 @@ func (x *PrefetchRequest) String() string {
 func (*PrefetchRequest) ProtoMessage() {}
 
 func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[5]
+	mi := &file_seguepb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +521,7 @@ func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PrefetchRequest) GetFiles() []*FileReference {
@@ -569,7 +546,7 @@ type PrefetchResponse struct {
 
 func (x *PrefetchResponse) Reset() {
 	*x = PrefetchResponse{}
-	mi := &file_seguepb_query_proto_msgTypes[6]
+	mi := &file_seguepb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +558,7 @@ func (x *PrefetchResponse) String() string {
 func (*PrefetchResponse) ProtoMessage() {}
 
 func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[6]
+	mi := &file_seguepb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,18 +571,17 @@ func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{5}
 }
 
 var File_seguepb_query_proto protoreflect.FileDescriptor
 
 const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x13seguepb/query.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\"B\n" +
-	"\x10ReadRequestBatch\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.segue.ReadRequestR\brequests\"F\n" +
-	"\x11ReadResponseBatch\x121\n" +
-	"\tresponses\x18\x01 \x03(\v2\x13.segue.ReadResponseR\tresponses\"\xcd\x02\n" +
+	"\x13seguepb/query.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\"K\n" +
+	"\rReadHandshake\x12$\n" +
+	"\rauthorization\x18\x01 \x01(\tR\rauthorization\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xcd\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
@@ -635,7 +611,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\rhash_fraction\x18\n" +
 	" \x01(\x02R\fhashFractionB\x0f\n" +
 	"\r_min_distanceB\x0f\n" +
-	"\r_max_distance\"\xa4\x02\n" +
+	"\r_max_distance\"\xc7\x02\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -646,7 +622,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\tdistances\x18\x06 \x03(\x02R\tdistances\x12\x1d\n" +
 	"\n" +
 	"hit_counts\x18\a \x03(\rR\thitCounts\x12\x14\n" +
-	"\x05count\x18\b \x01(\x04R\x05count\"]\n" +
+	"\x05count\x18\b \x01(\x04R\x05count\x12!\n" +
+	"\fexecution_us\x18\t \x01(\rR\vexecutionUs\"]\n" +
 	"\x0fPrefetchRequest\x12*\n" +
 	"\x05files\x18\x01 \x03(\v2\x14.segue.FileReferenceR\x05files\x12\x1e\n" +
 	"\n" +
@@ -657,9 +634,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x0fREAD_ERROR_NONE\x10\x00\x12\x1a\n" +
 	"\x16READ_ERROR_UNAVAILABLE\x10\x01\x12\x19\n" +
 	"\x15READ_ERROR_OVERLOADED\x10\x02\x12\x16\n" +
-	"\x12READ_ERROR_INVALID\x10\x032\x83\x01\n" +
-	"\x05Query\x12=\n" +
-	"\x04Read\x12\x17.segue.ReadRequestBatch\x1a\x18.segue.ReadResponseBatch(\x010\x01\x12;\n" +
+	"\x12READ_ERROR_INVALID\x10\x032D\n" +
+	"\x05Query\x12;\n" +
 	"\bPrefetch\x12\x16.segue.PrefetchRequest\x1a\x17.segue.PrefetchResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
@@ -675,41 +651,36 @@ func file_seguepb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_seguepb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_seguepb_query_proto_goTypes = []any{
-	(ReadError)(0),            // 0: segue.ReadError
-	(*ReadRequestBatch)(nil),  // 1: segue.ReadRequestBatch
-	(*ReadResponseBatch)(nil), // 2: segue.ReadResponseBatch
-	(*ReadRequest)(nil),       // 3: segue.ReadRequest
-	(*Search)(nil),            // 4: segue.Search
-	(*ReadResponse)(nil),      // 5: segue.ReadResponse
-	(*PrefetchRequest)(nil),   // 6: segue.PrefetchRequest
-	(*PrefetchResponse)(nil),  // 7: segue.PrefetchResponse
-	(*Expression)(nil),        // 8: segue.Expression
-	(Metric)(0),               // 9: segue.Metric
-	(*HashRange)(nil),         // 10: segue.HashRange
-	(*ColumnData)(nil),        // 11: segue.ColumnData
-	(*FileReference)(nil),     // 12: segue.FileReference
+	(ReadError)(0),           // 0: segue.ReadError
+	(*ReadHandshake)(nil),    // 1: segue.ReadHandshake
+	(*ReadRequest)(nil),      // 2: segue.ReadRequest
+	(*Search)(nil),           // 3: segue.Search
+	(*ReadResponse)(nil),     // 4: segue.ReadResponse
+	(*PrefetchRequest)(nil),  // 5: segue.PrefetchRequest
+	(*PrefetchResponse)(nil), // 6: segue.PrefetchResponse
+	(*Expression)(nil),       // 7: segue.Expression
+	(Metric)(0),              // 8: segue.Metric
+	(*HashRange)(nil),        // 9: segue.HashRange
+	(*ColumnData)(nil),       // 10: segue.ColumnData
+	(*FileReference)(nil),    // 11: segue.FileReference
 }
 var file_seguepb_query_proto_depIdxs = []int32{
-	3,  // 0: segue.ReadRequestBatch.requests:type_name -> segue.ReadRequest
-	5,  // 1: segue.ReadResponseBatch.responses:type_name -> segue.ReadResponse
-	8,  // 2: segue.ReadRequest.filter:type_name -> segue.Expression
-	4,  // 3: segue.ReadRequest.search:type_name -> segue.Search
-	9,  // 4: segue.Search.metric:type_name -> segue.Metric
-	0,  // 5: segue.ReadResponse.error:type_name -> segue.ReadError
-	10, // 6: segue.ReadResponse.ranges:type_name -> segue.HashRange
-	11, // 7: segue.ReadResponse.columns:type_name -> segue.ColumnData
-	12, // 8: segue.PrefetchRequest.files:type_name -> segue.FileReference
-	1,  // 9: segue.Query.Read:input_type -> segue.ReadRequestBatch
-	6,  // 10: segue.Query.Prefetch:input_type -> segue.PrefetchRequest
-	2,  // 11: segue.Query.Read:output_type -> segue.ReadResponseBatch
-	7,  // 12: segue.Query.Prefetch:output_type -> segue.PrefetchResponse
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 0: segue.ReadRequest.filter:type_name -> segue.Expression
+	3,  // 1: segue.ReadRequest.search:type_name -> segue.Search
+	8,  // 2: segue.Search.metric:type_name -> segue.Metric
+	0,  // 3: segue.ReadResponse.error:type_name -> segue.ReadError
+	9,  // 4: segue.ReadResponse.ranges:type_name -> segue.HashRange
+	10, // 5: segue.ReadResponse.columns:type_name -> segue.ColumnData
+	11, // 6: segue.PrefetchRequest.files:type_name -> segue.FileReference
+	5,  // 7: segue.Query.Prefetch:input_type -> segue.PrefetchRequest
+	6,  // 8: segue.Query.Prefetch:output_type -> segue.PrefetchResponse
+	8,  // [8:9] is the sub-list for method output_type
+	7,  // [7:8] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_query_proto_init() }
@@ -720,14 +691,14 @@ func file_seguepb_query_proto_init() {
 	file_seguepb_schema_proto_init()
 	file_seguepb_catalog_proto_init()
 	file_seguepb_filter_proto_init()
-	file_seguepb_query_proto_msgTypes[3].OneofWrappers = []any{}
+	file_seguepb_query_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_query_proto_rawDesc), len(file_seguepb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Query_Read_FullMethodName     = "/segue.Query/Read"
 	Query_Prefetch_FullMethodName = "/segue.Query/Prefetch"
 )
 
@@ -29,8 +28,6 @@ const (
 //
 // Served by nodes with the query capability.
 type QueryClient interface {
-	// Responses may be returned in any order and in any grouping.
-	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadRequestBatch, ReadResponseBatch], error)
 	// Returns when the files are in the node's cache. Downloads draw on the background budget.
 	Prefetch(ctx context.Context, in *PrefetchRequest, opts ...grpc.CallOption) (*PrefetchResponse, error)
 }
@@ -42,19 +39,6 @@ type queryClient struct {
 func NewQueryClient(cc grpc.ClientConnInterface) QueryClient {
 	return &queryClient{cc}
 }
-
-func (c *queryClient) Read(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadRequestBatch, ReadResponseBatch], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Query_ServiceDesc.Streams[0], Query_Read_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ReadRequestBatch, ReadResponseBatch]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Query_ReadClient = grpc.BidiStreamingClient[ReadRequestBatch, ReadResponseBatch]
 
 func (c *queryClient) Prefetch(ctx context.Context, in *PrefetchRequest, opts ...grpc.CallOption) (*PrefetchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -72,8 +56,6 @@ func (c *queryClient) Prefetch(ctx context.Context, in *PrefetchRequest, opts ..
 //
 // Served by nodes with the query capability.
 type QueryServer interface {
-	// Responses may be returned in any order and in any grouping.
-	Read(grpc.BidiStreamingServer[ReadRequestBatch, ReadResponseBatch]) error
 	// Returns when the files are in the node's cache. Downloads draw on the background budget.
 	Prefetch(context.Context, *PrefetchRequest) (*PrefetchResponse, error)
 	mustEmbedUnimplementedQueryServer()
@@ -86,9 +68,6 @@ type QueryServer interface {
 // pointer dereference when methods are called.
 type UnimplementedQueryServer struct{}
 
-func (UnimplementedQueryServer) Read(grpc.BidiStreamingServer[ReadRequestBatch, ReadResponseBatch]) error {
-	return status.Error(codes.Unimplemented, "method Read not implemented")
-}
 func (UnimplementedQueryServer) Prefetch(context.Context, *PrefetchRequest) (*PrefetchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Prefetch not implemented")
 }
@@ -112,13 +91,6 @@ func RegisterQueryServer(s grpc.ServiceRegistrar, srv QueryServer) {
 	}
 	s.RegisterService(&Query_ServiceDesc, srv)
 }
-
-func _Query_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(QueryServer).Read(&grpc.GenericServerStream[ReadRequestBatch, ReadResponseBatch]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Query_ReadServer = grpc.BidiStreamingServer[ReadRequestBatch, ReadResponseBatch]
 
 func _Query_Prefetch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PrefetchRequest)
@@ -150,13 +122,6 @@ var Query_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Query_Prefetch_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Read",
-			Handler:       _Query_Read_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "seguepb/query.proto",
 }

@@ -27,6 +27,9 @@ func newDialer(proxyAddress string) dialFunc {
 			connection.Close()
 			return nil, fmt.Errorf("connect to %s through %s: %w", address, proxyAddress, err)
 		}
+		if tunnel.reader.Buffered() == 0 {
+			return connection, nil // Package framed needs the descriptor; its servers never send first.
+		}
 		return tunnel, nil
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/filecache"
 	"github.com/segue-db/segue/internal/format/codec"
+	"github.com/segue-db/segue/internal/framed"
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/membership"
 	"github.com/segue-db/segue/internal/objstore"
@@ -53,6 +54,11 @@ type Component interface {
 	IsReady() bool
 }
 
+// ReadServer is a Component that serves the framed connections of the internal port.
+type ReadServer interface {
+	ServeReads(ctx context.Context, connection *framed.Conn) error
+}
+
 // Env is what a process's components share. A test may fill in only the exported fields that it needs.
 type Env struct {
 	// Registration has the node's ID, internal address and capabilities. It must not be modified.
@@ -68,6 +74,7 @@ type Env struct {
 	Cache      *filecache.Cache
 	Membership *membership.Client
 	Peers      *Peers
+	ReadDialer framed.Dialer
 	// Security authenticates the public port. It may be nil.
 	Security *security.Policy
 	// Log has each directive's log assignments before the components receive the directive.

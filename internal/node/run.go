@@ -24,6 +24,7 @@ import (
 	"github.com/segue-db/segue/internal/filecache"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codec"
+	"github.com/segue-db/segue/internal/framed"
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/membership"
 	"github.com/segue-db/segue/internal/objstore"
@@ -143,6 +144,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1),
 		Peers: NewPeers(append(config.Security.GetNodeDialOptions(), grpc.WithContextDialer(dial))...),
 	}
+	p.env.ReadDialer = framed.Dialer{DialTCP: dial, Security: config.Security}
 	p.env.Gate = gate.NewKeeper(p.env.Catalog, config.Generation)
 	p.env.Log = wal.NewClient(wal.ClientConfig{
 		Store: p.store, Catalog: p.env.Catalog, Logger: logger,
@@ -245,6 +247,9 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	var running sync.WaitGroup
 	for _, component := range components {
 		component.Register(server)
+		if reads, isReadServer := component.(ReadServer); isReadServer {
+			listener = framed.Serve(listener, p.config.Security, p.env.Logger, reads.ServeReads)
+		}
 		running.Go(func() {
 			if err := component.Run(workContext); err != nil && workContext.Err() == nil {
 				p.fail(err)

@@ -20,8 +20,6 @@ type call struct {
 	node *queryNode
 	// shardIndexes are ascending indexes into the shards of the read's route.
 	shardIndexes []uint32
-	request      seguepb.ReadRequest
-	search       seguepb.Search
 	startTime    time.Duration
 	// duration is written before response.
 	duration time.Duration
@@ -64,7 +62,7 @@ func (c *call) hasShard(shardIndex int) bool {
 // validateResponse checks that response covers exactly the call's hash ranges and is well-formed.
 func (c *call) validateResponse(response *seguepb.ReadResponse) error {
 	if !c.hasExactRanges(response.GetRanges()) {
-		return fmt.Errorf("the response covers the hash ranges %v instead of those of shards %v", response.GetRanges(), c.request.GetShardIds())
+		return fmt.Errorf("the response covers the hash ranges %v instead of those of the shards at indexes %v", response.GetRanges(), c.shardIndexes)
 	}
 	rowCount := 0
 	if columns := response.GetColumns(); len(columns) > 0 {

@@ -7,16 +7,10 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/filter"
-	"github.com/segue-db/segue/internal/schema"
 )
 
-const (
-	// fallbackCost is added for a node that is loading or draining. A silent preferred node soon costs more.
-	fallbackCost = 100 * time.Millisecond
-	// maxSharedKeyCount is the longest key list that is sent whole to every shard that owns a key of it.
-	maxSharedKeyCount = 16
-)
+// fallbackCost is added for a node that is loading or draining. A silent preferred node soon costs more.
+const fallbackCost = 100 * time.Millisecond
 
 // dispatchCalls starts a call for each unanswered shard that has none in progress, or only slow ones.
 // It returns the time at which it must run again even if no response arrives.
@@ -104,7 +98,7 @@ func (r *read) chooseNode(shardIndex int, now time.Duration) (best *queryNode) {
 	shard := &r.route.shards[shardIndex]
 	bestCost := time.Duration(math.MaxInt64)
 	for nodeIndex, node := range shard.nodes {
-		if !node.connected.Load() || slices.ContainsFunc(r.calls, func(c *call) bool {
+		if !node.isConnected() || slices.ContainsFunc(r.calls, func(c *call) bool {
 			return c.node == node && (c.state == callPending || c.state == callFailed) && c.hasShard(shardIndex)
 		}) {
 			continue
@@ -114,6 +108,9 @@ func (r *read) chooseNode(shardIndex int, now time.Duration) (best *queryNode) {
 		cost += cost / 512 * time.Duration(rand.Uint32()&255)
 		if slices.ContainsFunc(r.shards[:shardIndex], func(other shardState) bool { return other.chosenNode == node }) {
 			cost /= 2 // One call for several shards shares its overhead and its top-k bound.
+		}
+		if node.isHeld.Load() {
+			cost /= 4 // The call joins a batch, and so needs no packet or wakeup of its own.
 		}
 		if nodeIndex >= shard.preferredCount {
 			cost += fallbackCost
@@ -140,60 +137,32 @@ func (r *read) startCalls(now time.Duration) {
 	if shardCount == 0 {
 		return
 	}
-	if len(r.calls) == 0 && r.lastFailure == "" {
+	isFirstRound := !r.hasStarted
+	if r.hasStarted = true; isFirstRound {
 		r.awaitedCount.Store(int32(len(nodes)))
 		r.reader.hedges.earnTokens(shardCount)
 	}
-	calls, numbers := make([]call, len(nodes)), make([]uint32, 2*shardCount)
-	shardIndexes, shardIDs := numbers[:0:shardCount], numbers[shardCount:shardCount]
+	encoder := requestEncoders.Get().(*requestEncoder)
+	defer encoder.release()
+	sharedError := encoder.encodeSharedPart(r, now)
+	calls, shardIndexes := make([]call, len(nodes)), make([]uint32, 0, shardCount)
 	r.calls = slices.Grow(r.calls, len(nodes))
 	for callIndex, node := range nodes {
 		first := len(shardIndexes)
 		for index := range r.shards {
 			if r.shards[index].chosenNode == node {
 				r.shards[index].chosenNode = nil
-				shardIndexes, shardIDs = append(shardIndexes, uint32(index)), append(shardIDs, r.route.shards[index].GetId())
+				shardIndexes = append(shardIndexes, uint32(index))
 			}
 		}
 		c := &calls[callIndex]
 		c.read, c.node, c.startTime, c.shardIndexes = r, node, now, shardIndexes[first:]
-		r.fillRequest(c, shardIDs[first:])
 		r.calls = append(r.calls, c)
-		node.startCall(c)
-	}
-}
-
-func (r *read) fillRequest(c *call, shardIDs []uint32) {
-	record := r.route.collection.GetCollection()
-	request := &c.request
-	request.CollectionId, request.ShardIds = record.GetId(), shardIDs
-	request.Strong, request.Filter, request.Count = r.options.Strong, r.options.Filter, r.isCount
-	request.OutputFieldIds, request.Limit = r.options.OutputFieldIDs, uint32(r.options.Offset+r.options.Limit)
-	request.TimeoutMs = uint32(min((r.deadline-c.startTime).Milliseconds()+1, math.MaxUint32))
-	if r.keys.Len() > maxSharedKeyCount && len(shardIDs) < len(r.shards) {
-		var keyRows []uint32
-		for _, index := range c.shardIndexes {
-			keyRows = append(keyRows, r.shards[index].keyRows...)
+		if sharedError != nil {
+			c.fail(seguepb.ReadError_READ_ERROR_INVALID, "encode the request: "+sharedError.Error())
+			continue
 		}
-		slices.Sort(keyRows)
-		keys := r.keys.Select(keyRows)
-		request.Filter = filter.And(filter.MatchValues(schema.FindPrimaryKey(record.GetSchema()), &keys), r.keyRemainder)
+		node.startCall(c, encoder.shared, encoder.buildCallPart(c))
 	}
-	if r.search == nil {
-		return
-	}
-	search := &c.search
-	search.FieldId, search.Metric, search.Vectors, search.Exact = r.search.FieldId, r.search.Metric, r.search.Vectors, r.search.Exact
-	search.CodebookId, search.Probes, search.ProbeCount = r.search.CodebookId, r.search.Probes, r.search.ProbeCount
-	search.MinDistance, search.MaxDistance = r.search.MinDistance, r.search.MaxDistance
-	var hashCount uint64
-	for _, index := range c.shardIndexes {
-		hashRange := r.route.shards[index].GetRange()
-		hashCount += hashRange.GetEnd() - hashRange.GetStart()
-	}
-	// A list of keys need not be spread evenly over the hash space.
-	if search.HashFraction = float32(hashCount) / schema.HashSpace; r.hasKeys {
-		search.HashFraction = 1
-	}
-	request.Search = search
+	r.reader.batcher.addCalls(nodes, now, isFirstRound)
 }

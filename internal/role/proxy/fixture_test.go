@@ -2,22 +2,22 @@ package proxy
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/filter"
+	"github.com/segue-db/segue/internal/framed"
 	"github.com/segue-db/segue/internal/milvusapi"
-	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/schema"
 )
 
@@ -89,9 +89,8 @@ func refuseWith(code seguepb.ReadError) responseHook {
 
 // mockNode is a query node on a loopback port that answers for any shard of makeShard.
 type mockNode struct {
-	seguepb.UnimplementedQueryServer
 	address      string
-	server       *grpc.Server
+	listener     net.Listener
 	hook         atomic.Pointer[responseHook]
 	requestCount atomic.Int64
 	lastRequest  atomic.Pointer[seguepb.ReadRequest]
@@ -101,10 +100,9 @@ func startNodes(t testing.TB, count int) (nodes []*mockNode) {
 	for range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		mock := &mockNode{address: listener.Addr().String(), server: node.NewServer()}
-		seguepb.RegisterQueryServer(mock.server, mock)
-		go func() { _ = mock.server.Serve(listener) }()
-		t.Cleanup(mock.server.Stop)
+		mock := &mockNode{address: listener.Addr().String()}
+		mock.listener = framed.Serve(listener, nil, slog.New(slog.DiscardHandler), mock.serveReads)
+		t.Cleanup(func() { _ = mock.listener.Close() })
 		nodes = append(nodes, mock)
 	}
 	return nodes
@@ -112,14 +110,17 @@ func startNodes(t testing.TB, count int) (nodes []*mockNode) {
 
 func (n *mockNode) setHook(hook responseHook) { n.hook.Store(&hook) }
 
-func (n *mockNode) Read(stream seguepb.Query_ReadServer) error {
-	var sendMutex sync.Mutex
+func (n *mockNode) serveReads(_ context.Context, connection *framed.Conn) error {
 	for {
-		batch, err := stream.Recv()
+		frames, err := connection.ReceiveFrames()
 		if err != nil {
 			return err
 		}
-		for _, request := range batch.Requests {
+		for _, frame := range frames {
+			request := &seguepb.ReadRequest{}
+			if err := proto.Unmarshal(frame, request); err != nil {
+				return err
+			}
 			n.lastRequest.Store(request)
 			n.requestCount.Add(1)
 			go func() {
@@ -127,10 +128,8 @@ func (n *mockNode) Read(stream seguepb.Query_ReadServer) error {
 				if hook := n.hook.Load(); hook != nil {
 					response = (*hook)(response)
 				}
-				if response != nil {
-					sendMutex.Lock()
-					defer sendMutex.Unlock()
-					_ = stream.Send(&seguepb.ReadResponseBatch{Responses: []*seguepb.ReadResponse{response}})
+				if response != nil && connection.QueueMessage(nil, response) == nil {
+					connection.Flush()
 				}
 			}()
 		}
@@ -175,14 +174,13 @@ func computeResponse(request *seguepb.ReadRequest) *seguepb.ReadResponse {
 func newTestReader(t testing.TB, config Config, collection *milvusapi.Collection) *reader {
 	config, err := config.applyDefaults()
 	require.NoError(t, err)
-	peers, logger := node.NewPeers(), slog.New(slog.DiscardHandler)
-	t.Cleanup(peers.Close)
-	routes := newRouter(newNodePool(peers, logger), newCodebookCache(nil, logger))
+	logger := slog.New(slog.DiscardHandler)
+	routes := newRouter(newNodePool(framed.Dialer{}, logger), newCodebookCache(nil, logger))
 	t.Cleanup(routes.closeRoutes)
 	routes.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection}})
 	for _, shard := range routes.table.Load().byID[1].shards {
 		for _, listed := range shard.nodes {
-			require.Eventually(t, listed.connected.Load, testTimeout, time.Millisecond)
+			require.Eventually(t, listed.isConnected, testTimeout, time.Millisecond)
 		}
 	}
 	return newReader(routes, newMetrics(nil), config)

@@ -6,18 +6,18 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/framed"
 )
 
 const (
 	sweepInterval = time.Second
-	// unlistedRetention keeps the stream to a node that has left the routing for the reads in progress.
+	// unlistedRetention keeps the connection to a node that has left the routing for the reads in progress.
 	unlistedRetention = 10 * time.Second
 )
 
 // nodePool keeps one queryNode for each address in the routing.
 type nodePool struct {
-	peers  *node.Peers
+	dialer framed.Dialer
 	logger *slog.Logger
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -33,9 +33,9 @@ type poolEntry struct {
 	unlistedSince time.Time
 }
 
-func newNodePool(peers *node.Peers, logger *slog.Logger) *nodePool {
+func newNodePool(dialer framed.Dialer, logger *slog.Logger) *nodePool {
 	ctx, cancel := context.WithCancel(context.Background())
-	pool := &nodePool{peers: peers, logger: logger, ctx: ctx, cancel: cancel, entries: map[string]*poolEntry{}}
+	pool := &nodePool{dialer: dialer, logger: logger, ctx: ctx, cancel: cancel, entries: map[string]*poolEntry{}}
 	go func() {
 		for sleepFor(ctx, sweepInterval) {
 			pool.sweepNodes()
@@ -53,7 +53,7 @@ func (p *nodePool) getNode(address string) *queryNode {
 		ctx, stop := context.WithCancel(p.ctx)
 		entry = &poolEntry{node: newQueryNode(address), stop: stop}
 		p.entries[address] = entry
-		go entry.node.keepStream(ctx, p.peers, p.logger)
+		go entry.node.keepConnection(ctx, p.dialer, p.logger)
 	}
 	entry.unlistedSince = time.Time{}
 	return entry.node

@@ -57,7 +57,7 @@ func New(env *node.Env, config Config) (node.Component, error) {
 		return nil, err
 	}
 	proxyMetrics := newMetrics(env.Metrics)
-	routes := newRouter(newNodePool(env.Peers, env.Logger), newCodebookCache(env.Cache, env.Logger))
+	routes := newRouter(newNodePool(env.ReadDialer, env.Logger), newCodebookCache(env.Cache, env.Logger))
 	return &component{env: env, config: config, metrics: proxyMetrics, backend: backend{
 		router:       routes,
 		leaderClient: &leaderClient{connect: env.GetLeaderConnection, retryTimeout: config.RetryTimeout},

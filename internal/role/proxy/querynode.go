@@ -2,22 +2,24 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/framed"
 )
 
 const (
 	maxCallsPerNode = 4096
-	// maxBatchBytes ends a batch; a single request may be larger.
-	maxBatchBytes    = 1 << 20
-	streamRetryDelay = 20 * time.Millisecond
+	// maxBacklogBytes bounds the requests that a node has not read; a single request may be larger.
+	maxBacklogBytes = 64 << 20
+	// A node that has restarted can be routed, and its twin stopped, soon after it listens.
+	reconnectDelay = 25 * time.Millisecond
 
 	// baseLatency keeps small differences between fast nodes from deciding the choice.
 	baseLatency = 500 * time.Microsecond
@@ -35,14 +37,15 @@ var clockOrigin = time.Now()
 // readClock returns the monotonic time as a number that fits an atomic variable.
 func readClock() time.Duration { return time.Since(clockOrigin) }
 
-// queryNode multiplexes the calls to one query node over one stream, and measures the node's load.
+// queryNode multiplexes the calls to one query node over one connection, and measures the node's load.
 type queryNode struct {
 	address string
-	queued  chan struct{}
+	// isHeld is set while the batcher holds calls to this node. It is written under the batcher's mutex.
+	isHeld atomic.Bool
 
-	// These are written under mutex and read without it.
-	connected atomic.Bool
-	callCount atomic.Int64
+	// These are written under mutex and read without it. connection is nil between connections.
+	connection atomic.Pointer[framed.Conn]
+	callCount  atomic.Int64
 	// latency is a moving average of the durations of light calls.
 	latency atomic.Int64
 	// progressTime is the time of the last response, or of the call that ended an idle period if later.
@@ -53,13 +56,13 @@ type queryNode struct {
 	// calls holds every unanswered call, also of reads that have finished, so that a silent node
 	// keeps its load.
 	calls map[uint64]*call
-	// queue holds the calls that have not been sent.
-	queue []*call
 }
 
 func newQueryNode(address string) *queryNode {
-	return &queryNode{address: address, queued: make(chan struct{}, 1), calls: map[uint64]*call{}}
+	return &queryNode{address: address, calls: map[uint64]*call{}}
 }
+
+func (n *queryNode) isConnected() bool { return n.connection.Load() != nil }
 
 // getSilence returns for how long the node has had calls without answering any.
 func (n *queryNode) getSilence(now time.Duration) time.Duration {
@@ -79,106 +82,79 @@ func (n *queryNode) estimateCost(now time.Duration) time.Duration {
 	return (baseLatency + max(n.getLatency(now), n.getSilence(now))) * time.Duration(n.callCount.Load()+1)
 }
 
-// startCall queues c. The call finishes exactly once, at once if the node cannot take it.
-func (n *queryNode) startCall(c *call) {
+// startCall queues the merge of the encoded shared request and request for the next flushCalls. The call
+// finishes exactly once, at once if the node cannot take it.
+func (n *queryNode) startCall(c *call, shared []byte, request *seguepb.ReadRequest) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	switch {
-	case !n.connected.Load():
+	switch connection := n.connection.Load(); {
+	case connection == nil:
 		c.fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "no connection")
-	case max(len(n.calls), len(n.queue)) >= maxCallsPerNode:
+	case len(n.calls) >= maxCallsPerNode || connection.GetBacklogBytes() > maxBacklogBytes:
 		c.fail(seguepb.ReadError_READ_ERROR_OVERLOADED, "too many unanswered calls")
 	default:
+		n.lastRequestID++
+		request.RequestId = n.lastRequestID
+		if err := connection.QueueMessage(shared, request); err != nil {
+			c.fail(seguepb.ReadError_READ_ERROR_INVALID, "encode the request: "+err.Error())
+			return
+		}
 		if len(n.calls) == 0 {
 			n.latency.Store(int64(n.getLatency(c.startTime)))
 			n.progressTime.Store(int64(c.startTime))
 		}
-		n.lastRequestID++
-		c.request.RequestId = n.lastRequestID
 		n.calls[n.lastRequestID] = c
 		n.callCount.Store(int64(len(n.calls)))
-		if n.queue = append(n.queue, c); len(n.queue) == 1 {
-			node.Notify(n.queued)
-		}
 	}
 }
 
-// keepStream reopens the stream until ctx ends.
-func (n *queryNode) keepStream(ctx context.Context, peers *node.Peers, logger *slog.Logger) {
-	for {
-		err := n.runStream(ctx, peers)
-		if ctx.Err() != nil {
-			return
-		}
-		logger.Debug("the stream to a query node ended", "address", n.address, "error", err)
-		if !sleepFor(ctx, streamRetryDelay) {
-			return
-		}
+func (n *queryNode) flushCalls() {
+	if connection := n.connection.Load(); connection != nil {
+		connection.Flush()
 	}
 }
 
-// runStream opens a stream and receives its responses. When the stream ends, it fails the open calls.
-func (n *queryNode) runStream(ctx context.Context, peers *node.Peers) error {
-	connection, err := peers.GetConnection(n.address)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := seguepb.NewQueryClient(connection).Read(ctx, grpc.WaitForReady(true))
-	if err != nil {
-		return err
-	}
-	n.connected.Store(true)
-	var sender sync.WaitGroup
-	sender.Go(func() {
-		n.sendBatches(ctx, stream)
-		cancel()
-	})
+// keepConnection reconnects until ctx ends.
+func (n *queryNode) keepConnection(ctx context.Context, dialer framed.Dialer, logger *slog.Logger) {
 	for {
-		batch, err := stream.Recv()
-		if err != nil {
+		connection, err := dialer.Dial(ctx, n.address)
+		if err == nil {
+			n.connection.Store(connection)
+			err = n.receiveResponses(ctx, connection)
 			n.failCalls(err)
-			cancel()
-			sender.Wait()
+		}
+		logger.Debug("no connection to a query node", "address", n.address, "error", err)
+		if !sleepFor(ctx, reconnectDelay) {
+			return
+		}
+	}
+}
+
+func (n *queryNode) receiveResponses(ctx context.Context, connection *framed.Conn) error {
+	defer connection.Close()
+	defer context.AfterFunc(ctx, connection.Close)()
+	for {
+		frames, err := connection.ReceiveFrames()
+		if err != nil {
 			return err
 		}
-		n.finishCalls(batch.GetResponses())
+		responses := make([]seguepb.ReadResponse, len(frames))
+		for index, frame := range frames {
+			if err := proto.Unmarshal(frame, &responses[index]); err != nil {
+				return fmt.Errorf("decode a read response: %w", err)
+			}
+		}
+		n.finishCalls(responses)
 	}
 }
 
-// sendBatches sends whatever has queued since the previous send. It never waits for a batch to fill.
-func (n *queryNode) sendBatches(ctx context.Context, stream seguepb.Query_ReadClient) {
-	var calls []*call
-	for {
-		select {
-		case <-n.queued:
-		case <-ctx.Done():
-			return
-		}
-		n.mutex.Lock()
-		calls, n.queue = n.queue, calls[:0]
-		n.mutex.Unlock()
-		for remaining := calls; len(remaining) > 0; {
-			batch := &seguepb.ReadRequestBatch{Requests: make([]*seguepb.ReadRequest, 0, len(remaining))}
-			for size := 0; len(remaining) > 0 && size < maxBatchBytes; remaining = remaining[1:] {
-				batch.Requests = append(batch.Requests, &remaining[0].request)
-				size += remaining[0].read.requestBytes
-			}
-			if stream.Send(batch) != nil {
-				return
-			}
-		}
-		clear(calls)
-	}
-}
-
-func (n *queryNode) finishCalls(responses []*seguepb.ReadResponse) {
+func (n *queryNode) finishCalls(responses []seguepb.ReadResponse) {
 	now := readClock()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	latency := time.Duration(n.latency.Load())
-	for _, response := range responses {
+	for index := range responses {
+		response := &responses[index]
 		c := n.calls[response.GetRequestId()]
 		if c == nil {
 			continue
@@ -202,12 +178,11 @@ func (n *queryNode) finishCalls(responses []*seguepb.ReadResponse) {
 func (n *queryNode) failCalls(cause error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.connected.Store(false)
+	n.connection.Store(nil)
 	for _, c := range n.calls {
-		c.fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "the stream ended: "+cause.Error())
+		c.fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "the connection ended: "+cause.Error())
 	}
 	clear(n.calls)
-	n.queue = nil
 	n.callCount.Store(0)
 }
 

@@ -48,6 +48,8 @@ type read struct {
 	// shards is parallel to route.shards.
 	shards []shardState
 	calls  []*call
+	// hasStarted is set once the first calls have been started.
+	hasStarted bool
 	// lastFailure describes the most recent failed call.
 	lastFailure string
 	// blockedTime is when a shard first had no node to try, or 0.
@@ -71,6 +73,11 @@ func (s *shardState) isOpen() bool { return !s.isSkipped && s.answer == nil }
 // collectAnswers returns calls whose shards cover every needed hash range exactly once.
 func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Duration) ([]*call, error) {
 	r.resetShards(initial)
+	defer func() {
+		if r.hasStarted {
+			r.reader.batcher.finishRead(now)
+		}
+	}()
 	timer := r.reader.timers.Get().(*time.Timer)
 	defer r.reader.timers.Put(timer)
 	defer timer.Stop()

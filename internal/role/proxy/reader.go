@@ -29,11 +29,13 @@ type reader struct {
 	config   Config
 	inFlight limiter
 	hedges   hedgeBudget
+	batcher  *batcher
 	timers   sync.Pool
 }
 
 func newReader(router *router, metrics *metrics, config Config) *reader {
 	r := &reader{router: router, metrics: metrics, config: config, inFlight: limiter{capacity: int64(config.MaxConcurrentReads)}}
+	r.batcher = newBatcher(config.MaxBatchDelay)
 	r.timers.New = func() any { return time.NewTimer(time.Hour) }
 	return r
 }

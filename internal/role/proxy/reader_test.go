@@ -119,7 +119,7 @@ func TestReadInProgressSurvivesAKilledNodeThroughAFallback(t *testing.T) {
 	collection.Shards[0].FallbackAddresses = []string{nodes[1].address}
 	r := newTestReader(t, Config{}, collection)
 	nodes[0].setHook(func(*seguepb.ReadResponse) *seguepb.ReadResponse {
-		nodes[0].server.Stop()
+		_ = nodes[0].listener.Close()
 		return nil
 	})
 	requireExactCount(t, r, collection)

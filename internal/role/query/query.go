@@ -33,14 +33,18 @@ type component struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// Requests that may scan a whole shard have their own workers, so that they cannot delay searches.
-	searchQueue, scanQueue chan *read
+	searchQueue, scanQueue chan []*read
+	// plainCost and filteredCost predict the execution time of a light read.
+	plainCost, filteredCost costEstimate
+	// strongReadCount is the number of reads that wait for a read index.
+	strongReadCount atomic.Int64
 }
 
 // New returns the query component.
 func New(env *node.Env) node.Component {
 	c := &component{
 		env: env, codebooks: shard.NewCodebookCache(),
-		searchQueue: make(chan *read, maxQueuedReads), scanQueue: make(chan *read, maxQueuedReads),
+		searchQueue: make(chan []*read, maxQueuedTasks), scanQueue: make(chan []*read, maxQueuedTasks),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.replicas.Store(&map[replicaKey]*replica{})
@@ -50,15 +54,15 @@ func New(env *node.Env) node.Component {
 func (c *component) Register(server grpc.ServiceRegistrar) { seguepb.RegisterQueryServer(server, c) }
 
 // Run needs no handover: the drain permit follows the proxies' switch to other replicas, and a proxy
-// retries whatever a closed stream leaves unanswered.
+// retries whatever a closed connection leaves unanswered.
 func (c *component) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.cancel)()
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() { c.executeReads(c.searchQueue) })
+		workers.Go(func() { c.executeTasks(c.searchQueue) })
 	}
 	for range max(runtime.GOMAXPROCS(0)/2, 1) {
-		workers.Go(func() { c.executeReads(c.scanQueue) })
+		workers.Go(func() { c.executeTasks(c.scanQueue) })
 	}
 	workers.Wait()
 	return nil

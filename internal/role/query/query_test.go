@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
@@ -139,12 +140,23 @@ func (f *fixture) assignManifest(manifest *seguepb.Manifest) {
 	time.Sleep(2 * time.Second)
 }
 
+// responseChannel is a responder without a connection.
+type responseChannel chan *seguepb.ReadResponse
+
+func (c responseChannel) QueueMessage(_ []byte, message proto.Message) error {
+	c <- message.(*seguepb.ReadResponse)
+	return nil
+}
+
+func (responseChannel) Flush() {}
+
 func (f *fixture) countRows(strong bool) *seguepb.ReadResponse {
-	stream := &readStream{ctx: f.t.Context(), ready: make(chan struct{}, 1)}
-	request := &seguepb.ReadRequest{CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Strong: strong}
-	f.component.admitRead(&read{request: request, deadline: time.Now().Add(time.Second), stream: stream})
-	<-stream.ready
-	return stream.responses[0]
+	responses := make(responseChannel, 1)
+	f.component.admitRead(&read{
+		Context: f.t.Context(), connection: responses, deadline: time.Now().Add(time.Second),
+		request: seguepb.ReadRequest{CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Strong: strong},
+	})
+	return <-responses
 }
 
 func (f *fixture) requireRowCount(strong bool, expected int) {

@@ -1,135 +1,172 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"sync"
+	"math"
+	"strings"
+	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/framed"
 	"github.com/segue-db/segue/internal/shard"
 )
 
 const (
-	maxQueuedReads = 4096
-	// maxStreamReads bounds the reads of one stream that are waiting, running or unsent.
-	maxStreamReads     = 16384
+	maxQueuedTasks = 4096
+	maxStrongReads = 16384
+	// A connection is not read while more than maxBacklogBytes of its responses are unsent.
+	maxBacklogBytes    = 16 << 20
 	defaultReadTimeout = 30 * time.Second
 	// A search of more query vector bytes than this runs on the scan workers.
 	maxSearchQueueBytes = 32 << 10
+	// A light search has at most maxLightLimit rows for one query vector.
+	maxLightLimit = 256
+	// maxTaskCost bounds the predicted execution time of the light reads that one goroutine runs in
+	// sequence and answers with one write.
+	maxTaskCost  = 500 * time.Microsecond
+	maxTaskReads = 16
 )
 
-// read is one request in progress.
+// responder is the part of framed.Conn that sends.
+type responder interface {
+	QueueMessage(prefix []byte, message proto.Message) error
+	Flush()
+}
+
+// read is one request in progress. It is also the context of its execution, and reports its deadline
+// through Err, which is all that shard.Execute polls. That saves a timer on every read.
 type read struct {
-	request  *seguepb.ReadRequest
-	deadline time.Time
-	stream   *readStream
-	replicas []*replica
+	context.Context
+	request    seguepb.ReadRequest
+	deadline   time.Time
+	connection responder
+	replicas   []*replica
+	// cost is nil unless the read is light.
+	cost *costEstimate
 }
 
-// readStream collects the responses of one proxy, so that one message carries all that are ready.
-type readStream struct {
-	ctx   context.Context
-	slots chan struct{}
-	ready chan struct{}
-
-	mutex     sync.Mutex
-	responses []*seguepb.ReadResponse
+func (r *read) Err() error {
+	if time.Until(r.deadline) <= 0 {
+		return context.DeadlineExceeded
+	}
+	return r.Context.Err()
 }
 
-func (r *read) respond(response *seguepb.ReadResponse) {
+func (r *read) queueResponse(response *seguepb.ReadResponse) {
 	response.RequestId = r.request.GetRequestId()
-	r.stream.mutex.Lock()
-	r.stream.responses = append(r.stream.responses, response)
-	r.stream.mutex.Unlock()
-	node.Notify(r.stream.ready)
+	if err := r.connection.QueueMessage(nil, response); err != nil {
+		r.refuse(seguepb.ReadError_READ_ERROR_INVALID, "encode the response: %v", err)
+	}
 }
 
 func (r *read) refuse(code seguepb.ReadError, message string, arguments ...any) {
-	r.respond(&seguepb.ReadResponse{Error: code, ErrorMessage: fmt.Sprintf(message, arguments...)})
+	text := strings.ToValidUTF8(fmt.Sprintf(message, arguments...), "?")
+	r.queueResponse(&seguepb.ReadResponse{Error: code, ErrorMessage: text})
+	r.connection.Flush()
 }
 
-// Read implements seguepb.QueryServer.
-func (c *component) Read(server seguepb.Query_ReadServer) error {
-	stream := &readStream{ctx: server.Context(), slots: make(chan struct{}, maxStreamReads), ready: make(chan struct{}, 1)}
-	receiveError := make(chan error, 1)
-	go func() { receiveError <- c.receiveReads(server, stream) }()
-	for {
-		select {
-		case err := <-receiveError:
-			return err
-		case <-c.ctx.Done():
-			return status.Error(codes.Unavailable, "the query node is stopping")
-		case <-stream.ready:
-		}
-		stream.mutex.Lock()
-		responses := stream.responses
-		stream.responses = nil
-		stream.mutex.Unlock()
-		if len(responses) == 0 {
-			continue
-		}
-		if err := server.Send(&seguepb.ReadResponseBatch{Responses: responses}); err != nil {
-			return err
-		}
-		for range responses {
-			<-stream.slots
-		}
-	}
+// costEstimate is a moving average of execution times. Races only lose samples.
+type costEstimate struct{ nanoseconds atomic.Int64 }
+
+func (e *costEstimate) getDuration() time.Duration { return time.Duration(e.nanoseconds.Load()) }
+
+func (e *costEstimate) addDuration(duration time.Duration) {
+	e.nanoseconds.Store(int64(e.getDuration() + (duration-e.getDuration())/32))
 }
 
-func (c *component) receiveReads(server seguepb.Query_ReadServer, stream *readStream) error {
+// ServeReads implements node.ReadServer. If the requests that arrive together are one short task, it
+// runs them itself, since waking a worker costs as much as a search.
+func (c *component) ServeReads(ctx context.Context, connection *framed.Conn) error {
+	defer context.AfterFunc(c.ctx, connection.Close)()
 	for {
-		batch, err := server.Recv()
+		connection.WaitForBacklog(maxBacklogBytes)
+		frames, err := connection.ReceiveFrames()
 		if err != nil {
 			return err
 		}
-		now := time.Now()
-		for _, request := range batch.GetRequests() {
-			select {
-			case stream.slots <- struct{}{}:
-			case <-stream.ctx.Done():
-				return stream.ctx.Err()
+		now, mayRunInline := time.Now(), true
+		task, taskCost := make([]*read, 0, len(frames)), time.Duration(0)
+		for _, frame := range frames {
+			r := &read{Context: ctx, connection: connection}
+			if err := proto.Unmarshal(frame, &r.request); err != nil {
+				return fmt.Errorf("decode a read request: %w", err)
 			}
-			timeout := time.Duration(request.GetTimeoutMs()) * time.Millisecond
-			if timeout == 0 {
-				timeout = defaultReadTimeout
+			r.deadline = now.Add(cmp.Or(time.Duration(r.request.GetTimeoutMs())*time.Millisecond, defaultReadTimeout))
+			if !c.admitRead(r) {
+				continue
 			}
-			c.admitRead(&read{request: request, deadline: now.Add(timeout), stream: stream})
+			cost := r.cost.getDuration()
+			if len(task) == maxTaskReads || len(task) > 0 && taskCost+cost > maxTaskCost {
+				c.enqueueTask(task)
+				task, taskCost, mayRunInline = task[len(task):], 0, false
+			}
+			task, taskCost = append(task, r), taskCost+cost
+		}
+		switch {
+		case len(task) == 0:
+		case mayRunInline && taskCost <= maxTaskCost && len(c.searchQueue) == 0:
+			c.executeTask(task)
+		default:
+			c.enqueueTask(task)
 		}
 	}
 }
 
-func (c *component) admitRead(r *read) {
+// admitRead reports whether r is a light read that the caller must run. It refuses or starts any other.
+func (c *component) admitRead(r *read) bool {
 	replicas := *c.replicas.Load()
 	for _, shardID := range r.request.GetShardIds() {
 		held := replicas[replicaKey{r.request.GetCollectionId(), shardID}]
 		if held == nil || !held.canAnswer() {
 			r.refuse(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "node %s does not serve shard %d", c.env.Registration.GetId(), shardID)
-			return
+			return false
 		}
 		r.replicas = append(r.replicas, held)
 	}
-	if !r.request.GetStrong() {
-		c.enqueueRead(r)
+	if search := r.request.GetSearch(); isApproximateSearch(search) && len(search.GetProbes()) == 1 && r.request.GetLimit() <= maxLightLimit {
+		if r.cost = &c.plainCost; r.request.GetFilter() != nil {
+			r.cost = &c.filteredCost
+		}
+	}
+	switch {
+	case r.request.GetStrong():
+		c.startStrongRead(r)
+	case r.cost == nil:
+		c.enqueueTask([]*read{r})
+	default:
+		return true
+	}
+	return false
+}
+
+func isApproximateSearch(search *seguepb.Search) bool {
+	return search != nil && !search.GetExact() && len(search.GetVectors()) <= maxSearchQueueBytes
+}
+
+func (c *component) startStrongRead(r *read) {
+	if c.strongReadCount.Add(1) > maxStrongReads {
+		c.strongReadCount.Add(-1)
+		r.refuse(seguepb.ReadError_READ_ERROR_OVERLOADED, "node %s has %d waiting strong reads", c.env.Registration.GetId(), maxStrongReads)
 		return
 	}
 	go func() {
+		defer c.strongReadCount.Add(-1)
 		if err := c.waitForReadIndexes(r); err != nil {
 			r.refuse(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "wait for the read index: %v", err)
 			return
 		}
-		c.enqueueRead(r)
+		c.enqueueTask([]*read{r})
 	}()
 }
 
 // waitForReadIndexes returns when the replicas hold every write acknowledged before the read arrived.
 func (c *component) waitForReadIndexes(r *read) error {
-	ctx, cancel := context.WithDeadline(r.stream.ctx, r.deadline)
+	ctx, cancel := context.WithDeadline(r.Context, r.deadline)
 	defer cancel()
 	ends := map[uint32]uint64{}
 	for _, held := range r.replicas {
@@ -148,32 +185,43 @@ func (c *component) waitForReadIndexes(r *read) error {
 	return nil
 }
 
-func (c *component) enqueueRead(r *read) {
+// enqueueTask queues reads of one connection. A task of several reads has only light ones.
+func (c *component) enqueueTask(task []*read) {
 	queue := c.scanQueue
-	if search := r.request.GetSearch(); search != nil && !search.GetExact() && len(search.GetVectors()) <= maxSearchQueueBytes {
+	if isApproximateSearch(task[0].request.GetSearch()) {
 		queue = c.searchQueue
 	}
 	select {
-	case queue <- r:
+	case queue <- task:
 	default:
-		r.refuse(seguepb.ReadError_READ_ERROR_OVERLOADED, "node %s has %d queued reads", c.env.Registration.GetId(), maxQueuedReads)
+		for _, r := range task {
+			r.refuse(seguepb.ReadError_READ_ERROR_OVERLOADED, "node %s has %d queued tasks", c.env.Registration.GetId(), maxQueuedTasks)
+		}
 	}
 }
 
-func (c *component) executeReads(queue <-chan *read) {
+func (c *component) executeTasks(queue <-chan []*read) {
 	stopped := c.ctx.Done()
 	for {
 		select {
-		case r := <-queue:
-			c.executeRead(r)
+		case task := <-queue:
+			c.executeTask(task)
 		case <-stopped:
 			return
 		}
 	}
 }
 
+func (c *component) executeTask(task []*read) {
+	for _, r := range task {
+		c.executeRead(r)
+	}
+	task[0].connection.Flush()
+}
+
 func (c *component) executeRead(r *read) {
-	if time.Until(r.deadline) <= 0 {
+	timeout := time.Until(r.deadline)
+	if timeout <= 0 {
 		r.refuse(seguepb.ReadError_READ_ERROR_OVERLOADED, "the read timed out in the queue of node %s", c.env.Registration.GetId())
 		return
 	}
@@ -196,19 +244,11 @@ func (c *component) executeRead(r *read) {
 		}
 		views = append(views, view)
 	}
-	r.respond(shard.Execute(deadlineContext{r.stream.ctx, r.deadline}, views, r.request))
-}
-
-// deadlineContext reports a deadline through Err, which is all that shard.Execute polls. It saves the
-// timer of context.WithDeadline on every read.
-type deadlineContext struct {
-	context.Context
-	deadline time.Time
-}
-
-func (c deadlineContext) Err() error {
-	if time.Until(c.deadline) <= 0 {
-		return context.DeadlineExceeded
+	response := shard.Execute(r, views, &r.request)
+	duration := timeout - time.Until(r.deadline)
+	if r.cost != nil {
+		r.cost.addDuration(duration)
 	}
-	return c.Context.Err()
+	response.ExecutionUs = uint32(min(duration.Microseconds(), math.MaxUint32))
+	r.queueResponse(response)
 }

@@ -1,0 +1,133 @@
+// Package framed carries length-prefixed messages between a proxy and a query node. It shares the
+// internal port, the node token and the TLS settings with gRPC, but has no goroutine between its
+// callers and the socket: a sender writes without waiting, and a receiver handles what it has read.
+// docs/read-path.md specifies the protocol.
+package framed
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// MaxFrameBytes bounds one message.
+	MaxFrameBytes = 256 << 20
+
+	headerBytes = 4
+	// A receive buffer doubles whenever a read fills it. A buffer above maxRetainedBytes is freed when empty.
+	minBufferBytes   = 4 << 10
+	maxRetainedBytes = 256 << 10
+
+	// Each side sends an empty frame per keepaliveInterval, and closes the connection after
+	// maxSilentIntervals without a received byte.
+	keepaliveInterval  = 5 * time.Second
+	maxSilentIntervals = 3
+)
+
+// ErrFrameTooLarge reports a frame above the limit.
+var ErrFrameTooLarge = errors.New("frame too large")
+
+// Conn is an authenticated connection. One goroutine receives; any may send.
+type Conn struct {
+	socket *backlogSocket
+	// stream is socket, or TLS on top of it.
+	stream net.Conn
+	closed atomic.Bool
+
+	receiver        receiver
+	silentIntervals atomic.Int32
+
+	mutex          sync.Mutex
+	pending, spare []byte
+	// isFlushing marks a Flush in progress, which writes again if isFlushRequested is set meanwhile.
+	isFlushing, isFlushRequested bool
+}
+
+// ReceiveFrames waits for at least one frame and returns all that have arrived. They are valid until
+// the next call.
+func (c *Conn) ReceiveFrames() ([][]byte, error) {
+	for {
+		if frames, err := c.receiver.takeFrames(); len(frames) > 0 || err != nil {
+			return frames, err
+		}
+		if err := c.receiver.fillBuffer(c.stream); err != nil {
+			return nil, err
+		}
+		c.silentIntervals.Store(0)
+	}
+}
+
+// QueueMessage adds a frame of prefix followed by the encoding of message, which the receiver decodes
+// as their merge. The frame is sent by the next Flush, and must not be empty.
+func (c *Conn) QueueMessage(prefix []byte, message proto.Message) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	start := len(c.pending)
+	buffer, err := proto.MarshalOptions{}.MarshalAppend(append(append(c.pending, 0, 0, 0, 0), prefix...), message)
+	frameBytes := len(buffer) - start - headerBytes
+	if err != nil {
+		return err
+	} else if frameBytes > MaxFrameBytes {
+		return fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameTooLarge, frameBytes, MaxFrameBytes)
+	}
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(frameBytes))
+	c.pending = buffer
+	return nil
+}
+
+// Flush sends the queued frames without waiting for the peer. A failure closes the connection.
+func (c *Conn) Flush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isFlushRequested = true; c.isFlushing {
+		return
+	}
+	for c.isFlushing = true; c.isFlushRequested && len(c.pending) > 0; {
+		data := c.pending
+		c.pending, c.spare, c.isFlushRequested = c.spare, nil, false
+		c.mutex.Unlock()
+		if _, err := c.stream.Write(data); err != nil {
+			c.Close()
+		}
+		c.mutex.Lock()
+		if cap(data) <= maxRetainedBytes {
+			c.spare = data[:0]
+		}
+	}
+	c.isFlushing = false
+}
+
+// GetBacklogBytes returns the number of flushed bytes that the socket has not yet taken.
+func (c *Conn) GetBacklogBytes() int { return int(c.socket.backlogBytes.Load()) }
+
+// WaitForBacklog returns when the backlog is at most maxBytes or the connection has failed.
+func (c *Conn) WaitForBacklog(maxBytes int) { c.socket.waitForBacklog(maxBytes) }
+
+// Close discards unsent frames and makes ReceiveFrames fail.
+func (c *Conn) Close() {
+	c.closed.Store(true)
+	_ = c.socket.Close()
+}
+
+// scheduleKeepalive counts intervals instead of reading the clock, so that a process that was paused
+// does not blame its peer.
+func (c *Conn) scheduleKeepalive() {
+	time.AfterFunc(keepaliveInterval, func() {
+		if c.closed.Load() || c.silentIntervals.Add(1) > maxSilentIntervals {
+			c.Close()
+			return
+		}
+		c.mutex.Lock()
+		c.pending = append(c.pending, 0, 0, 0, 0)
+		c.mutex.Unlock()
+		c.Flush()
+		c.scheduleKeepalive()
+	})
+}

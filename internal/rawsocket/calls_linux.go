@@ -1,0 +1,22 @@
+package rawsocket
+
+import (
+	"syscall"
+	"unsafe"
+)
+
+func readSocket(descriptor uintptr, buffer []byte) (int, error) {
+	return callSocket(syscall.SYS_RECVFROM, descriptor, buffer, 0)
+}
+
+func writeSocket(descriptor uintptr, buffer []byte) (int, error) {
+	return callSocket(syscall.SYS_SENDTO, descriptor, buffer, syscall.MSG_NOSIGNAL)
+}
+
+func callSocket(number, descriptor uintptr, buffer []byte, flags uintptr) (int, error) {
+	byteCount, _, errno := syscall.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}

@@ -1,0 +1,136 @@
+// Package rawsocket reads and writes TCP connections with as few thread wakeups as the Go runtime allows.
+//
+// The first ordinary system call after an idle period wakes the runtime's monitor thread, which then
+// polls every 20 µs. A server that idles between requests pays that for each request. A call on a
+// non-blocking socket cannot block, so this package does not announce it (journal/read-transport.md).
+package rawsocket
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+)
+
+// maxTransferBytes bounds one system call, which the runtime cannot preempt.
+const maxTransferBytes = 256 << 10
+
+// Conn is a TCP connection for one reading and one writing goroutine at a time.
+type Conn struct {
+	net.Conn
+	raw         syscall.RawConn
+	read, write transfer
+}
+
+// transfer holds the arguments and results of one direction, so that a call allocates no closure.
+type transfer struct {
+	buffer    []byte
+	byteCount int
+	err       error
+	mayWait   bool
+	attempt   func(descriptor uintptr) (isDone bool)
+}
+
+func (t *transfer) bindCall(call func(descriptor uintptr, buffer []byte) (int, error)) {
+	t.attempt = func(descriptor uintptr) bool {
+		for t.err = syscall.EINTR; errors.Is(t.err, syscall.EINTR); {
+			t.byteCount, t.err = call(descriptor, t.buffer)
+		}
+		return !t.mayWait || !errors.Is(t.err, syscall.EAGAIN)
+	}
+}
+
+// New wraps connection, which must expose its descriptor.
+func New(connection net.Conn) (*Conn, error) {
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return nil, errors.New("the connection has no socket descriptor")
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Conn: connection, raw: raw}
+	c.read.bindCall(readSocket)
+	c.write.bindCall(writeSocket)
+	return c, nil
+}
+
+// Read implements io.Reader.
+func (c *Conn) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	c.read.buffer, c.read.mayWait = buffer[:min(len(buffer), maxTransferBytes)], true
+	err := c.raw.Read(c.read.attempt)
+	switch c.read.buffer = nil; {
+	case err != nil:
+		return 0, err
+	case c.read.err != nil:
+		return 0, os.NewSyscallError("read", c.read.err)
+	case c.read.byteCount == 0:
+		return 0, io.EOF
+	}
+	return c.read.byteCount, nil
+}
+
+// Write implements io.Writer.
+func (c *Conn) Write(data []byte) (int, error) { return c.writeData(data, true) }
+
+// TryWrite writes the prefix of data that fits in the socket's buffer, without waiting.
+func (c *Conn) TryWrite(data []byte) (int, error) { return c.writeData(data, false) }
+
+func (c *Conn) writeData(data []byte, mayWait bool) (writtenCount int, err error) {
+	for writtenCount < len(data) {
+		c.write.buffer, c.write.mayWait = data[writtenCount:min(len(data), writtenCount+maxTransferBytes)], mayWait
+		err := c.raw.Write(c.write.attempt)
+		switch c.write.buffer = nil; {
+		case err != nil:
+			return writtenCount, err
+		case errors.Is(c.write.err, syscall.EAGAIN):
+			return writtenCount, nil
+		case c.write.err != nil:
+			return writtenCount, os.NewSyscallError("write", c.write.err)
+		}
+		writtenCount += c.write.byteCount
+	}
+	return writtenCount, nil
+}
+
+// PeekByte waits for the next byte and leaves it in the socket.
+func (c *Conn) PeekByte() (byte, error) {
+	var buffer [1]byte
+	peek := transfer{buffer: buffer[:], mayWait: true}
+	peek.bindCall(func(descriptor uintptr, buffer []byte) (int, error) {
+		byteCount, _, err := syscall.Recvfrom(int(descriptor), buffer, syscall.MSG_PEEK)
+		return byteCount, err
+	})
+	if err := errors.Join(c.raw.Read(peek.attempt), peek.err); err != nil {
+		return 0, err
+	} else if peek.byteCount == 0 {
+		return 0, io.EOF
+	}
+	return buffer[0], nil
+}
+
+// Wrap returns connection as a Conn, or unchanged if it has no descriptor.
+func Wrap(connection net.Conn) net.Conn {
+	if wrapped, err := New(connection); err == nil {
+		return wrapped
+	}
+	return connection
+}
+
+// WrapListener applies Wrap to each accepted connection.
+func WrapListener(listener net.Listener) net.Listener { return wrappingListener{listener} }
+
+type wrappingListener struct{ net.Listener }
+
+func (l wrappingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return Wrap(connection), nil
+}

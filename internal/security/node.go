@@ -1,0 +1,34 @@
+package security
+
+import (
+	"crypto/tls"
+	"net"
+)
+
+// GetNodeAuthorization returns what this node presents to its peers, in the form that Authorize accepts.
+func (p *Policy) GetNodeAuthorization() string {
+	if p == nil {
+		return ""
+	}
+	return p.nodeAuthorization
+}
+
+// GetNodeServerTLS returns the TLS settings of the internal port, or nil. They must not be modified.
+func (p *Policy) GetNodeServerTLS() *tls.Config {
+	if p == nil {
+		return nil
+	}
+	return p.nodeServerTLS
+}
+
+// NewNodeClientTLS returns the TLS settings of a connection to the internal port at address, or nil.
+func (p *Policy) NewNodeClientTLS(address string) *tls.Config {
+	if p == nil || p.nodeClientTLS == nil {
+		return nil
+	}
+	config := p.nodeClientTLS.Clone()
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	return config
+}
