@@ -17,8 +17,8 @@ import (
 // decodeRows validates the columns of a write and returns them in the order of schema.NewBatch.
 // An absent automatic key leaves the first column empty. Vector columns alias fieldsData.
 func decodeRows(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData, rowCount int) (column.Batch, error) {
-	if rowCount < 1 || rowCount > maxWriteRows {
-		return nil, newInvalidError("num_rows is %d, outside [1, %d]", rowCount, maxWriteRows)
+	if rowCount < 1 || rowCount > MaxWriteRows {
+		return nil, newInvalidError("num_rows is %d, outside [1, %d]", rowCount, MaxWriteRows)
 	}
 	dataByField := make(map[uint32]*schemapb.FieldData, len(fieldsData))
 	for _, data := range fieldsData {

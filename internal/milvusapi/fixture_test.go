@@ -176,10 +176,14 @@ func newTestServer(t testing.TB, collectionSchema *schemapb.CollectionSchema) (*
 
 // connectClient serves server on a loopback port.
 func connectClient(t *testing.T, server *Server) *grpc.ClientConn {
+	return connectWithBudget(t, server, NewMemoryBudget(1<<30))
+}
+
+func connectWithBudget(t *testing.T, server *Server, budget *MemoryBudget) *grpc.ClientConn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	grpcServer := grpc.NewServer(GetServerOptions()...)
-	milvuspb.RegisterMilvusServiceServer(grpcServer, server)
+	milvuspb.RegisterMilvusServiceServer(budget.WrapRegistrar(grpcServer), server)
 	go func() { _ = grpcServer.Serve(listener) }()
 	t.Cleanup(grpcServer.Stop)
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())

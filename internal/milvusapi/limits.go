@@ -21,10 +21,12 @@ const (
 	maxOutputFieldCount = 1024
 	// maxWindowRows bounds offset + limit.
 	maxWindowRows = 16384
-	maxQueryCount = 16384
+	// MaxQueryCount bounds the query vectors of a search.
+	MaxQueryCount = 16384
 	// maxResultRows bounds the hits of a search, and the rows of a query without a limit.
 	maxResultRows = 1 << 20
-	maxWriteRows  = 1 << 20
+	// MaxWriteRows bounds the rows of an insert or an upsert.
+	MaxWriteRows = 1 << 20
 	// maxWriteBytes bounds the decoded columns of a write, which nulls and defaults can make much
 	// larger than the request.
 	maxWriteBytes = 128 << 20

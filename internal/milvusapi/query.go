@@ -26,15 +26,22 @@ func (s *Server) Query(ctx context.Context, request *milvuspb.QueryRequest) (*mi
 	if err != nil {
 		return nil, err
 	}
-	options := ReadOptions{Strong: isStrong(collection, request)}
-	if options.Offset, options.Limit, err = decodeQueryParameters(request.GetQueryParams()); err != nil {
+	var options ReadOptions
+	var iterator iteratorParameters
+	if options.Offset, options.Limit, err = decodeQueryParameters(request.GetQueryParams(), &iterator); err != nil {
 		return nil, err
 	}
+	if err := iterator.checkCollection(collection); err != nil {
+		return nil, err
+	}
+	// The cursor of a query iterator is a key in its filter. A stale replica could move it past a row.
+	options.Strong = iterator.isIterator || isStrong(collection, request)
 	if options.Filter, err = parseFilter(collection, request.GetExpr(), request.GetExprTemplateValues()); err != nil {
 		return nil, err
 	}
 	response := &milvuspb.QueryResults{
 		Status: newSuccess(), CollectionName: collection.GetName(), PrimaryFieldName: schema.FindPrimaryKey(getSchema(collection)).GetName(),
+		SessionTs: iterator.getSessionTimestamp(),
 	}
 	isCount := func(name string) bool { return strings.EqualFold(strings.TrimSpace(name), countFieldName) }
 	switch names := request.GetOutputFields(); {
@@ -54,7 +61,7 @@ func (s *Server) Query(ctx context.Context, request *milvuspb.QueryRequest) (*mi
 }
 
 // decodeQueryParameters returns a limit of 0 if the request has none.
-func decodeQueryParameters(pairs []*commonpb.KeyValuePair) (offset, limit int, err error) {
+func decodeQueryParameters(pairs []*commonpb.KeyValuePair, iterator *iteratorParameters) (offset, limit int, err error) {
 	for _, pair := range pairs {
 		switch pair.GetKey() {
 		case "limit":
@@ -64,7 +71,7 @@ func decodeQueryParameters(pairs []*commonpb.KeyValuePair) (offset, limit int, e
 		case "offset":
 			offset, err = parseInteger("offset", pair.GetValue(), 0, maxWindowRows)
 		default:
-			err = checkReadParameter(pair.GetKey(), pair.GetValue())
+			err = iterator.setValue(pair.GetKey(), pair.GetValue())
 		}
 		if err != nil {
 			return 0, 0, err

@@ -26,6 +26,7 @@ type searchParameters struct {
 	fieldName, metricName string
 	exact                 bool
 	radius, rangeFilter   *float32
+	iterator              iteratorParameters
 }
 
 // Search returns the rows nearest to each query vector.
@@ -51,7 +52,13 @@ func (s *Server) Search(ctx context.Context, request *milvuspb.SearchRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.backend.Search(ctx, collection, search)
+	var result SearchResult
+	var cursor *schemapb.SearchIteratorV2Results
+	if parameters.iterator.isIterator {
+		result, cursor, err = s.searchPage(ctx, collection, *search, parameters.iterator, output.getMaxRowCount())
+	} else {
+		result, err = s.backend.Search(ctx, collection, search)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +70,7 @@ func (s *Server) Search(ctx context.Context, request *milvuspb.SearchRequest) (*
 		OutputFields:     output.listNames(),
 		PrimaryFieldName: schema.FindPrimaryKey(getSchema(collection)).GetName(),
 	}
+	data.SearchIteratorV2Results = cursor
 	for index, hitCount := range result.HitCounts {
 		data.Topks[index] = int64(hitCount)
 		data.TopK = max(data.TopK, int64(hitCount))
@@ -70,7 +78,7 @@ func (s *Server) Search(ctx context.Context, request *milvuspb.SearchRequest) (*
 	if data.FieldsData, err = output.encodeRows(result.Rows); err != nil {
 		return nil, err
 	}
-	return &milvuspb.SearchResults{Status: newSuccess(), Results: data, CollectionName: collection.GetName()}, nil
+	return &milvuspb.SearchResults{Status: newSuccess(), Results: data, CollectionName: collection.GetName(), SessionTs: parameters.iterator.getSessionTimestamp()}, nil
 }
 
 func checkSearchFeatures(request *milvuspb.SearchRequest) error {
@@ -95,7 +103,7 @@ func checkSearchFeatures(request *milvuspb.SearchRequest) error {
 // were ignored. Others, such as ef, only tune an index that Segue does not have.
 func checkReadParameter(key, value string) error {
 	switch key {
-	case "group_by_field", "group_by_fields", "order_by_fields", "order_by", "iterator", "search_iter_v2", "ignore_growing":
+	case "group_by_field", "group_by_fields", "order_by_fields", "order_by", "ignore_growing":
 		if value != "" && !strings.EqualFold(value, "false") {
 			return newUnsupportedError("the parameter %s", key)
 		}
@@ -131,7 +139,7 @@ func (p *searchParameters) setValue(key, value string) (err error) {
 	case "params":
 		err = p.setNestedValues(value)
 	default:
-		err = checkReadParameter(key, value)
+		err = p.iterator.setValue(key, value)
 	}
 	return err
 }
@@ -249,8 +257,8 @@ func decodeQueryVectors(field *seguepb.Field, encodedGroup []byte) ([]float32, e
 		return nil, newInvalidError("the query vectors have type %s, but field %q has type FloatVector", placeholder.GetType(), field.GetName())
 	}
 	values := placeholder.GetValues()
-	if len(values) < 1 || len(values) > maxQueryCount {
-		return nil, newInvalidError("nq is %d, outside [1, %d]", len(values), maxQueryCount)
+	if len(values) < 1 || len(values) > MaxQueryCount {
+		return nil, newInvalidError("nq is %d, outside [1, %d]", len(values), MaxQueryCount)
 	}
 	for index, value := range values {
 		if len(value) != 4*dimension {
@@ -271,9 +279,7 @@ func decodeQueryVectors(field *seguepb.Field, encodedGroup []byte) ([]float32, e
 // convertToScores overwrites distances with Milvus scores and returns them.
 func convertToScores(distances []float32, metric seguepb.Metric, roundDecimal int) []float32 {
 	for index, score := range distances {
-		if metric != seguepb.Metric_METRIC_L2 {
-			score = 0 - score
-		}
+		score = convertScore(score, metric)
 		if roundDecimal >= 0 {
 			scale := math.Pow10(roundDecimal)
 			score = float32(math.Round(float64(score)*scale) / scale)

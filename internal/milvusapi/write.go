@@ -76,12 +76,8 @@ func (s *Server) putRows(ctx context.Context, request putRequest, operation reco
 	if err := s.backend.Write(ctx, collection, record.Mutation{Operation: operation, Rows: rows}); err != nil {
 		return nil, err
 	}
-	rowIndexes := make([]uint32, rowCount)
-	for row := range rowIndexes {
-		rowIndexes[row] = uint32(row)
-	}
 	return &milvuspb.MutationResult{
-		Status: newSuccess(), IDs: encodeKeys(rows.Keys()), SuccIndex: rowIndexes, InsertCnt: int64(rowCount), Timestamp: getCurrentTimestamp(),
+		Status: newSuccess(), IDs: encodeKeys(rows.Keys()), SuccIndex: listRowIndexes(rowCount), InsertCnt: int64(rowCount), Timestamp: getCurrentTimestamp(),
 	}, nil
 }
 

@@ -11,10 +11,13 @@ type Config struct {
 	// PublicListenAddress is the port for clients and operators. The default is 127.0.0.1:19530.
 	PublicListenAddress string
 	// MaxConcurrentReads bounds the reads in progress. A read counts once, and once more for each MiB
-	// that its request and result can occupy. The default is 1,024.
+	// that its request and result can occupy. One collection gets at most 3/4 of them. The default is 1,024.
 	MaxConcurrentReads int
 	// MaxWriteBytes bounds the column data of the writes in progress. The default is 256 MiB.
 	MaxWriteBytes int
+	// MaxRequestMemoryBytes bounds the memory of the requests in progress, from before their bodies are
+	// read. The default is 512 MiB.
+	MaxRequestMemoryBytes int
 	// ReadTimeout bounds a read whose client has set no deadline. The default is 30 s.
 	ReadTimeout time.Duration
 	// RetryTimeout bounds the retries while no replica, log or coordinator accepts a request. The
@@ -30,12 +33,13 @@ type Config struct {
 }
 
 func (c Config) applyDefaults() (Config, error) {
-	if c.MaxConcurrentReads < 0 || c.MaxWriteBytes < 0 || c.ReadTimeout < 0 || c.RetryTimeout < 0 || c.DrainDelay < 0 {
+	if c.MaxConcurrentReads < 0 || c.MaxWriteBytes < 0 || c.MaxRequestMemoryBytes < 0 || c.ReadTimeout < 0 || c.RetryTimeout < 0 || c.DrainDelay < 0 {
 		return c, fmt.Errorf("proxy configuration has a negative limit or duration: %+v", c)
 	}
 	c.PublicListenAddress = cmp.Or(c.PublicListenAddress, "127.0.0.1:19530")
 	c.MaxConcurrentReads = cmp.Or(c.MaxConcurrentReads, 1024)
 	c.MaxWriteBytes = cmp.Or(c.MaxWriteBytes, 256<<20)
+	c.MaxRequestMemoryBytes = cmp.Or(c.MaxRequestMemoryBytes, 512<<20)
 	c.ReadTimeout = cmp.Or(c.ReadTimeout, 30*time.Second)
 	c.RetryTimeout = cmp.Or(c.RetryTimeout, 10*time.Second)
 	c.DrainDelay = cmp.Or(c.DrainDelay, 300*time.Millisecond)

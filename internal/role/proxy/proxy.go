@@ -7,27 +7,15 @@ import (
 	"fmt"
 	"net"
 	"runtime"
-	"slices"
 	"sync/atomic"
-	"time"
 
-	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/milvusapi"
 	"github.com/segue-db/segue/internal/node"
 )
 
 const (
-	// finishTimeout bounds the wait for running requests at a drain. It is below the node's stop timeout.
-	finishTimeout = 8 * time.Second
-	// streamWorkerCount goroutines keep their grown stacks between requests; further requests get new ones.
-	streamWorkerCount       = 256
-	maxStreamsPerConnection = 4096
-	// A fixed flow-control window turns off gRPC's bandwidth probes, which cost a ping per round trip.
-	publicWindowBytes = 4 << 20
 	// heapBallastBytes is allocated and never touched. A proxy has only a few MiB of live data, so the
 	// collector would otherwise run every few hundred searches (journal/proxy-read-path.md).
 	heapBallastBytes = 32 << 20
@@ -95,38 +83,12 @@ func (c *component) Run(ctx context.Context) error {
 	}
 	listener = c.env.Security.WrapPublicListener(listener)
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
-	server := c.newPublicServer()
-	defer server.Stop()
-	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.Serve(listener) }()
+	server := c.startPublicServer(listener)
 	c.listening.Store(true)
 	c.env.NotifyChange()
 	c.env.Logger.Info("public port is open", "address", listener.Addr().String())
-	select {
-	case err := <-serveErrors:
-		return fmt.Errorf("serve the public port: %w", err)
-	case <-ctx.Done():
-	}
-
+	<-ctx.Done()
 	c.listening.Store(false)
-	time.Sleep(c.config.DrainDelay)
-	timer := time.AfterFunc(finishTimeout, server.Stop)
-	defer timer.Stop()
-	server.GracefulStop()
+	server.drainConnections(c.config.DrainDelay)
 	return nil
-}
-
-func (c *component) newPublicServer() *grpc.Server {
-	server := grpc.NewServer(append(slices.Concat(milvusapi.GetServerOptions(), c.env.Security.GetPublicServerOptions()),
-		grpc.NumStreamWorkers(streamWorkerCount),
-		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.StaticStreamWindowSize(publicWindowBytes),
-		grpc.StaticConnWindowSize(4*publicWindowBytes),
-		// The SDKs ping idle connections every 5 or 10 s.
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
-	)...)
-	milvuspb.RegisterMilvusServiceServer(server, milvusapi.NewServer(c.backend))
-	seguepb.RegisterAdminServer(server, &adminForwarder{connect: c.backend.connect})
-	return server
 }

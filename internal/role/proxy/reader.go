@@ -126,11 +126,11 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 		return nil, err
 	}
 	weight := plan.getWeight()
-	if !r.inFlight.tryAcquire(weight) {
+	if !r.inFlight.tryAcquireShare(target.readWeight, weight) {
 		metrics.overloaded.Inc()
-		return nil, milvusapi.NewError(milvusapi.ErrUnavailable, "overload: the proxy is at its limit of %d concurrent reads", r.config.MaxConcurrentReads)
+		return nil, milvusapi.NewError(milvusapi.ErrUnavailable, "overload: collection %q has its share of the limit of %d concurrent reads", collection.GetName(), r.config.MaxConcurrentReads)
 	}
-	defer r.inFlight.release(weight)
+	defer r.inFlight.releaseShare(target.readWeight, weight)
 	startTime := readClock()
 	operation := &read{readPlan: *plan, reader: r, deadline: startTime + r.config.ReadTimeout, wake: make(chan struct{}, 1)}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {

@@ -34,6 +34,8 @@ type route struct {
 	codebooks  []*codebookEntry
 	// latencies is shared by all the routes of the collection.
 	latencies *[readClassCount]latencyQuantile
+	// readWeight is the collection's share of the reads in progress. All its routes share it.
+	readWeight *atomic.Int64
 	// isComplete reports that the shards partition the hash space. Reads and writes require it.
 	isComplete bool
 }
@@ -99,9 +101,9 @@ func (r *router) buildRoute(collection *milvusapi.Collection, previous *route) *
 	record := collection.GetCollection()
 	built := &route{collection: collection, codebooks: r.codebooks.listActive(record), isComplete: coversHashSpace(record.GetShards())}
 	if previous != nil {
-		built.latencies = previous.latencies
+		built.latencies, built.readWeight = previous.latencies, previous.readWeight
 	} else {
-		built.latencies = new([readClassCount]latencyQuantile)
+		built.latencies, built.readWeight = new([readClassCount]latencyQuantile), new(atomic.Int64)
 	}
 	for index, shard := range record.GetShards() {
 		var addresses *seguepb.ShardRoute

@@ -1,0 +1,117 @@
+package milvusapi
+
+import (
+	"sync/atomic"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+const (
+	// maxSmallReservation is the largest reservation that may use the last eighth of a MemoryBudget, so
+	// that bulk writes cannot exclude searches.
+	maxSmallReservation = 256 << 10
+	// DecodedMessageBytes and DecodedStringBytes are the memory of a decoded value beside its contents,
+	// with the growth of the slice that holds it.
+	DecodedMessageBytes = 192
+	DecodedStringBytes  = 48
+	maxMessageDepth     = 64
+)
+
+// MemoryBudget bounds the memory of the requests in progress, from before their bodies are read.
+type MemoryBudget struct {
+	capacity int64
+	used     atomic.Int64
+}
+
+// NewMemoryBudget returns a budget of capacityBytes.
+func NewMemoryBudget(capacityBytes int) *MemoryBudget {
+	return &MemoryBudget{capacity: int64(capacityBytes)}
+}
+
+// GetUsedBytes returns the sum of all reservations.
+func (b *MemoryBudget) GetUsedBytes() int64 { return b.used.Load() }
+
+// Reservation is one request's share of a MemoryBudget.
+type Reservation struct {
+	budget *MemoryBudget
+	size   int64
+}
+
+// NewReservation returns an empty reservation.
+func (b *MemoryBudget) NewReservation() Reservation { return Reservation{budget: b} }
+
+// Grow adds byteCount without waiting. It returns ErrUnavailable if other requests hold the memory, and
+// ErrInvalid if the request could never be admitted.
+func (r *Reservation) Grow(byteCount int) error {
+	size, limit := r.size+int64(byteCount), r.budget.capacity
+	if size > maxSmallReservation {
+		limit -= limit / 8
+	}
+	if size > limit {
+		return newInvalidError("the request needs %d bytes of memory when decoded, and the limit is %d; send smaller requests", size, limit)
+	}
+	for {
+		used := r.budget.used.Load()
+		if used+int64(byteCount) > limit {
+			return NewError(ErrUnavailable, "overload: the proxy is at its limit of %d bytes of request memory", r.budget.capacity)
+		}
+		if r.budget.used.CompareAndSwap(used, used+int64(byteCount)) {
+			r.size = size
+			return nil
+		}
+	}
+}
+
+// Release returns the memory to the budget.
+func (r *Reservation) Release() {
+	r.budget.used.Add(-r.size)
+	r.size = 0
+}
+
+// getNestedMessage returns the message type of field, also if the protocol declares it as bytes, or nil.
+func getNestedMessage(field protoreflect.FieldDescriptor) protoreflect.MessageDescriptor {
+	switch field.FullName() {
+	case "milvus.proto.milvus.SearchRequest.placeholder_group":
+		return (&commonpb.PlaceholderGroup{}).ProtoReflect().Descriptor()
+	case "milvus.proto.milvus.CreateCollectionRequest.schema":
+		return (&schemapb.CollectionSchema{}).ProtoReflect().Descriptor()
+	}
+	return field.Message()
+}
+
+// estimateExpansion returns how much larger than encoded its decoded message can be. Two bytes encode an
+// empty message, so the encoded size alone bounds nothing. It stops at malformed data, as decoding does.
+func estimateExpansion(descriptor protoreflect.MessageDescriptor, encoded []byte, depth int) (byteCount int) {
+	if depth > maxMessageDepth {
+		return len(encoded) / 2 * DecodedMessageBytes
+	}
+	for len(encoded) > 0 {
+		number, wireType, fieldLength := protowire.ConsumeField(encoded)
+		if fieldLength < 0 {
+			break
+		}
+		field, content := descriptor.Fields().ByNumber(number), encoded[:fieldLength]
+		encoded = encoded[fieldLength:]
+		if field == nil {
+			continue
+		}
+		if wireType != protowire.BytesType {
+			byteCount += 16
+			continue
+		}
+		_, _, tagLength := protowire.ConsumeTag(content)
+		content, _ = protowire.ConsumeBytes(content[tagLength:])
+		switch nested, kind := getNestedMessage(field), field.Kind(); {
+		case nested != nil:
+			byteCount += DecodedMessageBytes + estimateExpansion(nested, content, depth+1)
+		case kind == protoreflect.StringKind || kind == protoreflect.BytesKind:
+			byteCount += DecodedStringBytes
+		case kind != protoreflect.FloatKind && kind != protoreflect.DoubleKind && kind != protoreflect.BoolKind:
+			byteCount += 8 * len(content)
+		}
+	}
+	return byteCount
+}
