@@ -135,9 +135,10 @@ func TestAFailedExportKeepsThePreviousFile(t *testing.T) {
 	service := &memoryService{}
 	require.NoError(t, service.importFile(t, bulktest.WriteFile(t, bulktest.FormatRows(0, 600, 1, false), false, false)))
 	for _, format := range []Format{Parquet, JSONLines, NumPy} {
-		path, callCount := writeInput(t, fmt.Sprint("rows.", format), "previous"), 0
+		var callCount atomic.Int32
+		path := writeInput(t, fmt.Sprint("rows.", format), "previous")
 		service.injectFault = func() error {
-			if callCount++; callCount > 1 {
+			if callCount.Add(1) > 12 {
 				return status.Error(codes.Internal, "interrupted")
 			}
 			return nil

@@ -11,13 +11,11 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
-	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/milvusapi"
 	"github.com/segue-db/segue/internal/schema"
 )
@@ -146,32 +144,4 @@ func (c *client) describeCollection(ctx context.Context, name string) (*collecti
 		return nil, err
 	}
 	return &collection{description, decoded, schema.FindPrimaryKey(decoded)}, nil
-}
-
-// queryRows returns the first limit whole rows, in ascending key order, whose key is related to row of
-// keys by operator. keys is nil for no condition.
-func (c *client) queryRows(ctx context.Context, source *collection, operator string, keys *column.Column, row, limit int) (column.Batch, error) {
-	request := &milvuspb.QueryRequest{
-		CollectionName: source.description.GetCollectionName(), OutputFields: []string{"*"}, ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
-		QueryParams: []*commonpb.KeyValuePair{{Key: "limit", Value: fmt.Sprint(limit)}},
-	}
-	if keys != nil {
-		key := &schemapb.TemplateValue{Val: &schemapb.TemplateValue_StringVal{StringVal: string(keys.Bytes(row))}}
-		if keys.Width > 0 {
-			key.Val = &schemapb.TemplateValue_Int64Val{Int64Val: keys.Int64(row)}
-		}
-		request.Expr = fmt.Sprintf("%s %s {key}", source.key.GetName(), operator)
-		request.ExprTemplateValues = map[string]*schemapb.TemplateValue{"key": key}
-	}
-	response, err := callWithRetry(ctx, c, c.service.Query, request)
-	if err != nil {
-		return nil, err
-	}
-	for _, data := range response.GetFieldsData() {
-		rowCount := len(data.GetScalars().GetLongData().GetData()) + len(data.GetScalars().GetStringData().GetData())
-		if data.GetFieldName() == source.key.GetName() && rowCount > 0 {
-			return milvusapi.DecodeRows(source.schema, response.GetFieldsData(), rowCount)
-		}
-	}
-	return nil, nil
 }

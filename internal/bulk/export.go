@@ -8,17 +8,19 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/milvusapi"
 )
 
 const (
-	firstPageRows   = 256
-	targetPageBytes = 8 << 20
+	firstPageRows     = 256
+	targetPageBytes   = 8 << 20
+	exportParallelism = 6
 )
 
 // ExportOptions describes an export. A zero field selects its default.
@@ -85,8 +87,67 @@ func Export(ctx context.Context, service milvuspb.MilvusServiceClient, options E
 	return c.progress.RowCount, err
 }
 
-// copyRows reads pages that each start after the last key of the previous one. Compaction and
-// conversion change no key, so no row is repeated or skipped.
+// exporter divides the key space into adjacent ranges of about one page, and reads them concurrently.
+// Compaction and conversion change no key, so no row is repeated or skipped.
+type exporter struct {
+	client           *client
+	source           *collection
+	output           sink
+	expectedRowCount int
+	// pageRowCount follows the size of the rows that were read last.
+	pageRowCount atomic.Int64
+	// unplanned is the keys after the last planned range.
+	unplanned keyRange
+	isPlanned bool
+}
+
+// page is the first rows of a range.
+type page struct {
+	rowCount  int
+	writeRows func() error
+	// remainder is the rest of the range, or nil if that has no row.
+	remainder *keyRange
+}
+
+func (e *exporter) planRange(ctx context.Context) (func() (page, error), error) {
+	if e.isPlanned {
+		return nil, errNoMoreTasks
+	}
+	limit := int(e.pageRowCount.Load())
+	lastKey, err := e.client.findKeyAt(ctx, e.source, e.unplanned, limit-1)
+	keys := keyRange{above: e.unplanned.above, atMost: lastKey}
+	e.unplanned.above, e.isPlanned = lastKey, lastKey == nil
+	return func() (page, error) { return e.encodePage(ctx, keys, limit) }, err
+}
+
+func (e *exporter) encodePage(ctx context.Context, keys keyRange, limit int) (page, error) {
+	rows, hasMore, err := e.client.readPage(ctx, e.source, keys, limit)
+	if err != nil || rows.Len() == 0 {
+		return page{}, err
+	}
+	e.pageRowCount.Store(int64(getChunkRowCount(targetPageBytes, getBatchBytes(rows)/rows.Len())))
+	result := page{rowCount: rows.Len()}
+	if keys.above = getKey(rows.Keys(), rows.Len()-1); hasMore && !proto.Equal(keys.above, keys.atMost) {
+		result.remainder = &keys
+	}
+	result.writeRows, err = e.output.encodeRows(rows)
+	return result, err
+}
+
+// writeRange also reads the rest of a range that has grown since it was planned, or has very long rows.
+func (e *exporter) writeRange(ctx context.Context, next page) (err error) {
+	for err == nil && next.rowCount > 0 {
+		if err := next.writeRows(); err != nil {
+			return err
+		}
+		if e.client.addProgress(next.rowCount, float64(next.rowCount)/float64(e.expectedRowCount)); next.remainder == nil {
+			return nil
+		}
+		next, err = e.encodePage(ctx, *next.remainder, int(e.pageRowCount.Load()))
+	}
+	return err
+}
+
 func (c *client) copyRows(ctx context.Context, source *collection, output sink) error {
 	name := source.description.GetCollectionName()
 	statistics, err := callWithRetry(ctx, c, c.service.GetCollectionStatistics, &milvuspb.GetCollectionStatisticsRequest{CollectionName: name})
@@ -99,38 +160,9 @@ func (c *client) copyRows(ctx context.Context, source *collection, output sink) 
 			expectedRowCount = max(count, 1)
 		}
 	}
-	var previous column.Batch
-	limit, isComplete := firstPageRows, false
-	nextTask := func(ctx context.Context) (func() (func() error, error), error) {
-		if isComplete {
-			return nil, errNoMoreTasks
-		}
-		var keys *column.Column
-		if previous != nil {
-			keys = previous.Keys()
-		}
-		rows, err := c.queryRows(ctx, source, ">", keys, previous.Len()-1, limit)
-		// A page of unusually long rows can exceed the limit of a result.
-		for limit > 1 && isRefusal(err, milvusapi.ErrInvalid) {
-			limit = max(limit/8, 1)
-			rows, err = c.queryRows(ctx, source, ">", keys, previous.Len()-1, limit)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read collection %q: %w", name, err)
-		}
-		if rows.Len() == 0 {
-			return nil, errNoMoreTasks
-		}
-		previous, isComplete, limit = rows, rows.Len() < limit, getChunkRowCount(targetPageBytes, getBatchBytes(rows)/rows.Len())
-		return func() (func() error, error) {
-			writeRows, err := output.encodeRows(rows)
-			return func() error {
-				defer c.addProgress(rows.Len(), float64(rows.Len())/float64(expectedRowCount))
-				return writeRows()
-			}, err
-		}, nil
-	}
-	if err := runOrdered(ctx, getCoderCount(), nextTask, func(writeRows func() error) error { return writeRows() }); err != nil {
+	e := &exporter{client: c, source: source, output: output, expectedRowCount: expectedRowCount}
+	e.pageRowCount.Store(firstPageRows)
+	if err := runOrdered(ctx, exportParallelism, e.planRange, func(next page) error { return e.writeRange(ctx, next) }); err != nil {
 		return err
 	}
 	current, err := c.describeCollection(ctx, name)

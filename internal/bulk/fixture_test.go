@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -101,23 +102,25 @@ func (s *memoryService) Query(_ context.Context, request *milvuspb.QueryRequest,
 		return nil, err
 	}
 	keys := s.rows.Keys()
-	bound, minimumOrder := column.Column{Width: keys.Width}, 1
-	if value := request.GetExprTemplateValues()["key"]; keys.Width > 0 {
-		bound.AppendInt64(value.GetInt64Val())
-	} else {
-		bound.Append([]byte(value.GetStringVal()))
-	}
-	if request.GetExpr() == "id >= {key}" {
-		minimumOrder = 0
-	}
 	var selected []uint32
 	for _, row := range s.rowsByKey {
-		if request.GetExpr() == "" || column.CompareKeys(keys, int(row), &bound, 0) >= minimumOrder {
+		key, matches := getKey(keys, int(row)), true
+		for name, bound := range request.GetExprTemplateValues() {
+			order := cmp.Or(cmp.Compare(key.GetInt64Val(), bound.GetInt64Val()), cmp.Compare(key.GetStringVal(), bound.GetStringVal()))
+			matches = matches && map[string]bool{"above": order > 0, "at_least": order >= 0, "at_most": order <= 0}[name]
+		}
+		if matches {
 			selected = append(selected, row)
 		}
 	}
 	slices.SortFunc(selected, func(left, right uint32) int { return column.CompareKeys(keys, int(left), keys, int(right)) })
 	limit, _ := strconv.Atoi(request.GetQueryParams()[0].GetValue())
+	offset, _ := strconv.Atoi(request.GetQueryParams()[1].GetValue())
+	// A limit far below a page makes an export read the remainder of each range.
+	if limit > 100 {
+		return &milvuspb.QueryResults{Status: newRefusal(milvusapi.ErrInvalid)}, nil
+	}
+	selected = selected[min(offset, len(selected)):]
 	fieldsData, err := milvusapi.EncodeRows(s.schema, s.rows.Select(selected[:min(limit, len(selected))]))
 	return &milvuspb.QueryResults{FieldsData: fieldsData}, err
 }

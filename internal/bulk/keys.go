@@ -60,7 +60,7 @@ func appendSequentialKeys(keys *column.Column, firstKey int64, rowCount int) err
 // checkFirstKeyUnused refuses to number rows from 0 if the collection has rows of another file. The row
 // with key 0 is written first, so it tells a repeated import from another one.
 func (i *importer) checkFirstKeyUnused(ctx context.Context, rows column.Batch) error {
-	stored, err := i.client.queryRows(ctx, i.collection, ">=", rows.Keys(), 0, 1)
+	stored, _, err := i.client.readPage(ctx, i.collection, keyRange{atLeast: getKey(rows.Keys(), 0)}, 1)
 	if isRefusal(err, milvusapi.ErrCollectionNotLoaded) {
 		return fmt.Errorf("%w, so its keys cannot be read; pass --first-key", err)
 	}
