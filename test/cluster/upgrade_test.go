@@ -21,7 +21,7 @@ import (
 func (c *testCluster) readChunks() map[format.Version]map[string][]byte {
 	objects, err := objstore.List(c.ctx, c.store, catalog.LogsPrefix, "", 0)
 	require.NoError(c.t, err)
-	chunks := map[format.Version]map[string][]byte{1: {}, 2: {}}
+	chunks := map[format.Version]map[string][]byte{1: {}, 2: {}, 3: {}}
 	for _, object := range objects {
 		data, _, err := objstore.Read(c.ctx, c.store, object.Key)
 		require.NoError(c.t, err)

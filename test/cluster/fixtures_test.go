@@ -1,0 +1,221 @@
+package cluster
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/bulk/bulktest"
+	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/segment"
+	"github.com/segue-db/segue/internal/inspect"
+	"github.com/segue-db/segue/internal/objstore"
+)
+
+// A fixture is a ZIP archive of a bucket's objects, and of the rows that were written to each
+// collection and snapshot. test/fixtures/README.md describes it.
+const (
+	fixtureBucketPrefix = "bucket/"
+	fixtureRowCount     = 600
+)
+
+// fixtureCollections maps a name to whether its keys are strings.
+var fixtureCollections = map[string]bool{"integer_keys": false, "string_keys": true}
+
+func formatFixturePath(generation format.Generation) string {
+	return fmt.Sprintf("../fixtures/generation-%d.zip", generation)
+}
+
+func formatExpectedPath(name string) string { return "expected/" + name + ".jsonl" }
+
+// writeFixtureRows writes a collection and its snapshot, and adds their expected rows to files.
+func (c *testCluster) writeFixtureRows(name string, hasStringKeys bool, files map[string][]byte) {
+	lines := make([]string, fixtureRowCount)
+	putRows := func(start, end, version int) {
+		for key := start; key < end; key++ {
+			lines[key] = bulktest.FormatRow(key, version, hasStringKeys)
+		}
+		c.importRows(name, strings.Join(lines[start:end], ""), hasStringKeys)
+	}
+	deleteRows := func(start, end int) {
+		clear(lines[start:end])
+		response, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Delete(c.ctx, &milvuspb.DeleteRequest{
+			CollectionName: name, Expr: fmt.Sprintf("id >= %s and id < %s", bulktest.FormatKey(start, hasStringKeys), bulktest.FormatKey(end, hasStringKeys)),
+		})
+		require.NoError(c.t, err)
+		require.EqualValues(c.t, end-start, response.GetDeleteCnt(), response.GetStatus().GetReason())
+	}
+	indexedCount := c.countIndexedCollections()
+	putRows(0, 560, 1)
+	c.flushCollection(name)
+	_, err := c.admin.WaitForStatus(c.ctx, func(status *seguepb.ClusterStatus) bool {
+		return c.countIndexedCollections() > indexedCount && status.GetStorage().GetPendingIndexRowCount() == 0 && status.GetStorage().GetRunningTaskCount() == 0
+	})
+	require.NoError(c.t, err)
+	putRows(100, 120, 2)
+	deleteRows(200, 220)
+	require.NoError(c.t, c.admin.CreateSnapshot(c.ctx, name+"_snapshot", name))
+	files[formatExpectedPath(name+"_snapshot")] = []byte(strings.Join(lines, ""))
+	// These writes stay in the log.
+	putRows(550, fixtureRowCount, 3)
+	deleteRows(110, 130)
+	files[formatExpectedPath(name)] = []byte(strings.Join(lines, ""))
+}
+
+func (c *testCluster) readBucket() map[string][]byte {
+	listed, err := objstore.List(c.ctx, c.store, "", "", 0)
+	require.NoError(c.t, err)
+	objects := map[string][]byte{}
+	for _, object := range listed {
+		data, _, err := objstore.Read(c.ctx, c.store, object.Key)
+		if err == nil {
+			objects[object.Key] = data
+		} else {
+			require.ErrorIs(c.t, err, objstore.ErrNotFound)
+		}
+	}
+	return objects
+}
+
+func (c *testCluster) countIndexedCollections() int {
+	directories := map[string]bool{}
+	for key, data := range c.readBucket() {
+		if header, _ := format.ParseHeader(data); header.Kind == format.KindIndex {
+			directories[path.Dir(key)] = true
+		}
+	}
+	return len(directories)
+}
+
+func TestWriteFixtures(t *testing.T) {
+	if os.Getenv("SEGUE_WRITE_FIXTURES") == "" {
+		t.Skip("`make fixtures` runs this generator")
+	}
+	for generation := range format.Generations {
+		t.Run(fmt.Sprint("generation ", generation), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, localcluster.Config{Generation: generation, ServerFlags: map[string][]string{
+				localcluster.RoleCoordinator: {"--min-training-rows=500", "--flush-interval=1h", "--gc-grace-period=-1s"},
+			}})
+			files := map[string][]byte{}
+			for name, hasStringKeys := range fixtureCollections {
+				c.writeFixtureRows(name, hasStringKeys, files)
+			}
+			for _, node := range c.readState().Nodes {
+				require.NoError(t, c.KillNode(c.ctx, node.ID))
+			}
+			for key, data := range c.readBucket() {
+				files[fixtureBucketPrefix+key] = data
+			}
+			var archive bytes.Buffer
+			writer := zip.NewWriter(&archive)
+			for _, name := range slices.Sorted(maps.Keys(files)) {
+				file, err := writer.Create(name)
+				require.NoError(t, err)
+				_, err = file.Write(files[name])
+				require.NoError(t, err)
+			}
+			require.NoError(t, writer.Close())
+			require.NoError(t, os.WriteFile(formatFixturePath(generation), archive.Bytes(), 0o644))
+		})
+	}
+}
+
+// loadFixture replaces the cluster's bucket, and checks that the fixture has each kind of file.
+func (c *testCluster) loadFixture(archive *zip.ReadCloser, generation format.Generation) {
+	for _, node := range c.readState().Nodes {
+		require.NoError(c.t, c.KillNode(c.ctx, node.ID))
+	}
+	for key := range c.readBucket() {
+		require.NoError(c.t, c.store.Delete(c.ctx, key))
+	}
+	versions := format.Versions{}
+	for _, file := range archive.File {
+		if key, isObject := strings.CutPrefix(file.Name, fixtureBucketPrefix); isObject {
+			data, err := fs.ReadFile(archive, file.Name)
+			require.NoError(c.t, err)
+			_, err = c.store.Put(c.ctx, key, data, objstore.PutOptions{})
+			require.NoError(c.t, err)
+			header, _ := format.ParseHeader(data)
+			if bytes.HasPrefix(data, []byte(segment.ParquetMagic)) {
+				header = format.Header{Kind: format.KindSegment, Version: 2}
+			}
+			versions[header.Kind] = header.Version
+		}
+	}
+	for _, kind := range []format.Kind{format.KindSegment, format.KindIndex, format.KindTombstone, format.KindCodebook, format.KindChunk} {
+		require.Equal(c.t, format.GetVersion(generation, kind), versions[kind], kind.String())
+	}
+	require.NotEmpty(c.t, c.readChunks()[format.GetVersion(generation, format.KindRecord)])
+}
+
+func TestTheCurrentBinariesOpenEveryFixture(t *testing.T) {
+	t.Parallel()
+	for generation := range format.Generations {
+		t.Run(fmt.Sprint("generation ", generation), func(t *testing.T) {
+			t.Parallel()
+			archive, err := zip.OpenReader(formatFixturePath(generation))
+			require.NoError(t, err)
+			defer archive.Close()
+			c := startCluster(t, localcluster.Config{Generation: generation, ServerFlags: map[string][]string{localcluster.RoleCoordinator: {"--gc-grace-period=-1s"}}})
+			c.loadFixture(archive, generation)
+			report, err := inspect.CheckBucket(c.ctx, c.store)
+			require.NoError(t, err)
+			require.Empty(t, report.Problems)
+			c.restartWithEmptyCaches()
+			checkRows := func(stage string) {
+				for name := range fixtureCollections {
+					require.NoError(t, c.admin.RestoreSnapshot(c.ctx, name+"_snapshot", name+stage))
+					for collectionName, expectedName := range map[string]string{name: name, name + stage: name + "_snapshot"} {
+						expected, err := fs.ReadFile(archive, formatExpectedPath(expectedName))
+						require.NoError(t, err)
+						c.requireRows(collectionName, string(expected))
+						c.checkNearestRows(collectionName, string(expected))
+					}
+				}
+			}
+			checkRows("_restored")
+			if generation < localcluster.NewGeneration {
+				c.upgradeUntil(localcluster.StageRestarted)
+				checkRows("_restarted")
+				c.upgradeUntil(localcluster.StageConverted)
+				checkRows("_converted")
+			}
+		})
+	}
+}
+
+// checkNearestRows reads the index files: a search for the vector of a row must find distance 0.
+func (c *testCluster) checkNearestRows(name, expected string) {
+	lines := strings.Split(strings.TrimSpace(expected), "\n")
+	for index := 0; index < len(lines); index += 100 {
+		var row struct{ Vector []float32 }
+		require.NoError(c.t, json.Unmarshal([]byte(lines[index]), &row))
+		queries, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
+			{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{column.Cast[byte](row.Vector)}},
+		}})
+		require.NoError(c.t, err)
+		response, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Search(c.ctx, &milvuspb.SearchRequest{
+			CollectionName: name, Nq: 1, SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: queries},
+			SearchParams: []*commonpb.KeyValuePair{{Key: "topk", Value: "1"}, {Key: "anns_field", Value: "vector"}},
+		})
+		require.NoError(c.t, err)
+		require.Equal(c.t, []float32{0}, response.GetResults().GetScores(), "%s: line %d: %s", name, index+1, response.GetStatus().GetReason())
+	}
+}

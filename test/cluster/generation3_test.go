@@ -1,0 +1,55 @@
+package cluster
+
+import (
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/dev/localcluster"
+)
+
+func TestAThirdGenerationNeedsOnlyItsCodecsAndATableRow(t *testing.T) {
+	t.Parallel()
+	binary := filepath.Join(binDirectory, "generation3")
+	build := exec.Command("go", "build", "-trimpath", "-o", binary, "../generation3")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	c := startCluster(t, localcluster.Config{Generation: 2, Binaries: map[uint32]string{3: binary}, ServerFlags: map[string][]string{
+		localcluster.RoleCoordinator: {"--min-training-rows=1000", "--gc-grace-period=-1s"},
+	}})
+	items := c.createCollection("items", 2)
+	items.writeRows(3000)
+	require.NoError(t, c.admin.CreateSnapshot(c.ctx, "before", "items"))
+	snapshot := *items
+	snapshot.name, snapshot.versions = "restored", maps.Clone(items.versions)
+
+	options := localcluster.UpgradeOptions{Generation: 3, Until: localcluster.StageRestarted}
+	require.NoError(t, c.Upgrade(c.ctx, options))
+	items.writeRows(500)
+	items.flush()
+	require.Equal(t, []uint32{2}, c.getSegmentVersions())
+	require.NoError(t, c.Rollback(c.ctx, options))
+	items.checkRows()
+
+	require.NoError(t, c.Upgrade(c.ctx, localcluster.UpgradeOptions{Generation: 3}))
+	items.writeRows(500)
+	require.NotEmpty(t, c.readChunks()[3])
+	require.Empty(t, c.readChunks()[2])
+	c.restartWithEmptyCaches()
+	items.checkRows()
+	require.Equal(t, []uint32{3}, c.getSegmentVersions())
+	require.NoError(t, c.admin.RestoreSnapshot(c.ctx, "before", snapshot.name))
+	snapshot.checkRows()
+
+	require.ErrorIs(t, c.Rollback(c.ctx, options), admin.ErrRefused)
+	_, err = c.AddNode(c.ctx, localcluster.RoleQuery, localcluster.NodeOptions{Generation: 2})
+	var exit *localcluster.ExitError
+	require.ErrorAs(t, err, &exit)
+	require.Equal(t, 78, exit.ExitCode)
+}
