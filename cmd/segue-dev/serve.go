@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -70,6 +71,8 @@ func newServeBalancerCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// With a second processor, the runtime wakes a second thread for each message.
+		runtime.GOMAXPROCS(1)
 		return emulator.RunBalancer(command.Context(), listener, listBackends)
 	})
 	command.Flags().StringArrayVar(&proxies, "proxy", nil, "PUBLIC_ADDRESS=HTTP_ADDRESS of a proxy (repeatable; default: the proxies in --dir)")

@@ -121,16 +121,3 @@ func Wrap(connection net.Conn) net.Conn {
 	}
 	return connection
 }
-
-// WrapListener applies Wrap to each accepted connection.
-func WrapListener(listener net.Listener) net.Listener { return wrappingListener{listener} }
-
-type wrappingListener struct{ net.Listener }
-
-func (l wrappingListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return Wrap(connection), nil
-}

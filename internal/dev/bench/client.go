@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -25,6 +26,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/rawsocket"
 )
 
 const (
@@ -58,7 +61,7 @@ func dialClient(endpoint, token string, tlsConfig *tls.Config, connectionCount i
 	c := &client{token: base64.StdEncoding.EncodeToString([]byte(token))}
 	for range connectionCount {
 		connection, err := grpc.NewClient("passthrough:///"+endpoint,
-			grpc.WithTransportCredentials(transport), grpc.WithNoProxy(),
+			grpc.WithTransportCredentials(transport), grpc.WithNoProxy(), grpc.WithContextDialer(dialSocket),
 			// Fixed windows stop the pings that gRPC sends to size them.
 			grpc.WithStaticStreamWindowSize(4<<20), grpc.WithStaticConnWindowSize(16<<20),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)),
@@ -73,6 +76,14 @@ func dialClient(endpoint, token string, tlsConfig *tls.Config, connectionCount i
 		c.connections = append(c.connections, connection)
 	}
 	return c, nil
+}
+
+func dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return rawsocket.Wrap(connection), nil
 }
 
 func (c *client) close() {

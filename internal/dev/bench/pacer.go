@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // The last second of every burstPeriod has burstFactor times the mean rate.
@@ -25,16 +23,12 @@ func getRateFactor(at time.Duration) float64 {
 	return (burstPeriod.Seconds() - burstFactor) / (burstPeriod.Seconds() - 1)
 }
 
-// sleepPrecisely blocks the thread, because the runtime's timers round short sleeps up to 1 ms.
-func sleepPrecisely(duration time.Duration) {
-	timeout := unix.NsecToTimeval(int64(duration))
-	_, _ = unix.Select(0, nil, nil, nil, &timeout)
-}
-
 // runOpenLoop schedules Poisson arrivals until ctx ends, and returns when their requests have finished.
 // No request waits for another. send gets the scheduled time, and drop that of a request that was not sent.
 func runOpenLoop(ctx context.Context, origin time.Time, rate float64, seed uint64, send func(scheduledAt time.Duration, random *rand.Rand), drop func(scheduledAt time.Duration)) {
 	// Workers persist, because a new goroutine would grow its stack in every gRPC call.
+	timer := newPreciseTimer()
+	defer timer.close()
 	arrivals := make(chan time.Duration)
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -42,7 +36,7 @@ func runOpenLoop(ctx context.Context, origin time.Time, rate float64, seed uint6
 	random, workerCount := rand.New(rand.NewPCG(seed, 0)), 0
 	for next := time.Since(origin); rate > 0 && ctx.Err() == nil; {
 		if remaining := next - time.Since(origin); remaining > 0 {
-			sleepPrecisely(min(remaining, 50*time.Millisecond))
+			timer.sleepFor(min(remaining, 50*time.Millisecond))
 			continue
 		}
 		select {

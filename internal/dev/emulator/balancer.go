@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/segue-db/segue/internal/rawsocket"
 )
 
 const (
@@ -130,8 +132,10 @@ func (b *balancer) forwardConnection(client net.Conn) {
 	for backend := b.attachClient(client, tried); backend != nil; backend = b.attachClient(client, tried) {
 		server, err := net.DialTimeout("tcp", backend.Address, dialTimeout)
 		if err == nil {
-			// io.Copy between TCP connections uses splice(2).
-			joinConnections(client, server, func(destination, source net.Conn) { _, _ = io.Copy(destination, source) })
+			// For small messages, splice(2) costs more than a copy (journal/read-transport.md).
+			joinConnections(client, server, func(destination, source net.Conn) {
+				_, _ = io.Copy(rawsocket.Wrap(destination), rawsocket.Wrap(source))
+			})
 		}
 		b.mutex.Lock()
 		delete(backend.clients, client)
