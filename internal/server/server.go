@@ -109,6 +109,7 @@ func runUntilSignal(options *options) error {
 		}
 		defer profiler.Close()
 	}
+	startHeapTuner()
 	options.node.NewComponents = options.newComponents
 	return node.Run(ctx, options.node, drainRequested, logger)
 }

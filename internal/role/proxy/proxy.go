@@ -6,19 +6,12 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"runtime"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/node"
-)
-
-const (
-	// heapBallastBytes is allocated and never touched. A proxy has only a few MiB of live data, so the
-	// collector would otherwise run every few hundred searches (journal/proxy-read-path.md).
-	heapBallastBytes = 32 << 20
 )
 
 // backend implements milvusapi.Backend.
@@ -82,7 +75,6 @@ func (c *component) Run(ctx context.Context) error {
 		return fmt.Errorf("open the public port: %w", err)
 	}
 	listener = c.env.Security.WrapPublicListener(listener)
-	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	server := c.startPublicServer(listener)
 	c.listening.Store(true)
 	c.env.NotifyChange()

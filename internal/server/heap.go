@@ -1,0 +1,62 @@
+package server
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// The runtime lets a heap grow by at least minHeadroomBytes between two collections.
+	minHeadroomBytes = 4 << 20
+	maxHeadroomBytes = 128 << 20
+	// targetCollectionInterval is the time that the headroom should last at the current allocation rate.
+	targetCollectionInterval = 2 * time.Second
+	defaultGCPercent         = 100
+)
+
+// heapTuner keeps a busy process with little live data from collecting garbage many times a second. An
+// idle process, or one with more live data than maxHeadroomBytes, keeps the runtime's default
+// (journal/heap-headroom.md).
+type heapTuner struct {
+	collectionTime time.Time
+	allocatedBytes uint64
+	gcPercent      int
+}
+
+// startHeapTuner does nothing if the operator has set GOGC.
+func startHeapTuner() {
+	if os.Getenv("GOGC") == "" {
+		tuner := &heapTuner{collectionTime: time.Now(), gcPercent: defaultGCPercent}
+		tuner.watchCollection()
+	}
+}
+
+// watchCollection runs adjustPercent after the next collection.
+func (t *heapTuner) watchCollection() { runtime.AddCleanup(new(*byte), (*heapTuner).adjustPercent, t) }
+
+func (t *heapTuner) adjustPercent() {
+	defer t.watchCollection()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	now, liveBytes, allocatedBytes := time.Now(), samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	percent := computeGCPercent(t.gcPercent, liveBytes, float64(allocatedBytes-t.allocatedBytes)/now.Sub(t.collectionTime).Seconds())
+	t.collectionTime, t.allocatedBytes = now, allocatedBytes
+	if percent != t.gcPercent {
+		t.gcPercent = percent
+		debug.SetGCPercent(percent)
+	}
+}
+
+// computeGCPercent at most doubles current, so that a burst at startup leaves no large heap. It ignores
+// small changes, because each one stops the world.
+func computeGCPercent(current int, liveBytes uint64, allocatedBytesPerSecond float64) int {
+	headroomBytes := min(allocatedBytesPerSecond*targetCollectionInterval.Seconds(), maxHeadroomBytes)
+	percent := min(max(int(100*headroomBytes/float64(max(liveBytes, minHeadroomBytes))), defaultGCPercent), 2*current)
+	if percent > defaultGCPercent && 4*percent > 3*current && 4*percent < 5*current {
+		return current
+	}
+	return percent
+}
