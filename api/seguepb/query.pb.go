@@ -387,7 +387,7 @@ type ReadResponse struct {
 	// Rows per query vector.
 	HitCounts []uint32 `protobuf:"varint,7,rep,packed,name=hit_counts,json=hitCounts,proto3" json:"hit_counts,omitempty"`
 	Count     uint64   `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"`
-	// The time spent executing the request, without any wait for a worker or a read index.
+	// The time spent executing the request and waiting for its read index, without any time in a queue.
 	ExecutionUs   uint32 `protobuf:"varint,9,opt,name=execution_us,json=executionUs,proto3" json:"execution_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -53,7 +53,7 @@ func (r *read) dispatchCalls(now time.Duration) (wakeTime time.Duration, err err
 				wakeTime = min(wakeTime, now+hedgeDelay)
 			}
 		default:
-			if latest.node.getSilence(now) > max(minSilence, 2*hedgeDelay) || r.reader.hedges.trySpend() {
+			if latest.node.getSilence(now) > max(minSilence, 2*hedgeDelay) || !r.route.overload.isShedding() && r.reader.hedges.trySpend() {
 				shard.chosenNode = node
 				r.reader.metrics.hedges.Inc()
 			}

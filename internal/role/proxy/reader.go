@@ -22,6 +22,8 @@ const (
 	variableWidthBytes = 64
 )
 
+var errQueueDelay = milvusapi.NewError(milvusapi.ErrUnavailable, "overload: the collection's reads are queueing; retry after a backoff")
+
 // reader answers searches, queries and counts from the query nodes.
 type reader struct {
 	router   *router
@@ -125,13 +127,18 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 	if err != nil {
 		return nil, err
 	}
-	weight := plan.getWeight()
+	startTime, weight := readClock(), plan.getWeight()
+	if !target.overload.canAdmit(target.readWeight.Load(), plan.options.Strong) {
+		target.overload.recordRefusal(startTime)
+		metrics.overloaded.Inc()
+		return nil, errQueueDelay
+	}
 	if !r.inFlight.tryAcquireShare(target.readWeight, weight) {
+		target.overload.recordRefusal(startTime)
 		metrics.overloaded.Inc()
 		return nil, milvusapi.NewError(milvusapi.ErrUnavailable, "overload: collection %q has its share of the limit of %d concurrent reads", collection.GetName(), r.config.MaxConcurrentReads)
 	}
 	defer r.inFlight.releaseShare(target.readWeight, weight)
-	startTime := readClock()
 	operation := &read{readPlan: *plan, reader: r, deadline: startTime + r.config.ReadTimeout, wake: make(chan struct{}, 1)}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		operation.deadline = deadline.Sub(clockOrigin)
@@ -144,11 +151,23 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 	answers, err := operation.collectAnswers(ctx, target, now)
 	duration := readClock() - startTime
 	metrics.recordResult(duration, err)
+	if err == nil && plan.class != heavyRead {
+		target.overload.recordDelay(startTime+duration, duration-getServiceTime(answers))
+	}
 	// The conversion throttle reacts to this sample, so it omits the searches that are slow by nature.
 	if plan.search != nil && plan.class != heavyRead {
 		r.metrics.searchSample.addDuration(duration)
 	}
 	return answers, err
+}
+
+// getServiceTime returns the longest time that a query node has reported for its work on one of answers.
+func getServiceTime(answers []*call) time.Duration {
+	var microseconds uint32
+	for _, answer := range answers {
+		microseconds = max(microseconds, answer.response.Load().GetExecutionUs())
+	}
+	return time.Duration(microseconds) * time.Microsecond
 }
 
 // rankCentroids sets the probes of plan.search, once for all shards, if the field's codebook is loaded.

@@ -36,6 +36,8 @@ type route struct {
 	latencies *[readClassCount]latencyQuantile
 	// readWeight is the collection's share of the reads in progress. All its routes share it.
 	readWeight *atomic.Int64
+	// overload is shared likewise.
+	overload *overloadController
 	// isComplete reports that the shards partition the hash space. Reads and writes require it.
 	isComplete bool
 }
@@ -101,9 +103,9 @@ func (r *router) buildRoute(collection *milvusapi.Collection, previous *route) *
 	record := collection.GetCollection()
 	built := &route{collection: collection, codebooks: r.codebooks.listActive(record), isComplete: coversHashSpace(record.GetShards())}
 	if previous != nil {
-		built.latencies, built.readWeight = previous.latencies, previous.readWeight
+		built.latencies, built.readWeight, built.overload = previous.latencies, previous.readWeight, previous.overload
 	} else {
-		built.latencies, built.readWeight = new([readClassCount]latencyQuantile), new(atomic.Int64)
+		built.latencies, built.readWeight, built.overload = new([readClassCount]latencyQuantile), new(atomic.Int64), &overloadController{}
 	}
 	for index, shard := range record.GetShards() {
 		var addresses *seguepb.ShardRoute

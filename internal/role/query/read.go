@@ -48,6 +48,8 @@ type read struct {
 	replicas   []*replica
 	// cost is nil unless the read is light.
 	cost *costEstimate
+	// readIndexWait is the time for which a strong read has waited for the log.
+	readIndexWait time.Duration
 }
 
 func (r *read) Err() error {
@@ -156,10 +158,12 @@ func (c *component) startStrongRead(r *read) {
 	}
 	go func() {
 		defer c.strongReadCount.Add(-1)
+		startTime := time.Now()
 		if err := c.waitForReadIndexes(r); err != nil {
 			r.refuse(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "wait for the read index: %v", err)
 			return
 		}
+		r.readIndexWait = time.Since(startTime)
 		c.enqueueTask([]*read{r})
 	}()
 }
@@ -249,6 +253,6 @@ func (c *component) executeRead(r *read) {
 	if r.cost != nil {
 		r.cost.addDuration(duration)
 	}
-	response.ExecutionUs = uint32(min(duration.Microseconds(), math.MaxUint32))
+	response.ExecutionUs = uint32(min((duration + r.readIndexWait).Microseconds(), math.MaxUint32))
 	r.queueResponse(response)
 }
