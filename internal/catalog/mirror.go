@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -84,6 +85,16 @@ func (m *Mirror) Epoch() uint64 { return m.epoch }
 
 // Fenced is closed when an update meets a later epoch. The coordinator must then stop leading.
 func (m *Mirror) Fenced() <-chan struct{} { return m.fenced }
+
+// VerifyEpoch reads the cluster record, and returns ErrFenced if a later coordinator has been elected.
+func (m *Mirror) VerifyEpoch(ctx context.Context) error {
+	cluster, err := m.catalog.ReadCluster(ctx)
+	if epoch := cluster.GetHeader().GetEpoch(); err == nil && epoch > m.epoch {
+		m.fenceOnce.Do(func() { close(m.fenced) })
+		return fmt.Errorf("%s has epoch %d, above %d: %w", ClusterKey, epoch, m.epoch, ErrFenced)
+	}
+	return err
+}
 
 // Subscribe registers a function that is called after each change, with 0 for the directory. It runs
 // on the updating goroutine and must not block.

@@ -261,6 +261,13 @@ func (m *Manager) releaseDroppedSnapshots(ctx context.Context, collectionID uint
 }
 
 func (m *Manager) applyPlan(ctx context.Context, collection *collectionState, input gc.Input, plan gc.Plan) error {
+	// Some stores accept If-Match on a missing key, so a deposed leader's swap can recreate a manifest that
+	// its successor deleted, and retire files that a split's children use (journal/conditional-writes.md).
+	if len(plan.DeletedKeys) > 0 {
+		if err := m.mirror.VerifyEpoch(ctx); err != nil {
+			return err
+		}
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(deleteConcurrency)
 	for _, key := range plan.DeletedKeys {
