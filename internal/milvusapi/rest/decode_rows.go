@@ -221,11 +221,11 @@ func (s *scanner) readScalar(scalars *schemapb.ScalarField) error {
 		data.LongData.Data = append(data.LongData.Data, value)
 		return err
 	case *schemapb.ScalarField_FloatData:
-		value, err := s.readFloat(32)
-		data.FloatData.Data = append(data.FloatData.Data, float32(value))
+		value, err := s.readFloat32()
+		data.FloatData.Data = append(data.FloatData.Data, value)
 		return err
 	case *schemapb.ScalarField_DoubleData:
-		value, err := s.readFloat(64)
+		value, err := s.readFloat64()
 		data.DoubleData.Data = append(data.DoubleData.Data, value)
 		return err
 	case *schemapb.ScalarField_StringData:

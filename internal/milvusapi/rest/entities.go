@@ -77,7 +77,7 @@ func decodeTemplate(text []byte) (*schemapb.TemplateValue, error) {
 		value, err := input.readInteger(64)
 		return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_Int64Val{Int64Val: value}}, err
 	}
-	value, err := input.readFloat(64)
+	value, err := input.readFloat64()
 	return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_FloatVal{FloatVal: value}}, err
 }
 
@@ -124,6 +124,8 @@ type searchParameters struct {
 	SearchParams, Params jsonValues
 }
 
+func (*searchParameters) acceptData() {}
+
 func (c *call) searchRows(ctx context.Context, parameters *searchParameters) (memberWriter, error) {
 	group, err := encodeQueryVectors(c.data)
 	if err != nil {
@@ -162,6 +164,9 @@ func encodeQueryVectors(text []byte) ([]byte, error) {
 		ends = append(ends, len(values))
 		return err
 	})
+	if err == nil {
+		err = input.checkEnd()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("data, an array of float vectors: %w", err)
 	}
@@ -243,6 +248,8 @@ type writeParameters struct {
 	CollectionName, PartitionName string
 	PartialUpdate                 bool
 }
+
+func (*writeParameters) acceptData() {}
 
 func (c *call) decodeInsert(ctx context.Context, parameters *writeParameters) (*milvuspb.InsertRequest, error) {
 	if parameters.PartialUpdate {

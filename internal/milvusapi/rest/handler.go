@@ -70,10 +70,16 @@ type call struct {
 
 type endpoint func(context.Context, *call) (memberWriter, error)
 
+// dataReader marks the parameters of the calls that have the member "data".
+type dataReader interface{ acceptData() }
+
 // bindParameters returns an endpoint that refuses any member which Parameters does not declare.
 func bindParameters[Parameters any](handle func(*call, context.Context, *Parameters) (memberWriter, error)) endpoint {
 	return func(ctx context.Context, c *call) (memberWriter, error) {
 		parameters := new(Parameters)
+		if _, readsData := any(parameters).(dataReader); c.data != nil && !readsData {
+			return nil, milvusapi.NewError(milvusapi.ErrUnsupported, `the parameter "data"`)
+		}
 		decoder := json.NewDecoder(bytes.NewReader(c.parameters))
 		decoder.DisallowUnknownFields()
 		if err := decoder.Decode(parameters); err != nil {
@@ -200,7 +206,7 @@ func readBody(request *http.Request, reservation *milvusapi.Reservation) ([]byte
 func (c *call) splitBody(body []byte) error {
 	input := scanner{text: body}
 	c.parameters = append(make([]byte, 0, 256), '{')
-	if len(bytes.TrimSpace(body)) == 0 {
+	if len(body) == 0 {
 		input.text = []byte("{}")
 	}
 	err := input.readObject(func(key []byte, keyPosition int) (err error) {

@@ -2,8 +2,10 @@ package rest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math/bits"
 	"strconv"
 	"unicode/utf8"
 )
@@ -175,7 +177,15 @@ func (s *scanner) skipValue() ([]byte, error) {
 func (s *scanner) findStructural() bool {
 	position := s.position
 	for position < len(s.text) && !isStructural[s.text[position]] {
-		position++
+		// Eight bytes are skipped at once if none is a quote or has bit 6 set, as the brackets do.
+		for position++; position+8 <= len(s.text); position += 8 {
+			word := binary.LittleEndian.Uint64(s.text[position:])
+			quotes := word ^ '"'*eachByte
+			if candidates := ((quotes-eachByte)&^quotes | word<<1) & (0x80 * eachByte); candidates != 0 {
+				position += bits.TrailingZeros64(candidates) / 8
+				break
+			}
+		}
 	}
 	s.position = position
 	return position < len(s.text)
@@ -206,24 +216,37 @@ func (s *scanner) readInteger(bitCount int) (int64, error) {
 	return value, nil
 }
 
-func (s *scanner) readFloat(bitCount int) (float64, error) {
+func (s *scanner) readFloat64() (float64, error) {
 	s.peekByte()
 	text := s.text[s.position:]
-	number := scanNumber(text)
-	value, err := strconv.ParseFloat(string(text[:number.length]), bitCount)
+	length := scanNumber(text).length
+	value, err := strconv.ParseFloat(string(text[:length]), 64)
 	if err != nil {
-		return 0, s.newSyntaxError(fmt.Sprintf("a finite %d-bit number", bitCount))
+		return 0, s.newSyntaxError("a finite 64-bit number")
 	}
-	s.position += number.length
+	s.position += length
+	return value, nil
+}
+
+func (s *scanner) readFloat32() (float32, error) {
+	s.peekByte()
+	value, length := parseFloat32(s.text[s.position:])
+	if s.position += length; length == 0 {
+		return 0, s.newSyntaxError("a finite 32-bit number")
+	}
 	return value, nil
 }
 
 // readVector appends the elements of an array of numbers to values.
 func (s *scanner) readVector(values []float32) ([]float32, error) {
 	err := s.readArray(func() error {
-		value, err := s.readFloat(32)
-		values = append(values, float32(value))
-		return err
+		for {
+			value, err := s.readFloat32()
+			// This loop takes the commas itself, which saves an indirect call per element.
+			if values = append(values, value); err != nil || !s.consumeByte(',') {
+				return err
+			}
+		}
 	})
 	return values, err
 }

@@ -1,0 +1,90 @@
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/node"
+)
+
+func TestDrainFinishesRESTRequestsAndClosesSilentConnections(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers()}
+	defer env.Peers.Close()
+	created, err := New(env, Config{})
+	require.NoError(t, err)
+	proxy, nodes := created.(*component), startNodes(t, 1)
+	defer proxy.backend.closeRoutes()
+	collection := makeCollection(nodes)
+	proxy.ApplyDirective(&seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*milvusapi.Collection{collection}}})
+	server := proxy.startPublicServer(listener)
+
+	silent, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer silent.Close()
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	var draining sync.WaitGroup
+	nodes[0].setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
+		draining.Go(func() { server.drainConnections(0) })
+		_, err := silent.Read(make([]byte, 1))
+		assert.ErrorIs(t, err, io.EOF)
+		return response
+	})
+	// The first byte arrives alone, and could also start the HTTP/2 preface.
+	request, err := http.NewRequest(http.MethodPost, "http://proxy/v2/vectordb/collections/get_stats", strings.NewReader(`{"collectionName":"`+collection.Name+`"}`))
+	require.NoError(t, err)
+	var text strings.Builder
+	require.NoError(t, request.Write(&text))
+	for _, part := range []string{text.String()[:1], text.String()[1:]} {
+		time.Sleep(10 * time.Millisecond)
+		_, err = io.WriteString(connection, part)
+		require.NoError(t, err)
+	}
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	assert.Contains(t, string(body), `{"code":0,"data":{"rowCount":`)
+	assert.True(t, response.Close)
+	draining.Wait()
+}
+
+func TestCollectionWithoutReplicasLeavesReadSlotsToOthers(t *testing.T) {
+	const slotCount = 16
+	healthy, stalled := makeCollection(startNodes(t, 1)), makeCollection(nil)
+	stalled.Name, stalled.Collection.Id = "stalled", 2
+	r := newTestReader(t, Config{MaxConcurrentReads: slotCount, RetryTimeout: time.Minute}, healthy)
+	r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{healthy, stalled}})
+	ctx, cancel := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer cancel()
+	for range 2 * slotCount {
+		readers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				_, _ = r.Count(ctx, stalled, milvusapi.ReadOptions{})
+			}
+		})
+	}
+	require.Eventually(t, func() bool { return r.inFlight.used.Load() >= slotCount*3/4 }, testTimeout, time.Millisecond)
+	for range 20 {
+		requireExactCount(t, r, healthy)
+	}
+}
