@@ -3,10 +3,12 @@ package bulk
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -111,6 +113,22 @@ func TestAnAbsentValueTakesTheDefault(t *testing.T) {
 	text, service := bulktest.FormatRows(0, 20, 1, false), &memoryService{}
 	require.NoError(t, service.importFile(t, bulktest.WriteFile(t, regexp.MustCompile(`"rank":7,`).ReplaceAllString(text, ""), false, false)))
 	require.Equal(t, text, service.exportText(t))
+}
+
+func TestShortDecimalsParseAsInTheStandardLibrary(t *testing.T) {
+	random, parsedCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range 100000 {
+		// The midpoint of two float32 values is the hardest case.
+		lower := float32(random.NormFloat64() * math.Pow10(random.IntN(10)-2))
+		text := strconv.FormatFloat((float64(lower)+float64(math.Nextafter32(lower, 0)))/2, 'f', random.IntN(16), 64)
+		if value, rest, isParsed := cutShortDecimal(text + ",1"); isParsed {
+			expected, _ := strconv.ParseFloat(text, 32)
+			require.Equal(t, math.Float32bits(float32(expected)), math.Float32bits(value), text)
+			require.Equal(t, "1", rest)
+			parsedCount++
+		}
+	}
+	require.Greater(t, parsedCount, 50000)
 }
 
 func listParquetFiles(t testing.TB) []string {

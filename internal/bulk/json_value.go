@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
@@ -104,17 +105,46 @@ func appendJSONVector(output *target, text string) error {
 	}
 	dimension := 0
 	for remaining := strings.TrimSpace(text[1 : len(text)-1]); remaining != ""; dimension++ {
-		var number string
-		number, remaining, _ = strings.Cut(remaining, ",")
-		number = strings.TrimSpace(number)
-		value, err := strconv.ParseFloat(number, 32)
-		if err != nil {
-			return fmt.Errorf("component %d is %.64s, expected a number in the range of float", dimension, number)
+		value, rest, isParsed := cutShortDecimal(remaining)
+		if !isParsed {
+			var number string
+			number, rest, _ = strings.Cut(remaining, ",")
+			number = strings.TrimSpace(number)
+			parsed, err := strconv.ParseFloat(number, 32)
+			if value = float32(parsed); err != nil {
+				return fmt.Errorf("component %d is %.64s, expected a number in the range of float", dimension, number)
+			}
 		}
-		bits := math.Float32bits(float32(value))
-		output.values.Data = append(output.values.Data, byte(bits), byte(bits>>8), byte(bits>>16), byte(bits>>24))
+		output.values.Data, remaining = binary.LittleEndian.AppendUint32(output.values.Data, math.Float32bits(value)), rest
 	}
 	return checkDimension(output.field, dimension)
+}
+
+// cutShortDecimal parses the first element of a valid JSON list if it has at most 15 digits and no
+// exponent, with the result of strconv.ParseFloat. See journal/bulk-import.md.
+func cutShortDecimal(text string) (value float32, rest string, isParsed bool) {
+	const maxDigitCount = 15
+	text, isNegative := strings.CutPrefix(strings.TrimPrefix(text, " "), "-")
+	mantissa, digitCount, pointIndex, index := int64(0), 0, -1, 0
+	for ; index < len(text) && text[index] != ','; index++ {
+		if digit := text[index] - '0'; digit <= 9 && digitCount < maxDigitCount {
+			mantissa, digitCount = 10*mantissa+int64(digit), digitCount+1
+		} else if text[index] == '.' {
+			pointIndex = index
+		} else {
+			return 0, "", false
+		}
+	}
+	// Both operands are exact, so the quotient is correctly rounded. Rounding it again differs from
+	// rounding once only if it is halfway between two float32 values.
+	quotient := float64(mantissa)
+	if pointIndex >= 0 {
+		quotient /= math.Pow10(index - pointIndex - 1)
+	}
+	if isNegative {
+		quotient = -quotient
+	}
+	return float32(quotient), text[min(index+1, len(text)):], digitCount > 0 && math.Float64bits(quotient)&(1<<29-1) != 1<<28
 }
 
 // formatJSONValue appends the JSON text of a row that is not null. Each float parses back to the same bits.
