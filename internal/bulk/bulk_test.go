@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/internal/bulk/bulktest"
+	"github.com/segue-db/segue/internal/format/columnar/columnartest"
 	"github.com/segue-db/segue/internal/vectorfile"
 )
 
@@ -203,6 +204,17 @@ func FuzzParquet(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if input, err := newParquetSource(bytes.NewReader(data), &ImportOptions{}); err == nil {
+			decodeAll(t, service, input)
+		}
+	})
+}
+
+func TestDamagedParquetFailsWithoutAPanic(t *testing.T) {
+	const path = "testdata/duckdb.parquet"
+	service := &memoryService{}
+	require.NoError(t, service.importFile(t, path))
+	columnartest.VisitDamagedCopies([]byte(bulktest.ReadFile(t, path)), func(damaged []byte) {
+		if input, err := newParquetSource(bytes.NewReader(damaged), &ImportOptions{}); err == nil {
 			decodeAll(t, service, input)
 		}
 	})

@@ -150,7 +150,10 @@ func (s *parquetSink) encodeRows(rows column.Batch) (_ func() error, err error) 
 				err = fmt.Errorf("write a row group: %v", cause)
 			}
 		}()
-		group := s.writer.AppendRowGroup()
+		group, err := s.writer.AppendRowGroupChecked()
+		if err != nil {
+			return err
+		}
 		for index := range leaves {
 			writer, err := group.NextColumn()
 			if err != nil {
