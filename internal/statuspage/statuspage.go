@@ -129,9 +129,6 @@ func listBlockers(report admin.Report) (blockers []string) {
 			blockers = append(blockers, fmt.Sprintf("%s cannot drain: %s", node.ID, node.DrainBlocker))
 		}
 	}
-	if report.Conversion.Paused {
-		blockers = append(blockers, "conversion is paused")
-	}
 	return append(blockers, report.Conversion.Blockers...)
 }
 

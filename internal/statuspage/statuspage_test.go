@@ -128,7 +128,7 @@ func TestPageGivesNoTimeLeftWhileConversionIsPaused(t *testing.T) {
 	cluster.ConversionPaused = true
 	_, texts := renderPage(t, cluster, nil)
 	require.Equal(t, "1.0 GiB left paused", texts["conversion"])
-	require.Contains(t, texts["blockers"], "conversion is paused")
+	require.Contains(t, texts["plan"], "blocked: conversion is paused")
 }
 
 func TestPageOfAnEmptyClusterBeforeAnUpgrade(t *testing.T) {

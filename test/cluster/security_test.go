@@ -23,6 +23,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/certificates"
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/framed"
 	"github.com/segue-db/segue/internal/security"
 )
 
@@ -133,6 +134,25 @@ func (c *secureCluster) checkInternalPorts() {
 	require.NoError(c.t, err)
 }
 
+// checkReadConnections covers the internal port's second protocol, which carries searches.
+func (c *secureCluster) checkReadConnections() {
+	files := certificates.GetFiles(c.GetSecretsDirectory())
+	dialReads := func(tokens []string, files security.TLSFiles) error {
+		policy, err := security.NewPolicy(security.Config{NodeTokens: tokens, NodeTLS: files})
+		require.NoError(c.t, err)
+		connection, err := framed.Dialer{Security: policy}.Dial(c.ctx, c.readState().ListRole(localcluster.RoleQuery)[0].Address)
+		if err == nil {
+			connection.Close()
+		}
+		return err
+	}
+	for _, tokens := range [][]string{nil, {wrongToken}, {c.state.ApplicationToken}, {c.state.Token}} {
+		require.ErrorIs(c.t, dialReads(tokens, files), framed.ErrRefused)
+	}
+	require.Error(c.t, dialReads([]string{c.nodeToken}, security.TLSFiles{}))
+	require.NoError(c.t, dialReads([]string{c.nodeToken}, files))
+}
+
 func (c *testCluster) findLeader() *localcluster.Node {
 	cluster, err := c.admin.GetStatus(c.ctx)
 	require.NoError(c.t, err)
@@ -186,6 +206,19 @@ func (c *secureCluster) checkHTTPPort() {
 	}
 }
 
+func (c *secureCluster) checkREST() {
+	url := "https://" + c.state.Endpoint + "/v2/vectordb/collections/list"
+	for token, expected := range map[string]int{
+		"": http.StatusUnauthorized, wrongToken: http.StatusUnauthorized, c.nodeToken: http.StatusUnauthorized,
+		c.state.ApplicationToken: http.StatusOK, "root:" + c.state.ApplicationToken: http.StatusOK,
+	} {
+		statusCode, body := c.sendHTTP(http.MethodPost, url, token)
+		require.Equal(c.t, expected, statusCode, body)
+		require.Equal(c.t, expected == http.StatusOK, strings.Contains(body, "items"), body)
+		c.responses.WriteString(body)
+	}
+}
+
 func (c *secureCluster) checkOperatorCommand() {
 	runCommand := func(arguments ...string) (string, error) {
 		output, err := exec.CommandContext(c.ctx, filepath.Join(binDirectory, "seguectl"), append(arguments, "--dir", c.Directory())...).CombinedOutput()
@@ -230,7 +263,9 @@ func TestSecureClusterRefusesWrongCredentialsOnBothGenerations(t *testing.T) {
 		items.writeRows(500)
 		items.flush()
 		c.checkPublicPort()
+		c.checkREST()
 		c.checkInternalPorts()
+		c.checkReadConnections()
 		c.checkHTTPPort()
 		c.checkOperatorCommand()
 		items.checkRows()
@@ -239,4 +274,26 @@ func TestSecureClusterRefusesWrongCredentialsOnBothGenerations(t *testing.T) {
 	c.upgradeUntil(localcluster.StageFinalized)
 	checkGuards()
 	c.checkNoSecretWasWritten()
+}
+
+func TestANodeWithAWrongTokenGetsNoWorkAndLogsWhy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Secure: true})
+	tokenPath := filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(tokenPath, []byte(wrongToken), 0o600))
+	require.NoError(t, c.UpdateConfig(func(config *localcluster.Config) {
+		config.ServerFlags = map[string][]string{localcluster.RoleQuery: {"--node-token-file", tokenPath}}
+	}))
+	require.NoError(t, c.KillNode(c.ctx, "query-1"))
+	require.NoError(t, c.LaunchNode(c.ctx, "query-1", localcluster.NodeOptions{}))
+	c.waitUntil("the node has logged the refusal", func() bool {
+		output, err := os.ReadFile(c.GetLogPath("query-1"))
+		require.NoError(t, err)
+		require.NotContains(t, string(output), wrongToken)
+		return strings.Contains(string(output), security.ErrUnauthenticated.Error())
+	})
+	node, err := c.GetNode("query-1")
+	require.NoError(t, err)
+	statusCode, _ := c.sendHTTP(http.MethodGet, "http://"+node.HTTPAddress+"/readyz", "")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
 }
