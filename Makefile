@@ -2,10 +2,12 @@ PREFIX ?= /usr/local
 BINARIES := segue segue-gen1 seguectl segue-dev
 PLATFORM := $(shell go env GOOS)-$(shell go env GOARCH)
 ARCHIVE := segue-$(PLATFORM)
+VERIFY_FLAGS ?= --seed-count 2 --duration 30s
 VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
+CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json
 
-.PHONY: help fixtures test-cross-version build demo test test-race test-clients lint generate install dist clean
+.PHONY: help verify test-broken-builds fixtures test-cross-version build demo test test-race test-clients lint generate install dist clean
 
 help: ## List the targets.
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-20s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
@@ -19,11 +21,19 @@ demo: build ## Upgrade a local cluster under load and check every answer.
 test: build ## Run the unit, property and multi-process tests.
 	go test -timeout 20m ./...
 
+verify: build ## Check the promises under faults, with fresh seeds; see docs/guarantees.md.
+	bin/segue-dev verify $(VERIFY_FLAGS)
+
+test-broken-builds: ## Show that verify detects servers with deliberate defects (about 1 core per defect).
+	go test -tags brokenbuilds -count=1 -v -timeout 90m ./test/brokenbuilds
+
 test-race: ## Run the unit and property tests under the race detector (needs a C compiler).
 	go test -race -short -timeout 30m ./internal/... ./cmd/...
 
-test-clients: build $(VENV)/installed ## Test with the unmodified Milvus clients (needs Python 3.10 or later).
-	$(VENV)/bin/pytest -q test/clients/python
+test-clients: build $(CLIENTS) ## Test with the unmodified Milvus clients (needs Python 3.11, Node 20 and curl).
+	CGO_ENABLED=0 go -C test/clients/go build -o $(CURDIR)/bin/go-client-test .
+	.cache/pymilvus3/bin/pytest -q test/clients/python
+	.cache/pymilvus2/bin/pytest -q test/clients/python -m pymilvus
 
 test-cross-version: ## Upgrade a loaded cluster from the servers of FROM=<commit> (needs git).
 	@test -n "$(FROM)" || { echo "usage: make test-cross-version FROM=<commit>" >&2; exit 2; }
@@ -37,8 +47,9 @@ fixtures: ## Replace the frozen buckets and protobuf descriptors in test/fixture
 
 lint: $(TOOLS)/golangci-lint $(VENV)/installed ## Run golangci-lint, ruff and mypy.
 	$(TOOLS)/golangci-lint run ./...
+	cd test/clients/go && $(TOOLS)/golangci-lint run ./...
 	$(VENV)/bin/ruff check .
-	sources=$$(git ls-files '*.py' | grep -v '^test/'); [ -z "$$sources" ] || $(VENV)/bin/mypy $$sources
+	$(VENV)/bin/mypy --ignore-missing-imports --disallow-untyped-defs $$(git ls-files '*.py')
 
 generate: $(TOOLS)/buf ## Regenerate the protobuf code and the SIMD kernels.
 	PATH="$(TOOLS):$$PATH" buf generate
@@ -57,7 +68,7 @@ dist: build ## Build a release archive in dist/.
 	rm -rf dist/$(ARCHIVE)
 
 clean: ## Remove build outputs and installed tools.
-	rm -rf bin dist .cache $(VENV)
+	rm -rf bin dist .cache $(VENV) test/clients/node/node_modules
 
 $(TOOLS)/golangci-lint:
 	GOBIN=$(TOOLS) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
@@ -71,3 +82,11 @@ $(VENV)/installed: requirements-dev.txt
 	python3 -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet -r requirements-dev.txt
 	touch $@
+
+.cache/pymilvus%/installed: test/clients/python/requirements-pymilvus%.txt
+	python3 -m venv --clear $(@D)
+	$(@D)/bin/pip install --quiet --no-deps -r $<
+	touch $@
+
+test/clients/node/node_modules/.package-lock.json: test/clients/node/package-lock.json
+	cd test/clients/node && npm ci --ignore-scripts --no-audit --no-fund

@@ -8,7 +8,7 @@ from local_cluster import LocalCluster, start_cluster
 from pymilvus import MilvusClient
 
 
-@pytest.fixture(scope="module", params=[1, 2], ids=["generation1", "generation2"])
+@pytest.fixture(scope="session", params=[1, 2], ids=["generation1", "generation2"])
 def cluster(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[LocalCluster]:

@@ -17,7 +17,7 @@ COMMAND_TIMEOUT_SECONDS = 300
 
 def find_base_port() -> int:
     """Returns the first of PORT_COUNT free loopback ports, below the ephemeral range."""
-    for base_port in random.sample(range(21200, 22000 - PORT_COUNT, PORT_COUNT), k=5):
+    for base_port in random.sample(range(23000, 32000, PORT_COUNT), k=50):
         with ExitStack() as sockets:
             try:
                 for port in range(base_port, base_port + PORT_COUNT):
@@ -25,7 +25,7 @@ def find_base_port() -> int:
             except OSError:
                 continue
             return base_port
-    raise RuntimeError(f"no range of {PORT_COUNT} free ports in [21200, 22000)")
+    raise RuntimeError(f"no range of {PORT_COUNT} free ports in [23000, 32000)")
 
 
 class LocalCluster:
@@ -65,7 +65,9 @@ class LocalCluster:
 
 
 @contextmanager
-def start_cluster(directory: Path, generation: int) -> Iterator[LocalCluster]:
+def start_cluster(
+    directory: Path, generation: int, *flags: str
+) -> Iterator[LocalCluster]:
     """Starts a cluster with two replicas of each shard, and stops it on exit."""
     cluster = LocalCluster(directory)
     cluster.run_command(
@@ -76,6 +78,7 @@ def start_cluster(directory: Path, generation: int) -> Iterator[LocalCluster]:
         "--data-nodes=2",
         "--replicas=2",
         f"--base-port={find_base_port()}",
+        *flags,
     )
     try:
         yield cluster

@@ -8,6 +8,8 @@ import numpy as np
 import pytest
 from pymilvus import DataType, MilvusClient, MilvusException
 
+pytestmark = pytest.mark.pymilvus
+
 DIMENSION = 16
 
 

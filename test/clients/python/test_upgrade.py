@@ -1,17 +1,23 @@
-"""Keeps an unmodified pymilvus working through an upgrade, a rollback and a second upgrade."""
+"""Keeps the unmodified SDKs working through an upgrade, a rollback and a second upgrade."""
 
 import io
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import duckdb
 import numpy as np
 import pyarrow.fs
 import pyarrow.parquet
+import pytest
 from local_cluster import BIN_DIRECTORY, LocalCluster, start_cluster
+from programs import COMMANDS, run_program
 from pymilvus import MilvusClient
+from test_iterators import create_tied_rows, list_keys, read_pages, sort_by_squared_norm
+
+pytestmark = pytest.mark.pymilvus
 
 COLLECTION = "products"
 DIMENSION = 16
@@ -92,7 +98,7 @@ def check_parquet_segments(
     cluster: LocalCluster, vectors: dict[int, np.ndarray], path: Path
 ) -> None:
     """Checks that pyarrow and DuckDB find every live row in the v2 segments."""
-    stored: dict[int, list[float]] = {}
+    stored: set[tuple[int, ...]] = set()
     for segment in read_parquet_segments(cluster):
         table = pyarrow.parquet.read_table(io.BytesIO(segment))
         keys, values = table["id"].to_pylist(), table["vector"].to_pylist()
@@ -101,9 +107,9 @@ def check_parquet_segments(
             "SELECT id, vector FROM read_parquet(?)", [str(path)]
         ).fetchall()
         assert rows == list(zip(keys, values, strict=True))
-        stored |= dict(rows)
+        stored |= {(key, *vector) for key, vector in rows}
     for key, vector in vectors.items():
-        assert stored[key] == vector.tolist()
+        assert (key, *vector.tolist()) in stored
 
 
 def check_old_binary_is_refused(
@@ -144,6 +150,11 @@ def test_client_works_through_upgrade_rollback_and_conversion(tmp_path: Path) ->
         workload.insert_rows(5000)
         client.flush(COLLECTION)
         assert cluster.get_status()["segments"].get("1", 0) > 0
+        # These iterators read some pages in every stage.
+        tied_vectors = create_tied_rows(client, "tied", "L2")
+        query = client.query_iterator("tied", batch_size=500)
+        search = client.search_iterator("tied", [[0.0] * DIMENSION], batch_size=500)
+        rows, hits = read_pages(query, 3), read_pages(search, 3)
 
         stages = [
             (["upgrade", "--until=restarted"], 2, True),
@@ -152,7 +163,11 @@ def test_client_works_through_upgrade_rollback_and_conversion(tmp_path: Path) ->
             (["upgrade", "--until=finalized"], 2, False),
             (["upgrade", "--until=converted"], 2, False),
         ]
-        with ThreadPoolExecutor(max_workers=1) as executor:
+        with ThreadPoolExecutor(max_workers=1) as executor, ExitStack() as stack:
+            programs = [
+                stack.enter_context(run_program(language, cluster, tmp_path))
+                for language in COMMANDS
+            ]
             running = executor.submit(workload.run_until_stopped)
             try:
                 for arguments, expected_generation, expected_rollback_allowed in stages:
@@ -163,6 +178,10 @@ def test_client_works_through_upgrade_rollback_and_conversion(tmp_path: Path) ->
                         if running.done():
                             running.result()
                         assert workload.step_finished.wait(timeout=60)
+                    for program in programs:
+                        program.wait_for_steps(2)
+                    rows += read_pages(query, 3)
+                    hits += read_pages(search, 3)
                     status = cluster.get_status()
                     assert {node["generation"] for node in status["nodes"]} == {
                         expected_generation
@@ -172,6 +191,10 @@ def test_client_works_through_upgrade_rollback_and_conversion(tmp_path: Path) ->
                 workload.stop_requested.set()
             running.result()
 
+        assert list_keys(rows + read_pages(query)) == list(range(len(tied_vectors)))
+        assert list_keys(hits + read_pages(search)) == sort_by_squared_norm(
+            tied_vectors
+        )
         client.flush(COLLECTION)
         status = cluster.get_status()
         assert status["gate"] == "committed"

@@ -1,0 +1,99 @@
+"""Checks that iterators return each row once, also among rows of equal distance."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+from local_cluster import LocalCluster
+from pymilvus import MilvusClient, MilvusException
+
+pytestmark = pytest.mark.pymilvus
+
+ROW_COUNT = 20_000
+DIMENSION = 16
+
+
+def create_tied_rows(client: MilvusClient, name: str, metric: str) -> np.ndarray:
+    """Inserts vectors that occur 5 times each, and one that occurs 1,500 times."""
+    random = np.random.default_rng(3)
+    vectors = random.integers(-50, 50, size=(ROW_COUNT // 5, DIMENSION)).repeat(5, 0)
+    vectors[:1500] = vectors[0]
+    vectors = random.permutation(vectors).astype(np.float32)
+    client.create_collection(name, DIMENSION, metric_type=metric, num_shards=3)
+    rows = [{"id": key, "vector": vector} for key, vector in enumerate(vectors)]
+    client.insert(name, rows[:-1000])
+    client.flush(name)
+    client.insert(name, rows[-1000:])
+    return vectors
+
+
+def read_pages(iterator: Any, page_count: int = ROW_COUNT) -> list[Any]:
+    rows: list[Any] = []
+    for _ in range(page_count):
+        if not (page := iterator.next()):
+            break
+        rows += [page[index] for index in range(len(page))]
+    return rows
+
+
+def list_keys(rows: list[Any]) -> list[int]:
+    return [row["id"] for row in rows]
+
+
+def sort_by_squared_norm(vectors: np.ndarray) -> list[int]:
+    """Returns the keys by distance from the origin, which is exact for these integers."""
+    return np.argsort((vectors**2).sum(axis=1), kind="stable").tolist()
+
+
+@pytest.mark.parametrize("metric", ["L2", "IP", "COSINE"])
+def test_search_iterator_orders_every_row_by_score_and_key(
+    client: MilvusClient, name: str, metric: str
+) -> None:
+    vectors = create_tied_rows(client, name, metric)
+    hits = read_pages(client.search_iterator(name, [vectors[1]], batch_size=333))
+    assert sorted(list_keys(hits)) == list(range(ROW_COUNT))
+    sign = 1 if metric == "L2" else -1
+    order = [(sign * hit["distance"], hit["id"]) for hit in hits]
+    assert order == sorted(order)
+
+    radius = hits[3000]["distance"]
+    iterator = client.search_iterator(
+        name,
+        [vectors[1]],
+        batch_size=50,
+        filter="id % 2 == 0",
+        round_decimal=0,
+        search_params={"params": {"radius": radius}},
+    )
+    assert list_keys(read_pages(iterator)) == [
+        key for distance, key in order if distance < sign * radius and key % 2 == 0
+    ]
+
+
+def test_iterators_continue_on_restarted_proxies(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    vectors = create_tied_rows(client, name, "L2")
+    query = client.query_iterator(name, batch_size=700, filter="id % 3 > 0", offset=5)
+    search = client.search_iterator(name, [[0.0] * DIMENSION], batch_size=700)
+    rows, hits = read_pages(query, 3), read_pages(search, 3)
+    for node in cluster.read_state()["nodes"]:
+        if node["role"] == "proxy":
+            cluster.run_command("segue-dev", "node", "restart", node["id"])
+    assert (
+        list_keys(rows + read_pages(query))
+        == [key for key in range(ROW_COUNT) if key % 3 > 0][5:]
+    )
+    assert list_keys(hits + read_pages(search)) == sort_by_squared_norm(vectors)
+
+
+def test_iterators_refuse_another_collection_of_the_same_name(
+    client: MilvusClient, name: str
+) -> None:
+    client.create_collection(name, 2)
+    iterators = [client.query_iterator(name), client.search_iterator(name, [[1.0, 0]])]
+    client.drop_collection(name)
+    client.create_collection(name, 2)
+    for iterator in iterators:
+        with pytest.raises(MilvusException, match="iterator began on collection ID"):
+            iterator.next()
