@@ -115,6 +115,8 @@ func (s *S3) finish(method, key string, err error) error {
 	}
 	status := getHTTPStatus(err)
 	switch {
+	case code == "RequestTimeTooSkewed":
+		// This host's clock has jumped. The SDK signs the next request with the time of the response.
 	case code == "NoSuchBucket" || status == http.StatusForbidden || status == http.StatusMovedPermanently || status == http.StatusNotImplemented:
 		err = fmt.Errorf("%w: %w", ErrRejected, err)
 	case status == http.StatusPreconditionFailed, code == "NoSuchKey" && method == http.MethodPut:
