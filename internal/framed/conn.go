@@ -116,18 +116,24 @@ func (c *Conn) Close() {
 	_ = c.socket.Close()
 }
 
-// scheduleKeepalive counts intervals instead of reading the clock, so that a process that was paused
-// does not blame its peer.
 func (c *Conn) scheduleKeepalive() {
 	time.AfterFunc(keepaliveInterval, func() {
-		if c.closed.Load() || c.silentIntervals.Add(1) > maxSilentIntervals {
-			c.Close()
-			return
+		if c.sendKeepalive() {
+			c.scheduleKeepalive()
 		}
-		c.mutex.Lock()
-		c.pending = append(c.pending, 0, 0, 0, 0)
-		c.mutex.Unlock()
-		c.Flush()
-		c.scheduleKeepalive()
 	})
+}
+
+// sendKeepalive reports whether the connection stays open. It counts intervals instead of reading the
+// clock, so that a process that was paused does not attribute the silence to its peer.
+func (c *Conn) sendKeepalive() bool {
+	if c.closed.Load() || c.silentIntervals.Add(1) > maxSilentIntervals {
+		c.Close()
+		return false
+	}
+	c.mutex.Lock()
+	c.pending = append(c.pending, 0, 0, 0, 0)
+	c.mutex.Unlock()
+	c.Flush()
+	return true
 }

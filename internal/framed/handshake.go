@@ -29,7 +29,7 @@ var ErrRefused = errors.New("the connection was refused by the peer")
 
 // Dialer opens connections to the internal ports of other nodes.
 type Dialer struct {
-	// DialTCP returns a connection that exposes its descriptor. If it is nil, Dial connects directly. If it is nil, Dial connects directly.
+	// DialTCP returns a connection that exposes its descriptor. If it is nil, Dial connects directly.
 	DialTCP func(ctx context.Context, address string) (net.Conn, error)
 	// Security may be nil.
 	Security *security.Policy
@@ -37,11 +37,6 @@ type Dialer struct {
 
 // Dial returns a connection that the node at address has accepted.
 func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
-	if d.DialTCP == nil {
-		d.DialTCP = func(ctx context.Context, address string) (net.Conn, error) {
-			return (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)
-		}
-	}
 	if d.DialTCP == nil {
 		d.DialTCP = func(ctx context.Context, address string) (net.Conn, error) {
 			return (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)

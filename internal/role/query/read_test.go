@@ -1,0 +1,60 @@
+package query
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/framed"
+	"github.com/segue-db/segue/internal/node"
+)
+
+// The requests name no shard or an absent one, so each is answered with an error from its own path: inline,
+// in a task of several, on a scan worker, after a read index, or at admission.
+func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	c := New(&node.Env{Logger: logger}).(*component)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _ = c.Run(ctx) }()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer framed.Serve(listener, nil, logger, c.ServeReads).Close()
+	connection, err := framed.Dialer{}.Dial(ctx, listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+
+	search := &seguepb.Search{Probes: [][]byte{{}}}
+	for _, batchSize := range []uint64{1, 3, 10 * maxTaskReads} {
+		c.plainCost.nanoseconds.Store(int64(time.Duration(batchSize) * 10 * time.Microsecond))
+		expected := map[uint64]seguepb.ReadError{}
+		for id := uint64(1); id <= batchSize; id++ {
+			request := &seguepb.ReadRequest{RequestId: id, Search: search, Strong: id%7 == 0}
+			if expected[id] = seguepb.ReadError_READ_ERROR_INVALID; id%5 == 0 {
+				request.Search = nil
+			} else if id%11 == 0 {
+				request.ShardIds, expected[id] = []uint32{1}, seguepb.ReadError_READ_ERROR_UNAVAILABLE
+			}
+			require.NoError(t, connection.QueueMessage(nil, request))
+		}
+		for connection.Flush(); len(expected) > 0; {
+			frames, err := connection.ReceiveFrames()
+			require.NoError(t, err)
+			for _, frame := range frames {
+				response := &seguepb.ReadResponse{}
+				require.NoError(t, proto.Unmarshal(frame, response))
+				require.Equal(t, expected[response.RequestId], response.Error)
+				delete(expected, response.RequestId)
+			}
+		}
+	}
+	cancel()
+	_, err = connection.ReceiveFrames()
+	require.Error(t, err, "a node that stops closes its connections")
+}
