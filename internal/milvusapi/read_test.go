@@ -82,7 +82,7 @@ func TestQueryReturnsTypedColumnsForZeroRowsAndChecksItsParameters(t *testing.T)
 		"needs a limit":      {},
 		"cannot be combined": {OutputFields: []string{"count(*)"}, QueryParams: makePairs("limit", "1")},
 		`"sum(price)"`:       {Expr: "id > 0", OutputFields: []string{"sum(price)"}},
-		"order_by_fields":           {Expr: "id > 0", QueryParams: makePairs("order_by_fields", "id")},
+		"order_by_fields":    {Expr: "id > 0", QueryParams: makePairs("order_by_fields", "id")},
 		"named partitions":   {Expr: "id > 0", PartitionNames: []string{"other"}},
 	} {
 		request.CollectionName = testCollectionName

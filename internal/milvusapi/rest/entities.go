@@ -127,7 +127,7 @@ type searchParameters struct {
 func (*searchParameters) acceptData() {}
 
 func (c *call) searchRows(ctx context.Context, parameters *searchParameters) (memberWriter, error) {
-	group, err := encodeQueryVectors(c.data)
+	group, err := encodeQueryVectors(c.data, &c.reservation)
 	if err != nil {
 		return nil, err
 	}
@@ -153,9 +153,14 @@ func (c *call) searchRows(ctx context.Context, parameters *searchParameters) (me
 }
 
 // encodeQueryVectors converts an array of vectors to a placeholder group.
-func encodeQueryVectors(text []byte) ([]byte, error) {
+func encodeQueryVectors(text []byte, reservation *milvusapi.Reservation) ([]byte, error) {
+	// The components exist three times: here, in the group, and decoded from it.
+	maxComponentCount := bytes.Count(text, []byte(",")) + 1
+	if err := reservation.Grow(3 * 4 * maxComponentCount); err != nil {
+		return nil, err
+	}
 	input := scanner{text: text}
-	values, ends := make([]float32, 0, bytes.Count(text, []byte(","))+1), []int{0}
+	values, ends := make([]float32, 0, maxComponentCount), []int{0}
 	err := input.readArray(func() (err error) {
 		if len(ends) > milvusapi.MaxQueryCount {
 			return newInvalidError("a search has at most %d query vectors", milvusapi.MaxQueryCount)

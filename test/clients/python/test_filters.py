@@ -143,7 +143,7 @@ class Generator:
             return f"{name} * 2 - 1 {symbol} {constant}", apply_to_value(
                 path, int | float, lambda v: COMPARISONS[symbol](v * 2 - 1, constant)
             )
-        if form == 3 and not is_string:
+        if form == 3 and not isinstance(constant, str):
             return f"{constant} <= {name} < {constant + 3}", apply_to_value(
                 path, int | float, lambda value: constant <= value < constant + 3
             )

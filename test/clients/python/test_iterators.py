@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 import pytest
 from local_cluster import LocalCluster
-from pymilvus import MilvusClient, MilvusException
+from pymilvus import Collection, MilvusClient, MilvusException, connections
 
 pytestmark = pytest.mark.pymilvus
 
@@ -85,6 +85,20 @@ def test_iterators_continue_on_restarted_proxies(
         == [key for key in range(ROW_COUNT) if key % 3 > 0][5:]
     )
     assert list_keys(hits + read_pages(search)) == sort_by_squared_norm(vectors)
+
+
+@pytest.mark.filterwarnings("ignore:.*ORM-style")
+def test_orm_search_iterator_returns_each_row_once(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    """The ORM has the older protocol, in which the client widens a range search."""
+    vectors = create_tied_rows(client, name, "L2")
+    connections.connect(name, uri=cluster.get_uri())
+    iterator = Collection(name, using=name).search_iterator(
+        [[0.0] * DIMENSION], "vector", {"metric_type": "L2"}, batch_size=700
+    )
+    assert list_keys(read_pages(iterator)) == sort_by_squared_norm(vectors)
+    connections.disconnect(name)
 
 
 def test_iterators_refuse_another_collection_of_the_same_name(
