@@ -94,17 +94,17 @@ var defects = []defect{
 	},
 	{
 		name: "strong-read-skips-read-index", path: "internal/role/query/read.go",
-		original:      "if err := held.shard.WaitForSequence(ctx, ends[log]); err != nil {",
-		replacement:   "if err := held.shard.WaitForSequence(ctx, ends[log]-1); err != nil {",
+		original:      "if err := c.waitForReadIndexes(r); err != nil {",
+		replacement:   "if err := c.ctx.Err(); err != nil {",
 		expectedRules: lostWriteRules,
-		faults:        []string{"pause", "partition"},
+		faults:        []string{"isolation"}, faultRoles: []string{"query"},
 	},
 	{
 		name: "replica-ignores-staleness", path: "internal/wal/readindex.go",
 		original:      "	samples := *c.getLog(log).readIndexSamples.Load()\n",
 		replacement:   "	samples := *c.getLog(log).readIndexSamples.Load()\n	if len(samples) > 0 {\n		return true\n	}\n",
 		expectedRules: lostWriteRules,
-		faults:        []string{"partition"}, faultRoles: []string{"query"},
+		faults:        []string{"isolation"}, faultRoles: []string{"query"},
 	},
 	{
 		name: "unknown-outcome-reported-as-refusal", path: "internal/role/proxy/writer.go",
@@ -123,6 +123,6 @@ var defects = []defect{
 		original:      "	response := &seguepb.AppendResponse{Sequence: t.requests.sequences[id]}\n",
 		replacement:   "	response := &seguepb.AppendResponse{}\n",
 		expectedRules: []history.Rule{history.RuleStaleRow, history.RuleWriteOrder, history.RuleMissingRow},
-		faults:        []string{"write-crash", "partition"}, faultRoles: []string{"data", "stream", "proxy"},
+		faults:        []string{"isolation"}, faultRoles: []string{"proxy"},
 	},
 }

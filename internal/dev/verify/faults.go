@@ -24,6 +24,7 @@ var faults = []fault{
 	{"kill", 4, (*run).injectKill},
 	{"pause", 4, (*run).injectPause},
 	{"partition", 4, (*run).injectPartition},
+	{"isolation", 3, (*run).injectIsolation},
 	{"terminate", 1, (*run).injectTermination},
 	{"restart-order", 2, (*run).injectRestartOrder},
 	{"cache", 3, (*run).injectCacheDamage},
@@ -138,6 +139,26 @@ func (r *run) injectPause(ctx context.Context, random *rand.Rand) {
 func (r *run) injectPartition(ctx context.Context, random *rand.Rand) {
 	ids, duration := getIDs(r.drawNodes(random)), 2*time.Second+drawFaultDuration(random)
 	partition := drawElement(random, emulator.Partition{Inbound: true}, emulator.Partition{Outbound: true}, emulator.Partition{Inbound: true, Outbound: true})
+	r.partitionNodes(ctx, ids, partition, duration)
+}
+
+// injectIsolation cuts a node off from all but its callers for longer than the staleness bound and the
+// timeout of an append attempt. It begins while writes are in flight, and no coordinator routes around it.
+func (r *run) injectIsolation(ctx context.Context, random *rand.Rand) {
+	nodes := r.drawNodes(random, localcluster.RoleQuery, localcluster.RoleProxy, localcluster.RoleData, localcluster.RoleStream)
+	duration := drawDuration(random, 6*time.Second, 9*time.Second).Round(time.Millisecond)
+	if state, err := r.cluster.ReadState(); err == nil {
+		trap := emulator.Trap{Method: http.MethodPut, KeyPattern: "^logs/", Action: emulator.TrapApplyFirst, Hold: time.Second, Timeout: time.Second}
+		_, _ = emulator.WaitForTrap(ctx, state.ObjectStore.Endpoint, trap)
+		sleepContext(ctx, trap.Hold/2)
+	}
+	var group sync.WaitGroup
+	group.Go(func() { r.pauseNodes(ctx, getIDs(r.listNodes(localcluster.RoleCoordinator)), duration) })
+	r.partitionNodes(ctx, getIDs(nodes), emulator.Partition{Outbound: true}, duration)
+	group.Wait()
+}
+
+func (r *run) partitionNodes(ctx context.Context, ids []string, partition emulator.Partition, duration time.Duration) {
 	r.addEvent("partition %v %+v for %s", ids, partition, duration)
 	for _, id := range ids {
 		_ = r.cluster.PartitionNode(ctx, id, partition)

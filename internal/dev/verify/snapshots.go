@@ -82,6 +82,9 @@ func (r *run) exerciseSnapshots(ctx context.Context, random *rand.Rand) {
 			index := 1 + random.IntN(maxSnapshotCount)
 			r.snapshots = slices.Delete(r.snapshots, index, index+1)
 		}
+		if !r.restoresPaused.Load() && !r.writesPaused.Load() {
+			_ = r.recreateCollection(ctx, random)
+		}
 		_ = r.dropUnused(ctx)
 	}
 }

@@ -21,7 +21,8 @@ const (
 	initialSlotCount = 1000
 	scanSlotCount    = 2000
 
-	writerCount, readerCount = 12, 16
+	// maxBacklog, times the rate, bounds the writes or the reads in progress.
+	maxBacklog = 4 * time.Second
 )
 
 // collection is the workload's state of one collection.
@@ -201,22 +202,28 @@ func (w *workload) sendRandomRead(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// startClients runs the writers and readers. stop returns when their last requests have ended.
+// startClients sends writes and reads at random times. A blocked request delays no other, so that writes
+// continue through one proxy while those through another wait. stop returns when every request has ended.
 func (w *workload) startClients(ctx context.Context, config *Config) (stop func()) {
 	pacing, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	for i := range writerCount + readerCount {
-		send, meanInterval := w.sendWrite, writerCount/config.WriteRate
-		if i >= writerCount {
-			send, meanInterval = w.sendRandomRead, readerCount/config.ReadRate
-		}
-		random := rand.New(rand.NewPCG(config.Seed, uint64(1000+i)))
-		group.Go(func() {
-			for sleepContext(pacing, time.Duration(random.Float64()*2*meanInterval*float64(time.Second))) {
-				send(ctx, random)
+	sendRequests := func(send func(context.Context, *rand.Rand), rate float64, random *rand.Rand) {
+		slots := make(chan struct{}, int(rate*maxBacklog.Seconds())+1)
+		for nextTime := time.Now(); sleepContext(pacing, time.Until(nextTime)); {
+			nextTime = nextTime.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
+			requestRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+			select {
+			case slots <- struct{}{}:
+				group.Go(func() {
+					send(ctx, requestRandom)
+					<-slots
+				})
+			default:
 			}
-		})
+		}
 	}
+	group.Go(func() { sendRequests(w.sendWrite, config.WriteRate, rand.New(rand.NewPCG(config.Seed, 2))) })
+	group.Go(func() { sendRequests(w.sendRandomRead, config.ReadRate, rand.New(rand.NewPCG(config.Seed, 3))) })
 	return func() {
 		cancel()
 		group.Wait()
