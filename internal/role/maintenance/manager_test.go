@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -401,4 +402,39 @@ func runRandomFaults(t *testing.T, c *testCluster, seed uint64) {
 	c.requireExpectedRows(collectionID)
 	require.Greater(t, len(c.mirror.GetCollection(collectionID).GetShards()), 2)
 	require.Equal(t, c.listReferencedKeys(collectionID), c.listKeys(catalog.FormatCollectionPrefix(collectionID)))
+}
+
+func TestManyToManyRewriteIsInvisibleUntilItsLastOutputIsStored(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		collectionID := c.createCollection("c", 1, noMetric)
+		c.insertAndFlush(collectionID, 0, 300)
+		c.insertAndFlush(collectionID, 300, 300)
+		inputKeys := c.listReferencedKeys(collectionID)
+		var outputCount atomic.Int64
+		release := make(chan struct{})
+		c.change(func() {
+			c.interceptTask = func(ctx context.Context, _ *seguepb.Task, result *seguepb.TaskResult) error {
+				key := result.Segments[len(result.Segments)-1].Files[0].GetKey()
+				data, _, err := c.store.Get(ctx, key)
+				err = errors.Join(err, c.store.Delete(ctx, key))
+				outputCount.Add(int64(len(result.Segments)))
+				<-release
+				_, putError := c.store.Put(ctx, key, data, objstore.PutOptions{})
+				return errors.Join(err, putError)
+			}
+		})
+		c.compact(collectionID)
+		time.Sleep(20 * time.Second)
+		require.Greater(t, outputCount.Load(), int64(1))
+		require.Equal(t, inputKeys, c.listReferencedKeys(collectionID))
+		c.requireExpectedRows(collectionID)
+
+		close(release)
+		time.Sleep(10 * time.Second)
+		for _, key := range inputKeys {
+			require.NotContains(t, c.listKeys(catalog.FormatDataPrefix(collectionID)), key)
+		}
+		require.True(t, c.hasNoGarbage(collectionID))
+		c.requireExpectedRows(collectionID)
+	})
 }
