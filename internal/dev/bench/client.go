@@ -116,7 +116,7 @@ func callWithRetry[Request, Response any](ctx context.Context, c *client, timeou
 			}
 			retryable, err = result.GetCode() == rateLimitCode, fmt.Errorf("code %d: %s", result.GetCode(), result.GetReason())
 		}
-		if !retryable || sleepContext(ctx, delay) != nil {
+		if !retryable || ctx.Value(noRetryKey{}) != nil || sleepContext(ctx, delay) != nil {
 			return response, retried, err
 		}
 		retried = true

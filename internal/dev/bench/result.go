@@ -64,6 +64,7 @@ type Result struct {
 	Converted         bool    `json:"converted"`
 	OldFileCount      int     `json:"old_file_count"`
 
+	Surge    *SurgeResult  `json:"surge,omitempty"`
 	Stages   []StageResult `json:"stages"`
 	Events   []Event       `json:"events"`
 	Timeline []Sample      `json:"timeline"`

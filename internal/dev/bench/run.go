@@ -24,6 +24,8 @@ const (
 	stageWarmup     = "warmup"
 	stageBaseline   = "baseline"
 	stageWithWrites = "writes"
+	stageSurge      = "surge"
+	stageRecovery   = "recovery"
 	stageRestart    = "restart"
 	stageConversion = "conversion"
 	stageTail       = "upgraded"
@@ -218,6 +220,11 @@ func (r *run) runStages(ctx context.Context, watchUpgrade bool, startWrites func
 		startWrites()
 		r.beginStage(stageWithWrites)
 		if err := sleepContext(ctx, r.scenario.BaselineDuration); err != nil {
+			return err
+		}
+	}
+	if r.scenario.SurgeSearchRate > 0 || r.scenario.SurgeWriteRate > 0 {
+		if err := r.runSurge(ctx); err != nil {
 			return err
 		}
 	}

@@ -37,6 +37,9 @@ type Scenario struct {
 	StrongFraction   float64 `json:"strong_fraction"`
 	// SearchParameters is a JSON object, such as {"nprobe": 64}; empty selects the defaults.
 	SearchParameters string `json:"search_parameters,omitempty"`
+	// SurgeSearchRate and SurgeWriteRate, if positive, are added for one stage after the baseline.
+	SurgeSearchRate float64 `json:"surge_search_rate,omitempty"`
+	SurgeWriteRate  float64 `json:"surge_write_rate,omitempty"`
 	// Concurrency, if positive, replaces SearchRate by that many clients in a closed loop. The baseline
 	// then has no writes, and a second stage of the same duration has.
 	Concurrency     int `json:"concurrency,omitempty"`

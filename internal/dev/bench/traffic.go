@@ -40,6 +40,8 @@ type traffic struct {
 
 	// searches includes the strong ones. lateness is the delay from a search's scheduled time to its first attempt.
 	searches, strongSearches, boundedSearches, writes, lateness latencyLog
+	// searchFailures holds the time that each failed search took.
+	searchFailures latencyLog
 
 	mutex sync.Mutex
 	// reservoir receives the current stage's searches.
@@ -99,6 +101,7 @@ func (t *traffic) sendSearch(scheduledAt time.Duration, random *rand.Rand) {
 	a.read.end = t.getTime()
 	latency := a.read.end - scheduledAt
 	if err != nil {
+		t.searchFailures.record(scheduledAt, latency)
 		latency = never
 		t.recordError("search", err)
 	}
