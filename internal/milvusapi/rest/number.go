@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 )
 
@@ -137,26 +138,33 @@ func appendFloat32(text []byte, value float32) []byte {
 	unit := math.Float64frombits(uint64(1023+unitExponent)<<52) * exactPowers[fractionDigits]
 	scaled := float64(valueBits&(1<<23-1)|1<<23) * unit
 	digits := uint64(int64(scaled + 0.5))
-	// At most one multiple of ten is nearer to value than to its neighbors.
-	if shorter := uint64(int64(scaled+unit/2)) / 10 * 10; math.Abs(float64(int64(shorter))-scaled) < unit/2 {
-		digits = shorter
-	}
+	// At most one multiple of ten is nearer to value than to its neighbors. Whether there is one is unpredictable,
+	// as are the sign and the length, so the code below has no branch on them.
+	shorter := uint64(int64(scaled+unit/2)) / 10 * 10
+	digits ^= (digits ^ shorter) & uint64(int64(math.Float64bits(math.Abs(float64(int64(shorter))-scaled)-unit/2))>>63)
 
+	const digitCount = 16
 	high, low := digits/1e8<<56, spreadDigits(digits%1e8)
-	var padded [16]byte
+	var padded [2 * digitCount]byte
 	binary.LittleEndian.PutUint64(padded[:], high|zeroBytes)
 	binary.LittleEndian.PutUint64(padded[8:], low|zeroBytes)
-	point, end := len(padded)-fractionDigits, len(padded)-bits.LeadingZeros64(low)/8
-	start := min(point-1, 7)
-	if high == 0 {
-		start = min(point-1, 8+bits.TrailingZeros64(low)/8)
+	point, end := digitCount-fractionDigits, digitCount-bits.LeadingZeros64(low)/8
+	start := min(point-1, 7+bits.TrailingZeros64(high>>56|low<<8)/8)
+
+	// Each part is copied at a fixed length, and the next part overwrites the excess.
+	length := len(text)
+	text = slices.Grow(text, len(padded))[:length+len(padded)]
+	text[length] = '-'
+	length += int(valueBits >> 31)
+	binary.LittleEndian.PutUint64(text[length:], binary.LittleEndian.Uint64(padded[start:]))
+	length += point - start
+	text[length] = '.'
+	binary.LittleEndian.PutUint64(text[length+1:], binary.LittleEndian.Uint64(padded[point:]))
+	binary.LittleEndian.PutUint64(text[length+9:], binary.LittleEndian.Uint64(padded[point+8:]))
+	if end <= point {
+		return text[:length]
 	}
-	// The sign is appended and then kept or dropped, because a branch on it is unpredictable.
-	text = append(text, '-')[:len(text)+int(valueBits>>31)]
-	if text = append(text, padded[start:point]...); end <= point {
-		return text
-	}
-	return append(append(text, '.'), padded[point:end]...)
+	return text[:length+1+end-point]
 }
 
 // spreadDigits returns the eight decimal digits of value, one per byte, the first in the lowest byte.
