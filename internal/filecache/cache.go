@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/objstore"
 )
@@ -133,8 +131,8 @@ func (c *Cache) release(path string, opened *entry) {
 	if !isLast || opened.data == nil {
 		return
 	}
+	unmapPages(opened.data)
 	// Errors are ignored: the file is absent if it was held in anonymous memory.
-	_ = unix.Munmap(opened.data)
 	if opened.removeOnClose {
 		_ = os.Remove(path)
 	} else {

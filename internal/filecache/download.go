@@ -44,6 +44,13 @@ func (c *Cache) load(ctx context.Context, path string, reference *seguepb.FileRe
 	return c.downloadToMemory(ctx, reference, pacer)
 }
 
+func getMappingArguments(file *os.File) (descriptor, protection, flags int) {
+	if file == nil {
+		return -1, unix.PROT_READ | unix.PROT_WRITE, unix.MAP_ANON | unix.MAP_PRIVATE
+	}
+	return int(file.Fd()), unix.PROT_READ, unix.MAP_SHARED
+}
+
 func mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -57,7 +64,7 @@ func mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
 	if uint64(info.Size()) != reference.GetSizeBytes() {
 		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "size is %d, expected %d", info.Size(), reference.GetSizeBytes())
 	}
-	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	data, err := mapPages(file, int(info.Size()))
 	if err != nil {
 		return nil, err
 	}
@@ -67,8 +74,9 @@ func mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
 // verifyMapping unmaps data if its checksum is wrong. Reading it also fills the page tables, so that
 // the first searches take no page faults.
 func verifyMapping(data []byte, reference *seguepb.FileReference) ([]byte, error) {
+	requestHugePages(data)
 	if checksum := format.Checksum(data); checksum != reference.GetChecksum() {
-		_ = unix.Munmap(data)
+		unmapPages(data)
 		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "checksum is %08x, expected %08x", checksum, reference.GetChecksum())
 	}
 	return data, nil
@@ -96,7 +104,7 @@ func (c *Cache) downloadToDisk(ctx context.Context, path string, reference *segu
 }
 
 func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
-	data, err := unix.Mmap(-1, 0, int(reference.GetSizeBytes()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	data, err := mapPages(nil, int(reference.GetSizeBytes()))
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +113,7 @@ func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileRef
 		return nil
 	})
 	if err != nil {
-		_ = unix.Munmap(data)
+		unmapPages(data)
 		return nil, err
 	}
 	return verifyMapping(data, reference)

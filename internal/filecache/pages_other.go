@@ -1,0 +1,19 @@
+//go:build !linux
+
+package filecache
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// mapPages maps size bytes of file, or anonymous writable memory if file is nil.
+func mapPages(file *os.File, size int) ([]byte, error) {
+	descriptor, protection, flags := getMappingArguments(file)
+	return unix.Mmap(descriptor, 0, size, protection, flags)
+}
+
+func unmapPages(data []byte) { _ = unix.Munmap(data) }
+
+func requestHugePages([]byte) {}
