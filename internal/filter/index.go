@@ -3,7 +3,6 @@ package filter
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -112,10 +111,7 @@ func findIndexedReference(leaf predicate) *reference {
 	return source
 }
 
-// fenceStride is the number of sorted rows per fence.
-const fenceStride = 64
-
-// scalarIndex is a permutation of a prefix of the rows, which uses 4.5 bytes per row. An element
+// scalarIndex is a permutation of a prefix of the rows, which uses 5.7 bytes per row. An element
 // index lists a row once for each distinct scalar element of its array instead.
 type scalarIndex struct {
 	source   *reference
@@ -127,6 +123,10 @@ type scalarIndex struct {
 	// fences[i] is the value of rows[i*fenceStride]. A search finds its block here, without the two
 	// dependent cache misses of each step in rows.
 	fences []value
+	// fenceKeys holds getSortKey of each fence, and topKeys every topStride-th of those.
+	fenceKeys, topKeys []uint64
+	// sketch holds, for each row, which 256th of rows it is in.
+	sketch []byte
 	// An element index has no fences. The rows that contain elements[i] are rows[starts[i]:starts[i+1]].
 	elements []value
 	starts   []uint32
@@ -165,6 +165,11 @@ func (x *scalarIndex) indexValues() {
 	x.fences = make([]value, 0, len(x.rows)/fenceStride+1)
 	for rank := 0; rank < len(x.rows); rank += fenceStride {
 		x.fences = append(x.fences, x.load(rank))
+	}
+	x.indexFences()
+	x.sketch = make([]byte, len(x.rows))
+	for rank, row := range x.rows {
+		x.sketch[row] = x.getSketchValue(rank)
 	}
 }
 
@@ -264,30 +269,4 @@ func sortIntegerRows(values *column.Column) []uint32 {
 		rows, scratch = scratch, rows
 	}
 	return append(result, rows...)
-}
-
-// search returns the first rank whose value satisfies the monotonic condition isReached.
-func (x *scalarIndex) search(isReached func(value) bool) int {
-	fence := sort.Search(len(x.fences), func(fence int) bool { return isReached(x.fences[fence]) })
-	if fence == 0 {
-		return 0
-	}
-	first, end := (fence-1)*fenceStride+1, min(fence*fenceStride, len(x.rows))
-	return first + sort.Search(end-first, func(offset int) bool { return isReached(x.load(first + offset)) })
-}
-
-// findRanks returns the ranks [first, end) of the values in bounds.
-func (x *scalarIndex) findRanks(bounds *interval) (first, end int) {
-	first = x.search(func(v value) bool { return !bounds.isBelow(v) })
-	return first, max(first, x.search(bounds.isAbove))
-}
-
-// findRows returns the rows in bounds, in the order of their values.
-func (x *scalarIndex) findRows(bounds *interval) []uint32 {
-	first, end := x.findRanks(bounds)
-	return x.rows[first:end]
-}
-
-func (x *scalarIndex) countNulls() int {
-	return x.search(func(v value) bool { return v.kind != kindNull })
 }

@@ -3,7 +3,6 @@ package filter
 import (
 	"math/bits"
 	"slices"
-	"strings"
 )
 
 const (
@@ -27,6 +26,10 @@ type Selection struct {
 	isExact         bool
 	// mayOverlap is set if a row can be in several spans.
 	mayOverlap bool
+
+	// hull is planned separately, because it needs no exact ranks.
+	hull          rankRange
+	isHullPlanned bool
 }
 
 // Bind selects the rows of table that match program. A nil program matches every row.
@@ -54,6 +57,11 @@ func (s *Selection) ensurePlan() {
 		return
 	}
 	s.isPlanned, s.indexedRowCount = true, s.rowCount
+	if s.isInterval() && !s.hull.isWide {
+		s.spans, s.isExact = append(s.spans, s.hull.index.rows[s.hull.first:s.hull.end]), true
+		s.indexedRowCount = min(s.rowCount, s.hull.index.rowCount)
+		return
+	}
 	var found bool
 	if found, s.isExact = s.appendSpans(s.root); !found {
 		s.indexedRowCount = 0
@@ -131,10 +139,7 @@ func (s *Selection) appendLeafSpans(leaf predicate) (found, isExact bool) {
 		isExact = len(typed.set.scalars) == 1
 	case *patternMatch:
 		prefix := makeString(getPatternPrefix(typed.pattern))
-		first := index.search(func(v value) bool { return compareValues(v, prefix) >= 0 })
-		end := index.search(func(v value) bool {
-			return compareValues(v, prefix) > 0 && (v.kind != kindString || !strings.HasPrefix(v.text, prefix.text))
-		})
+		first, end := index.findPrefixRanks(prefix)
 		s.spans = append(s.spans, index.rows[first:end])
 		isExact = typed.pattern[len(prefix.text):] == "%"
 	}
@@ -191,10 +196,13 @@ func getSampleOffset(sample, count int) int {
 	return int(offset)
 }
 
-// EstimateCount approximates the number of matching rows. It is exact for one indexed condition.
+// EstimateCount approximates the number of matching rows. It is exact for one selective indexed condition.
 func (s *Selection) EstimateCount() int {
 	if s.root == nil {
 		return s.rowCount
+	}
+	if s.isWideInterval() {
+		return s.EstimateCandidateCount()
 	}
 	s.ensurePlan()
 	count := countRows(s.spans)
@@ -234,6 +242,9 @@ func (s *Selection) estimateMatches(count int, getRow func(offset int) uint32) i
 
 // EstimateScannedRows returns the number of rows that AppendRows evaluates the filter on.
 func (s *Selection) EstimateScannedRows() int {
+	if s.isWideInterval() {
+		return max(s.rowCount-s.hull.index.rowCount, 0)
+	}
 	switch s.ensurePlan(); {
 	case s.root == nil:
 		return 0
@@ -269,6 +280,11 @@ func (s *Selection) AppendRows(rows []uint32) []uint32 {
 		}
 		firstScanned = s.indexedRowCount
 	}
+	return s.appendScannedRows(rows, firstScanned)
+}
+
+// appendScannedRows evaluates the filter on each row from firstScanned on.
+func (s *Selection) appendScannedRows(rows []uint32, firstScanned int) []uint32 {
 	if integers, isInteger := s.root.(*integerInterval); isInteger {
 		return integers.appendRows(rows, s.table.Columns, firstScanned, s.rowCount)
 	}
@@ -292,10 +308,7 @@ func (s *Selection) FindSortedCandidates(target IndexTarget) (rows []uint32, ind
 		conjuncts = conjunction{s.root}
 	}
 	for _, conjunct := range conjuncts {
-		if integers, isInteger := conjunct.(*integerInterval); isInteger {
-			conjunct = integers.interval
-		}
-		if bounds, isInterval := conjunct.(*interval); isInterval {
+		if bounds := getInterval(conjunct); bounds != nil {
 			if source := findIndexedReference(bounds); source != nil && source.key == target.source.key {
 				return index.findRows(bounds), len(index.rows)
 			}

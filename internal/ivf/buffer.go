@@ -1,6 +1,7 @@
 package ivf
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/segue-db/segue/internal/column"
@@ -12,11 +13,11 @@ import (
 type Buffer struct {
 	codebook *Codebook
 	lists    []atomic.Pointer[bufferList]
-	rowCount atomic.Int64
+	// rowLists holds the list of each row.
+	rowLists atomic.Pointer[[]uint32]
 
-	// Only the writer uses these.
-	encoder  *rowEncoder
-	assigned []uint32
+	// Only the writer uses it.
+	encoder *rowEncoder
 }
 
 // bufferList holds one list's rows. The first rowCount are immutable; a full list is replaced by a
@@ -32,14 +33,24 @@ const initialListCapacity = 4
 
 // NewBuffer returns an empty buffer.
 func NewBuffer(codebook *Codebook) *Buffer {
-	return &Buffer{codebook: codebook, lists: make([]atomic.Pointer[bufferList], codebook.ListCount()), encoder: newRowEncoder(codebook)}
+	b := &Buffer{codebook: codebook, lists: make([]atomic.Pointer[bufferList], codebook.ListCount()), encoder: newRowEncoder(codebook)}
+	b.rowLists.Store(new([]uint32))
+	return b
 }
 
 // Codebook returns the codebook that assigns the rows.
 func (b *Buffer) Codebook() *Codebook { return b.codebook }
 
 // RowCount returns the number of rows appended.
-func (b *Buffer) RowCount() int { return int(b.rowCount.Load()) }
+func (b *Buffer) RowCount() int { return len(*b.rowLists.Load()) }
+
+// convertToLists replaces each row with its list.
+func (b *Buffer) convertToLists(rows []uint32) {
+	rowLists := *b.rowLists.Load()
+	for index, row := range rows {
+		rows[index] = rowLists[row]
+	}
+}
 
 // Append assigns and encodes rows [b.RowCount(), rowCount) of vectors. It does not retain vectors.
 func (b *Buffer) Append(vectors column.Vectors, rowCount int) {
@@ -47,9 +58,9 @@ func (b *Buffer) Append(vectors column.Vectors, rowCount int) {
 	if rowCount <= firstRow {
 		return
 	}
-	b.assigned = resize(b.assigned, rowCount-firstRow)
-	b.codebook.Assign(vectors, firstRow, b.assigned)
-	for index, listNumber := range b.assigned {
+	rowLists := slices.Grow(*b.rowLists.Load(), rowCount-firstRow)[:rowCount]
+	b.codebook.Assign(vectors, firstRow, rowLists[firstRow:])
+	for index, listNumber := range rowLists[firstRow:] {
 		list := b.lists[listNumber].Load()
 		if list == nil || int(list.rowCount.Load()) == len(list.rows) {
 			list = b.growList(list)
@@ -60,7 +71,7 @@ func (b *Buffer) Append(vectors column.Vectors, rowCount int) {
 		list.rows[count] = uint32(firstRow + index)
 		list.rowCount.Store(count + 1)
 	}
-	b.rowCount.Store(int64(rowCount))
+	b.rowLists.Store(&rowLists)
 }
 
 // growList returns a larger copy of full, which may be nil.

@@ -50,6 +50,8 @@ type Codebook struct {
 	squaredNorms  []float32
 	// assignTiles score by L2 distance; rankTiles by the metric and RankBiases.
 	assignTiles, rankTiles []simd.Tile
+	// A list's score is its squared centroid distance, plus its rank offset, less the squared query norm.
+	rankOffsets []float32
 }
 
 func validateSpace(dimension int, metric seguepb.Metric) error {
@@ -115,6 +117,7 @@ func (c *Codebook) setCentroids(codes []int8, scales []float32) {
 
 func (c *Codebook) setRankBiases(biases []float32) {
 	c.parameters.RankBiases, c.rankTiles = biases, simd.NewTiles(len(biases), c.codeDimension)
+	c.rankOffsets = make([]float32, len(biases))
 	negatedMean := make([]float32, c.codeDimension)
 	c.transformVector(make([]float32, c.Dimension()), 1, negatedMean)
 	for list, bias := range biases {
@@ -124,6 +127,7 @@ func (c *Codebook) setRankBiases(biases []float32) {
 		} else {
 			bias += c.squaredNorms[list]
 		}
+		c.rankOffsets[list] = bias - c.squaredNorms[list]
 		c.rankTiles[list/simd.TileRows].SetRow(list%simd.TileRows, codes, scale, bias)
 	}
 }
@@ -145,6 +149,12 @@ func (c *Codebook) Fingerprint() uint32 { return c.fingerprint }
 
 func (c *Codebook) getCentroidCodes(list uint32) []int8 {
 	return c.parameters.CentroidCodes[int(list)*c.codeDimension:][:c.codeDimension]
+}
+
+func (c *Codebook) prefetchCentroid(list uint32) {
+	simd.Prefetch(column.Cast[byte](c.getCentroidCodes(list)))
+	simd.PrefetchValue(&c.squaredNorms[list])
+	simd.PrefetchValue(&c.parameters.CentroidScales[list])
 }
 
 func (c *Codebook) decodeCentroid(list uint32, centroid []float32) {

@@ -54,10 +54,9 @@ func (s *Searcher) sortRows(rows []uint32, rowCount int) []uint32 {
 		slices.Sort(rows)
 		return rows
 	}
-	s.rowBitmap = resize(s.rowBitmap, (rowCount+63)/64)
-	clear(s.rowBitmap)
+	s.rowBitmap = resetBitmap(s.rowBitmap, rowCount)
 	for _, row := range rows {
-		s.rowBitmap[row/64] |= 1 << (row % 64)
+		setBit(s.rowBitmap, row)
 	}
 	rows = rows[:0]
 	for word, mask := range s.rowBitmap {
@@ -74,20 +73,16 @@ func (s *Searcher) refineRows(p *plan, sourceIndex uint32, rows []uint32) {
 	const prefetchRows = 2 * rerankPrefetchRows
 	x := s.sources[sourceIndex].Index
 	pending := pendingRow{hitEntry: hitEntry{Hit{Source: sourceIndex}, noCodeBound}, refiner: x.refiner}
-	var list, start, end uint32
 	for index := -prefetchRows; index < len(rows); index++ {
 		if next := index + prefetchRows; next < len(rows) {
 			x.refiner.Prefetch(rows[next])
+			p.prefetchListDistance(x.findList(rows[next]))
 		}
 		if index < 0 {
 			continue
 		}
 		row := rows[index]
-		if row < start || row >= end {
-			list, start, end = x.findList(row, list)
-			pending.listDistance = p.computeListDistance(list)
-		}
-		pending.Row, pending.position = row, row
+		pending.Row, pending.position, pending.list = row, row, x.findList(row)
 		s.rerankRow(p, &pending)
 	}
 }

@@ -3,8 +3,8 @@ package ivf
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/segue-db/segue/internal/simd"
 )
@@ -100,6 +100,17 @@ type Index struct {
 	codebook *Codebook
 	layout   Layout
 	refiner  Refiner
+	// groups and filledLists map a position to its list. filledLists has the lists that hold a row.
+	groups      []positionGroup
+	filledLists []uint32
+}
+
+// positionGroup describes 32 positions.
+type positionGroup struct {
+	// starts has a bit for each position that is the first of its list.
+	starts uint32
+	// previousCount is the number of lists that start before the group.
+	previousCount uint32
 }
 
 // NewIndex validates layout and retains its slices. refiner may be nil.
@@ -121,7 +132,17 @@ func NewIndex(codebook *Codebook, layout Layout, refiner Refiner) (*Index, error
 		}
 		seen[row] = true
 	}
-	return &Index{codebook: codebook, layout: layout, refiner: refiner}, nil
+	x := &Index{codebook: codebook, layout: layout, refiner: refiner, groups: make([]positionGroup, rowCount/32+1)}
+	for index, end := range layout.Offsets[1:] {
+		if start := layout.Offsets[index]; start < end {
+			x.groups[start/32].starts |= 1 << (start % 32)
+			x.filledLists = append(x.filledLists, layout.FirstList+uint32(index))
+		}
+	}
+	for index, group := range x.groups[:len(x.groups)-1] {
+		x.groups[index+1].previousCount = group.previousCount + uint32(bits.OnesCount32(group.starts))
+	}
+	return x, nil
 }
 
 // Codebook returns the codebook that the index was built with.
@@ -147,16 +168,14 @@ func (x *Index) AppendLists(lists []uint32) []uint32 {
 	return lists
 }
 
-// findList returns the list that holds position, and that list's positions [start, end). It is
-// fastest if the result is a few lists above previousList.
-func (x *Index) findList(position, previousList uint32) (list, start, end uint32) {
-	const linearSteps = 32
-	offsets, index := x.layout.Offsets, int(previousList)-int(x.layout.FirstList)
-	if index < 0 || position < offsets[index] || position >= offsets[min(index+linearSteps, len(offsets)-1)] {
-		index = sort.Search(len(offsets)-1, func(index int) bool { return offsets[index+1] > position })
+func (x *Index) findList(position uint32) uint32 {
+	group := x.groups[position/32]
+	return x.filledLists[group.previousCount+uint32(bits.OnesCount32(group.starts<<(31-position%32)))-1]
+}
+
+// convertToLists replaces each position with its list.
+func (x *Index) convertToLists(positions []uint32) {
+	for index, position := range positions {
+		positions[index] = x.findList(position)
 	}
-	for offsets[index+1] <= position {
-		index++
-	}
-	return x.layout.FirstList + uint32(index), offsets[index], offsets[index+1]
 }

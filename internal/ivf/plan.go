@@ -31,6 +31,9 @@ const (
 	codeRowCost, codeDimensionCost       = 0.2, 0.007
 	sliceCost                            = 30
 	filterCallCost                       = 15
+	// listedRowCost finds the list of a row, and sketchRowCost tests its sketch.
+	listedRowCost, sketchRowCost = 2.5, 0.1
+	blockCost                    = 12
 )
 
 // plan is the part of a search that uses one codebook.
@@ -48,6 +51,32 @@ type plan struct {
 	depth                    float32
 	targetCount, probedCount int
 	probedLists              []uint64
+	// The next round starts at probes[nextProbe], and for scanListed at nextLevel.
+	nextProbe, nextLevel int
+	tableVariance        float32
+	// candidateShare is the share of the rows that a sparse search sees, and otherwise 1.
+	candidateShare float32
+	// testsSketches is set if the scan of whole slices applies the filters' sketches.
+	testsSketches bool
+	// listDistances is valid for the lists in measuredLists.
+	listDistances []float32
+	measuredLists []uint64
+}
+
+// sourceState is what the handling of a candidate reads about its source.
+type sourceState struct {
+	sketch Sketch
+	// isObserved is set if the source's rejected rows count towards the observed depth.
+	isObserved bool
+}
+
+func (p *plan) hasMethod(method scanMethod) bool {
+	for index := range p.sources {
+		if p.sources[index].method == method {
+			return true
+		}
+	}
+	return false
 }
 
 // probedSource copies what the loop over lists reads, which saves it a pointer chase.
@@ -59,6 +88,14 @@ type probedSource struct {
 	rowCount, matchCount float32
 	// exactCost prices the matching rows, and appendCost the search for them.
 	exactCost, appendCost float32
+
+	method scanMethod
+	// filter is nil unless the source can be scanned sparsely.
+	filter         IndexedFilter
+	sketch         Sketch
+	candidateCount float32
+	// A scanListed source has listedRows[listedStart:listedEnd].
+	listedStart, listedEnd int
 }
 
 func (s *Source) getCodebook() *Codebook {
@@ -96,6 +133,7 @@ func (s *Searcher) findPlan(source *Source) *plan {
 	}
 	p := &s.plans[len(s.plans)-1]
 	p.codebook, p.isPrepared, p.sources, p.difficulty, p.targetCount, p.probedCount = codebook, false, p.sources[:0], 1, 0, 0
+	p.nextProbe, p.nextLevel, p.candidateShare, p.testsSketches = 0, 0, 1, false
 	return p
 }
 
@@ -113,6 +151,14 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 		probed.layout = &source.Index.layout
 		probed.firstList, probed.listCount = probed.layout.FirstList, uint32(len(probed.layout.Offsets)-1)
 	}
+	probed.candidateCount, s.states[sourceIndex] = probed.rowCount, sourceState{isObserved: true}
+	if filter, isIndexed := source.Filter.(IndexedFilter); isIndexed && filter.EstimateCandidateCount() >= 0 {
+		probed.sketch = filter.GetSketch()
+		s.states[sourceIndex].sketch = probed.sketch
+		if probed.layout == nil || len(probed.layout.Rows) == 0 {
+			probed.filter, probed.candidateCount = filter, float32(filter.EstimateCandidateCount())
+		}
+	}
 	probed.exactCost = probed.matchCount * (exactRowCost + exactDimensionCost*dimension)
 	if source.isRefinable() {
 		probed.exactCost = probed.matchCount * min(refinedRowCost+refinedDimensionCost*dimension, exactRowCost+exactDimensionCost*dimension)
@@ -124,6 +170,7 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 // source is probed.
 func (s *Searcher) planSearch() (isProbing bool) {
 	s.plans, s.exactSources = s.plans[:0], s.exactSources[:0]
+	s.states = resize(s.states, len(s.sources))
 	var rowCount, matchCount float32
 	for index := range s.sources {
 		source := &s.sources[index]
@@ -144,31 +191,109 @@ func (s *Searcher) planSearch() (isProbing bool) {
 		// In a collection that has shrunk, the neighbors are farther away than at training time.
 		p.depthScale = max(1, float32(p.codebook.parameters.Calibration.RowCount)*s.query.HashFraction/rowCount)
 		p.depth = float32(s.query.K) * rowCount / max(matchCount, 1)
-		probeCount, remaining := s.getProbeCount(p), p.sources[:0]
-		for _, probed := range p.sources {
-			if matchCount <= alwaysExactRows || probed.exactCost+probed.appendCost <= s.estimateProbeCost(p, &probed, probeCount, rowCount) {
-				s.exactSources = append(s.exactSources, probed.source)
-			} else {
-				remaining = append(remaining, probed)
-			}
-		}
-		if p.sources = remaining; len(remaining) == 0 {
+		if len(p.sources) == 0 {
 			continue
 		}
-		isProbing = true
+		if matchCount <= alwaysExactRows {
+			s.moveToExact(p)
+			continue
+		}
 		s.preparePlan(p)
-		p.table.Build(p.query)
-		p.probedLists = resize(p.probedLists, (p.codebook.ListCount()+63)/64)
-		clear(p.probedLists)
-		if !p.decodeProbes(s.query.Probes) {
-			p.rankLists(probeCount, s.query.ProbeCount <= 0)
+		hasProbes := p.decodeProbes(s.query.Probes)
+		if s.selectMethods(p, rowCount, true); len(p.sources) == 0 {
+			continue
+		}
+		if !hasProbes {
+			p.rankLists(min(s.getProbeCount(p), maxEncodedProbes), s.query.ProbeCount <= 0)
 		}
 		p.targetCount = p.limitCount(s.getProbeCount(p))
+		if p.candidateShare < 1 {
+			s.startSparse(p, rowCount)
+		}
 		if len(p.probes) < p.targetCount && float32(p.targetCount) <= rankingTolerance*float32(len(p.probes)) && s.query.ProbeCount <= 0 {
 			p.targetCount = len(p.probes)
 		}
+		for _, probe := range p.probes {
+			p.setListDistance(probe.list, probe.distance)
+		}
+		p.table.Build(p.query)
+		p.tableVariance, p.probedLists = p.table.GetErrorVariance(), resetBitmap(p.probedLists, p.codebook.ListCount())
+		isProbing = isProbing || len(p.sources) > 0
 	}
 	return isProbing
+}
+
+func (s *Searcher) moveToExact(p *plan) {
+	for index := range p.sources {
+		s.exactSources = append(s.exactSources, p.sources[index].source)
+	}
+	p.sources = p.sources[:0]
+}
+
+// selectMethods gives each source of p its cheapest method, or moves it to exactSources.
+func (s *Searcher) selectMethods(p *plan, totalRowCount float32, allowsSparse bool) {
+	// The sources that cannot be scanned sparsely must be a minority, because nothing measures their depth.
+	var rowCount, indexedCount, candidateCount float32
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if rowCount += probed.rowCount; probed.filter != nil {
+			indexedCount, candidateCount = indexedCount+probed.rowCount, candidateCount+probed.candidateCount
+		}
+	}
+	isSparse := allowsSparse && indexedCount > rowCount/2 && candidateCount <= maxSparseShare*indexedCount
+	if p.candidateShare, p.testsSketches = 1, !isSparse && indexedCount > 0; isSparse {
+		p.candidateShare = max(candidateCount, 1) / indexedCount
+	}
+	probeCount, remaining := s.getProbeCount(p), 0
+	for index := range p.sources {
+		probed := &p.sources[index]
+		cost := s.estimateProbeCost(p, probed, probeCount, totalRowCount)
+		if probed.method = scanSlices; isSparse && probed.filter != nil {
+			probed.method, cost = p.selectSparseMethod(probed, probeCount, cost)
+		}
+		s.states[probed.source].isObserved = isSparse == (probed.method != scanSlices)
+		if probed.exactCost+probed.appendCost <= cost {
+			s.exactSources = append(s.exactSources, probed.source)
+			continue
+		}
+		if remaining != index {
+			p.sources[remaining] = *probed
+		}
+		remaining++
+	}
+	p.sources = p.sources[:remaining]
+}
+
+// selectSparseMethod returns the cheapest method for a source, given the cost of scanSlices.
+func (p *plan) selectSparseMethod(probed *probedSource, probeCount, slicesCost float32) (method scanMethod, cost float32) {
+	listShare := min(probeCount/float32(p.codebook.ListCount()), 1)
+	rowCost := blockCost + simd.BlockRows*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension))
+	if probed.layout == nil {
+		rowCost = exactRowCost + exactDimensionCost*float32(p.codebook.codeDimension)
+	}
+	method, cost = scanListed, probed.candidateCount*(listedRowCost+listShare*rowCost)
+	if probed.layout != nil && len(probed.sketch.Values) > 0 {
+		if sketchCost := listShare * (float32(probed.listCount)*sliceCost + probed.rowCount*(sketchRowCost+probed.sketch.getShare()*rowCost)); sketchCost < cost {
+			method, cost = scanSketch, sketchCost
+		}
+	}
+	if probed.layout == nil && slicesCost < cost {
+		return scanSlices, slicesCost
+	}
+	return method, cost
+}
+
+// startSparse lists the candidates. For a correlated filter, it selects the methods that measure the
+// depth of the results, or probes every list if that costs about as much.
+func (s *Searcher) startSparse(p *plan, totalRowCount float32) {
+	if s.listCandidates(p); !s.isCorrelated(p) {
+		return
+	}
+	if p.candidateShare*float32(p.codebook.ListCount()) <= float32(p.targetCount) {
+		p.targetCount = p.codebook.ListCount()
+		return
+	}
+	s.selectMethods(p, totalRowCount, false)
 }
 
 func (s *Searcher) preparePlan(p *plan) {
@@ -176,6 +301,7 @@ func (s *Searcher) preparePlan(p *plan) {
 		p.isPrepared = true
 		p.setQuery(p.codebook, s.query.Vector)
 		p.roundingError = 4e-6 * (p.squaredNorm + p.intercept)
+		p.listDistances, p.measuredLists = resize(p.listDistances, p.codebook.ListCount()), resetBitmap(p.measuredLists, p.codebook.ListCount())
 	}
 }
 
@@ -243,13 +369,13 @@ func (s *Searcher) widenPlans() (isWidened bool) {
 	depth := s.observeDepth() * (1 + boundaryDepthFactor*float32(s.belowRangeCount)/(s.query.HashFraction*float32(s.query.K)))
 	for index := range s.plans {
 		p := &s.plans[index]
-		if len(p.sources) == 0 || !isShort && depth <= wideningTolerance*p.depth {
+		if len(p.sources) == 0 || !isShort && depth/p.candidateShare <= wideningTolerance*p.depth {
 			continue
 		}
 		count := float32(maxWideningFactor * p.probedCount)
 		if !isShort {
 			previousDepth := p.depth
-			p.depth = depth
+			p.depth = depth / p.candidateShare
 			if required := s.getProbeCount(p); required <= count {
 				count = required
 			} else {
@@ -281,11 +407,7 @@ func (s *Searcher) abandonProbing() bool {
 		return false
 	}
 	for index := range s.plans {
-		p := &s.plans[index]
-		for _, probed := range p.sources {
-			s.exactSources = append(s.exactSources, probed.source)
-		}
-		p.sources = p.sources[:0]
+		s.moveToExact(&s.plans[index])
 	}
 	return true
 }

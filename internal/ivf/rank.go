@@ -10,18 +10,21 @@ import (
 	"github.com/segue-db/segue/internal/simd"
 )
 
-// Encoded probes are little-endian: the codebook's fingerprint (uint32) and the query's difficulty
-// (float32), then a list (uint32) and its squared centroid distance (float32) per probe, best first.
+// Encoded probes are little-endian: the codebook's fingerprint (uint32), the query's difficulty
+// (float32), the probe count (uint32), and the levelTable's minScore and scale (float32). Then a
+// list (uint32) and its squared centroid distance (float32) per probe, best first; then the levels, if any.
 const (
-	probesHeaderSize = 8
+	probesHeaderSize = 20
 	probeSize        = 8
-	// maxEncodedProbes bounds a request; a node that needs more ranks by itself.
+	// These bound a request; a node that needs more ranks by itself.
 	maxEncodedProbes = 1024
+	maxEncodedLevels = 1 << 15
 )
 
-// Rank sends this multiple of the default probe count. Deleted rows and filters use the spare lists.
+// Rank sends this multiple of the default probe count, for deleted rows, and for a filter if it
+// sends no levels.
 const (
-	spareFactor         = 1.2
+	spareFactor         = 1.1
 	filteredSpareFactor = 4
 )
 
@@ -42,16 +45,17 @@ type ranker struct {
 	probes     []probe
 
 	// scores is empty until the centroids are scored.
-	scores   []float32
-	minScore float32
-	codes    []int8
-	masks    []uint64
-	keys     []uint64
+	scores []float32
+	levelTable
+	levelBuffer []byte
+	codes       []int8
+	masks       []uint64
+	keys        []uint64
 }
 
 func (r *ranker) setQuery(c *Codebook, query []float32) {
 	r.codebook, r.query, r.scores, r.probes = c, resize(r.query, c.codeDimension), r.scores[:0], r.probes[:0]
-	r.intercept, r.slope, r.difficulty = 0, 1, 1
+	r.intercept, r.slope, r.difficulty, r.levels = 0, 1, 1, nil
 	scale := 1.0
 	if c.Metric() != seguepb.Metric_METRIC_L2 {
 		// Scaling the query to the rows' norm keeps the order and minimizes the estimate's error.
@@ -77,7 +81,7 @@ func (r *ranker) scoreCentroids() {
 	r.codes, r.scores = resize(r.codes, len(r.query)), resize(r.scores, len(tiles)*simd.TileRows)
 	r.masks = resize(r.masks, len(r.scores)/64)
 	multiplier := -2 * QuantizeVector(r.query, r.codes)
-	r.minScore = infinity
+	r.minScore, r.levels = infinity, nil
 	for index := range tiles {
 		r.minScore = min(r.minScore, tiles[index].Score(r.codes, multiplier, (*[simd.TileRows]float32)(r.scores[index*simd.TileRows:])))
 	}
@@ -176,40 +180,47 @@ func (c *Codebook) Rank(probes []byte, query []float32, options RankOptions) []b
 	if options.ProbeCount <= 0 {
 		count = c.getProbeCount(float32(options.K))
 	}
-	if options.Filtered {
+	hasLevels := options.Filtered && c.ListCount() <= maxEncodedLevels
+	if options.Filtered && !hasLevels {
 		count *= filteredSpareFactor
 	} else {
 		count *= spareFactor
 	}
 	r.rankLists(min(count, maxEncodedProbes), options.ProbeCount <= 0)
 	ranked := r.probes[:min(len(r.probes), maxEncodedProbes)]
-	probes = slices.Grow(probes, probesHeaderSize+probeSize*len(ranked))
-	probes = binary.LittleEndian.AppendUint32(probes, c.fingerprint)
-	probes = binary.LittleEndian.AppendUint32(probes, math.Float32bits(r.difficulty))
+	if hasLevels {
+		r.ensureLevels()
+	}
+	probes = slices.Grow(probes, probesHeaderSize+probeSize*len(ranked)+len(r.levels))
+	for _, word := range []uint32{c.fingerprint, math.Float32bits(r.difficulty), uint32(len(ranked)), math.Float32bits(r.minScore), math.Float32bits(r.scale)} {
+		probes = binary.LittleEndian.AppendUint32(probes, word)
+	}
 	for _, probe := range ranked {
 		probes = binary.LittleEndian.AppendUint64(probes, uint64(probe.list)|uint64(math.Float32bits(probe.distance))<<32)
 	}
 	r.codebook = nil
-	return probes
+	return append(probes, r.levels...)
 }
 
-// decodeProbes adopts the result of Rank, if it is well formed and of this codebook.
+// decodeProbes adopts the result of Rank, if it is well formed and of this codebook. It retains encoded.
 func (r *ranker) decodeProbes(encoded []byte) bool {
-	if len(encoded) <= probesHeaderSize || len(encoded)%probeSize != 0 || binary.LittleEndian.Uint32(encoded) != r.codebook.fingerprint {
+	if len(encoded) <= probesHeaderSize || binary.LittleEndian.Uint32(encoded) != r.codebook.fingerprint {
 		return false
 	}
-	difficulty := math.Float32frombits(binary.LittleEndian.Uint32(encoded[4:]))
-	if !(difficulty >= minDifficulty && difficulty <= maxDifficulty) {
+	readFloat := func(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
+	difficulty, probeCount, body := readFloat(encoded[4:]), int(binary.LittleEndian.Uint32(encoded[8:])), encoded[probesHeaderSize:]
+	levelCount := len(body) - probeSize*probeCount
+	if !(difficulty >= minDifficulty && difficulty <= maxDifficulty) || probeCount == 0 || levelCount != 0 && levelCount != len(r.codebook.rankTiles)*simd.TileRows {
 		return false
 	}
-	for encoded = encoded[probesHeaderSize:]; len(encoded) > 0; encoded = encoded[probeSize:] {
-		decoded := probe{binary.LittleEndian.Uint32(encoded), math.Float32frombits(binary.LittleEndian.Uint32(encoded[4:]))}
+	for ; len(body) > levelCount; body = body[probeSize:] {
+		decoded := probe{binary.LittleEndian.Uint32(body), readFloat(body[4:])}
 		if int(decoded.list) >= r.codebook.ListCount() || !(decoded.distance >= 0) {
 			r.probes = r.probes[:0]
 			return false
 		}
 		r.probes = append(r.probes, decoded)
 	}
-	r.difficulty = difficulty
+	r.difficulty, r.levelTable = difficulty, levelTable{body, readFloat(encoded[12:]), readFloat(encoded[16:])}
 	return true
 }

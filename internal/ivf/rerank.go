@@ -119,8 +119,9 @@ func (s *Searcher) rerankRow(p *plan, row *pendingRow) {
 	}
 	s.statistics.RefinedRows++
 	term, deviation := row.refiner.EstimateDistance(p.query, row.position)
-	estimate := (row.listDistance + term - p.intercept) / p.slope
-	margin := (refinedDeviations*deviation*computeSqrt(row.listDistance) + p.roundingError + 4e-6*(row.listDistance+simd.Abs(term))) / p.slope
+	listDistance := p.getListDistance(row.list)
+	estimate := (listDistance + term - p.intercept) / p.slope
+	margin := (refinedDeviations*deviation*computeSqrt(listDistance) + p.roundingError + 4e-6*(listDistance+simd.Abs(term))) / p.slope
 	switch lower, upper := estimate-margin, estimate+margin; {
 	case !isFinite(upper - lower):
 		s.scoreRow(row.hitEntry)

@@ -18,13 +18,19 @@ type Searcher struct {
 
 	// plans has one entry per codebook of the sources.
 	plans []plan
+	// states has one entry per source.
+	states []sourceState
 	// exactSources are scanned row by row.
 	exactSources []uint32
 	// ranker serves Codebook.Rank.
 	ranker ranker
 
-	slices                []listSlice
-	candidates, reordered []candidate
+	// The candidates refer to slices, of which the first scannedSlices are scanned.
+	slices, collected []listSlice
+	scannedSlices     int
+	// listedRows holds the filter's candidates in the scanListed sources, and listedLists their lists.
+	listedRows, listedLists, sortedRows, sortedLists []uint32
+	candidates, reordered                            []candidate
 	// acceptedBounds and rejectedBounds hold the bounds of the candidates that the filters tested.
 	acceptedBounds, rejectedBounds []float32
 	rows                           []uint32
@@ -62,6 +68,7 @@ func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 		s.query.HashFraction = 1
 	}
 	s.acceptedBounds, s.rejectedBounds = s.acceptedBounds[:0], s.rejectedBounds[:0]
+	s.listedRows, s.listedLists = s.listedRows[:0], s.listedLists[:0]
 	pruneCount := query.K
 	if s.planSearch() {
 		pruneCount = getPruneCount(query.K, s.query.HashFraction)
@@ -90,8 +97,9 @@ func getPruneCount(k int, hashFraction float32) int {
 // dropReferences keeps a pooled searcher from retaining the caller's memory.
 func (s *Searcher) dropReferences() {
 	s.query, s.sources, s.scorer, s.hits.compareTies = Query{}, nil, exactScorer{}, nil
+	clear(s.states)
 	for index := range s.plans {
-		s.plans[index].codebook = nil
+		s.plans[index].codebook, s.plans[index].levels = nil, nil
 		clear(s.plans[index].sources[:cap(s.plans[index].sources)])
 	}
 }

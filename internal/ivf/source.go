@@ -28,6 +28,24 @@ type ScanningFilter interface {
 	EstimateScannedRows() int
 }
 
+// IndexedFilter is a Filter that scalar indexes narrow to its candidates: a superset of the matching rows.
+type IndexedFilter interface {
+	Filter
+	// EstimateCandidateCount approximates the number of candidates, or returns -1 if no index applies.
+	EstimateCandidateCount() int
+	// AppendCandidates appends every candidate once, in any order. They are below Source.RowCount.
+	AppendCandidates(rows []uint32) []uint32
+	// GetSketch may return the zero Sketch.
+	GetSketch() Sketch
+}
+
+// Sketch excludes the rows whose value is outside [Low, High]. Values may omit the last rows, and
+// each of the 256 values is about equally frequent.
+type Sketch struct {
+	Values    []byte
+	Low, High byte
+}
+
 // Source is one set of rows to search. At most one of Index and Buffer is set. A source with
 // neither, or whose codebook has another metric than the query, is scanned exactly.
 type Source struct {
@@ -75,7 +93,7 @@ type RankOptions struct {
 	K int
 	// ProbeCount is Query.ProbeCount.
 	ProbeCount int
-	// Filtered adds spare lists, so that a node can usually widen the search without ranking.
+	// Filtered adds the levels of all lists, so that a node can widen the search without ranking.
 	Filtered bool
 }
 

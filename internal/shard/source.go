@@ -20,7 +20,10 @@ type source struct {
 	estimate int
 }
 
-var _ ivf.ScanningFilter = (*source)(nil)
+var (
+	_ ivf.ScanningFilter = (*source)(nil)
+	_ ivf.IndexedFilter  = (*source)(nil)
+)
 
 // maxPooledRows bounds the scratch memory that a pooled executor keeps per source.
 const maxPooledRows = 1 << 14
@@ -59,6 +62,30 @@ func (s *source) EstimateScannedRows() int {
 		return 0
 	}
 	return s.selection.EstimateScannedRows()
+}
+
+// EstimateCandidateCount implements ivf.IndexedFilter.
+func (s *source) EstimateCandidateCount() int {
+	if s.hasKeys {
+		return len(s.rows)
+	}
+	return s.selection.EstimateCandidateCount()
+}
+
+// AppendCandidates implements ivf.IndexedFilter. The candidates include deleted rows.
+func (s *source) AppendCandidates(rows []uint32) []uint32 {
+	if s.hasKeys {
+		return append(rows, s.rows...)
+	}
+	return s.selection.AppendCandidates(rows)
+}
+
+// GetSketch implements ivf.IndexedFilter.
+func (s *source) GetSketch() (sketch ivf.Sketch) {
+	if !s.hasKeys {
+		sketch.Values, sketch.Low, sketch.High = s.selection.GetSketch()
+	}
+	return sketch
 }
 
 // AppendRows appends the matching rows.

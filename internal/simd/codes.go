@@ -87,6 +87,15 @@ func (t *CodeTable) Scan(data []byte, rowCount, lastStride int, scan *CodeScan, 
 	return activeLevel.scanCodes(t, data, rowCount, lastStride, scan, bounds)
 }
 
+// GetScale returns the scale of a row of the data of a Scan.
+func (t *CodeTable) GetScale(data []byte, row, rowCount, lastStride int) float32 {
+	wordCount, blockStart, stride := len(t.entries)/128, row&^(BlockRows-1), BlockRows
+	if rowCount-blockStart < BlockRows {
+		stride = lastStride
+	}
+	return math.Float32frombits(binary.LittleEndian.Uint32(data[4*(blockStart*(wordCount+2)+(wordCount+1)*stride+row-blockStart):]))
+}
+
 func scanCodesPortable(table *CodeTable, data []byte, rowCount, lastStride int, scan *CodeScan, bounds *[ScanRows]float32) (mask uint64) {
 	wordCount := len(table.entries) / 128
 	for first := 0; first < rowCount; first += BlockRows {

@@ -131,3 +131,18 @@ func (l level) scanCodes(table *CodeTable, data []byte, rowCount, lastStride int
 	}
 	return mask & (^uint64(0) >> (uint(ScanRows-rowCount) % 64))
 }
+
+func (l level) maskRange(values []byte, masks []uint64, low, width byte) int {
+	if values = values[:64*len(masks)]; l == levelPortable {
+		return maskRangePortable(values, masks, low, width)
+	}
+	return maskRangeAVX2(&values[0], &masks[0], len(masks), uint64(low), uint64(width))
+}
+
+func (l level) quantizeRoots(values []float32, levels []byte, offset, scale float32) {
+	if l == levelPortable || len(values)%8 != 0 {
+		quantizeRootsPortable(values, levels, offset, scale)
+		return
+	}
+	quantizeRootsAVX2(&values[0], &levels[0], len(values), offset, scale)
+}

@@ -30,3 +30,11 @@ func (level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[Ti
 func (level) scanCodes(table *CodeTable, data []byte, rowCount, lastStride int, scan *CodeScan, bounds *[ScanRows]float32) uint64 {
 	return scanCodesPortable(table, data, rowCount, lastStride, scan, bounds)
 }
+
+func (level) maskRange(values []byte, masks []uint64, low, width byte) int {
+	return maskRangePortable(values, masks, low, width)
+}
+
+func (level) quantizeRoots(values []float32, levels []byte, offset, scale float32) {
+	quantizeRootsPortable(values, levels, offset, scale)
+}

@@ -49,3 +49,9 @@ func transformHadamardAVX2(values *float32, factors *float32, count int)
 
 //go:noescape
 func prefetchLines(data *byte, length int)
+
+//go:noescape
+func maskRangeAVX2(values *byte, masks *uint64, maskCount int, low uint64, width uint64) int
+
+//go:noescape
+func quantizeRootsAVX2(values *float32, levels *byte, count int, offset float32, scale float32)

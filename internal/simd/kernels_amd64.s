@@ -1199,3 +1199,74 @@ line:
 	CMPQ       AX, CX
 	JB         line
 	RET
+
+// func maskRangeAVX2(values *byte, masks *uint64, maskCount int, low uint64, width uint64) int
+// Requires: AVX, AVX2, POPCNT
+TEXT ·maskRangeAVX2(SB), NOSPLIT, $0-48
+	MOVQ         values+0(FP), AX
+	MOVQ         masks+8(FP), CX
+	MOVQ         maskCount+16(FP), DX
+	MOVQ         low+24(FP), BX
+	VMOVQ        BX, X0
+	VPBROADCASTB X0, Y0
+	MOVQ         width+32(FP), BX
+	VMOVQ        BX, X1
+	VPBROADCASTB X1, Y1
+	XORQ         BX, BX
+
+mask:
+	VMOVDQU   (AX), Y2
+	VPSUBB    Y0, Y2, Y2
+	VPMINUB   Y1, Y2, Y3
+	VPCMPEQB  Y3, Y2, Y2
+	VPMOVMSKB Y2, SI
+	MOVL      SI, (CX)
+	POPCNTL   SI, SI
+	ADDQ      SI, BX
+	VMOVDQU   32(AX), Y2
+	VPSUBB    Y0, Y2, Y2
+	VPMINUB   Y1, Y2, Y3
+	VPCMPEQB  Y3, Y2, Y2
+	VPMOVMSKB Y2, SI
+	MOVL      SI, 4(CX)
+	POPCNTL   SI, SI
+	ADDQ      SI, BX
+	ADDQ      $0x40, AX
+	ADDQ      $0x08, CX
+	DECQ      DX
+	JNZ       mask
+	MOVQ      BX, ret+40(FP)
+	VZEROUPPER
+	RET
+
+// func quantizeRootsAVX2(values *float32, levels *byte, count int, offset float32, scale float32)
+// Requires: AVX, AVX2
+TEXT ·quantizeRootsAVX2(SB), NOSPLIT, $0-32
+	MOVQ         values+0(FP), AX
+	MOVQ         levels+8(FP), CX
+	MOVQ         count+16(FP), DX
+	VBROADCASTSS offset+24(FP), Y0
+	VBROADCASTSS scale+28(FP), Y1
+	MOVL         $0x437f0000, BX
+	VMOVD        BX, X2
+	VPBROADCASTD X2, Y2
+
+group:
+	VMOVUPS (AX), Y3
+	VSUBPS  Y0, Y3, Y3
+	VMULPS  Y1, Y3, Y3
+	VSQRTPS Y3, Y3
+
+	// NaN becomes 255.
+	VMINPS       Y2, Y3, Y3
+	VCVTTPS2DQ   Y3, Y3
+	VEXTRACTI128 $0x01, Y3, X4
+	VPACKUSDW    X4, X3, X4
+	VPACKUSWB    X4, X4, X4
+	VMOVQ        X4, (CX)
+	ADDQ         $0x20, AX
+	ADDQ         $0x08, CX
+	SUBQ         $0x08, DX
+	JG           group
+	VZEROUPPER
+	RET

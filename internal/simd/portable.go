@@ -1,5 +1,7 @@
 package simd
 
+import "math"
+
 func dotPortable[Element float32 | int8](left []float32, right []Element) float32 {
 	right = right[:len(left)]
 	var first, second, third, fourth float32
@@ -62,4 +64,27 @@ func maskAtMostPortable(values []float32, masks []uint64, threshold float32) (co
 		masks[word] = mask
 	}
 	return count
+}
+
+func maskRangePortable(values []byte, masks []uint64, low, width byte) (count int) {
+	for word := range masks {
+		var mask uint64
+		for bit, value := range values[64*word : 64*word+64] {
+			if value-low <= width {
+				mask |= 1 << bit
+				count++
+			}
+		}
+		masks[word] = mask
+	}
+	return count
+}
+
+func quantizeRootsPortable(values []float32, levels []byte, offset, scale float32) {
+	for index, value := range values {
+		levels[index] = math.MaxUint8
+		if root := float32(math.Sqrt(float64((value - offset) * scale))); root < math.MaxUint8 {
+			levels[index] = byte(root)
+		}
+	}
 }

@@ -48,6 +48,18 @@ func MaskAtMost(values []float32, masks []uint64, threshold float32) int {
 	return activeLevel.maskAtMost(values, masks, threshold)
 }
 
+// MaskRange sets bit i%64 of masks[i/64] if low <= values[i] <= high, and returns the number of set
+// bits. low is at most high. len(values) is 64 * len(masks) and positive.
+func MaskRange(values []byte, masks []uint64, low, high byte) int {
+	return activeLevel.maskRange(values, masks, low, high-low)
+}
+
+// QuantizeRoots sets levels[i] to the integer part of sqrt((values[i] - offset) * scale), or to 255
+// if that is greater or NaN. len(values) is a positive multiple of 8.
+func QuantizeRoots(values []float32, levels []byte, offset, scale float32) {
+	activeLevel.quantizeRoots(values, levels[:len(values)], offset, scale)
+}
+
 // PrefetchValue starts loading *value into the processor's cache.
 func PrefetchValue[Value any](value *Value) {
 	Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))

@@ -33,6 +33,8 @@ func main() {
 	emitScanCodesAVX512()
 	emitHadamard()
 	emitPrefetch()
+	emitMaskRange()
+	emitQuantizeRoots()
 	Generate()
 }
 

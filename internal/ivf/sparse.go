@@ -1,0 +1,218 @@
+package ivf
+
+import (
+	"math/bits"
+
+	"github.com/segue-db/segue/internal/simd"
+)
+
+// A sparse search reads only the code blocks that hold a candidate of the filter. It finds them by
+// one of two methods per source; see journal/filtered-search.md.
+type scanMethod uint8
+
+const (
+	// scanSlices reads every code of the probed lists.
+	scanSlices scanMethod = iota
+	// scanSketch reads the filter's sketch for the probed lists.
+	scanSketch
+	// scanListed looks up the list of each candidate of the filter.
+	scanListed
+)
+
+const (
+	// maxSparseShare is the share of candidates above which most blocks hold one.
+	maxSparseShare = 0.07
+	// The correlation test uses as many of the best lists as hold this many candidates on average.
+	correlationTestRows = 48
+	// It fails below this share of that number, by chance once in 10,000 searches.
+	minNearShare = 0.5
+)
+
+// maskRows returns a bit for each of rows [first, first+64) that may match.
+func (k *Sketch) maskRows(first uint32) uint64 {
+	var mask [1]uint64
+	if int(first)+64 <= len(k.Values) {
+		simd.MaskRange(k.Values[first:first+64], mask[:], k.Low, k.High)
+		return mask[0]
+	}
+	for offset := range uint32(64) {
+		if k.mayMatch(first + offset) {
+			mask[0] |= 1 << offset
+		}
+	}
+	return mask[0]
+}
+
+func (k *Sketch) mayMatch(row uint32) bool {
+	return int(row) >= len(k.Values) || k.Values[row]-k.Low <= k.High-k.Low
+}
+
+func (k *Sketch) prefetchRows(first, count uint32) {
+	if int(first) < len(k.Values) {
+		simd.Prefetch(k.Values[first:min(int(first+count), len(k.Values))])
+	}
+}
+
+// getShare returns the share of the rows that the sketch passes.
+func (k *Sketch) getShare() float32 { return (float32(k.High-k.Low) + 1) / 256 }
+
+// narrowSlice appends the blocks of slice that hold a row that sketch passes.
+func (s *Searcher) narrowSlice(slice *listSlice, sketch *Sketch, rowSize uint32) {
+	for first := uint32(0); first < slice.rowCount; first += simd.ScanRows {
+		mask := sketch.maskRows(slice.firstPosition+first) & (^uint64(0) >> (simd.ScanRows - min(slice.rowCount-first, simd.ScanRows)))
+		for mask != 0 {
+			shift := uint32(bits.TrailingZeros64(mask)) &^ (simd.BlockRows - 1)
+			start, blockMask := first+shift, uint16(mask>>shift)
+			mask &^= uint64(blockMask) << shift
+			block := *slice
+			block.rowCount, block.excluded = min(slice.rowCount-start, simd.BlockRows), ^blockMask
+			block.codes, block.firstPosition = slice.codes[start*rowSize:][:block.rowCount*rowSize], slice.firstPosition+start
+			s.slices = append(s.slices, block)
+		}
+	}
+}
+
+// listCandidates fills listed with the filter's candidates in each scanListed source of p.
+func (s *Searcher) listCandidates(p *plan) {
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if probed.method != scanListed {
+			continue
+		}
+		probed.listedStart = len(s.listedRows)
+		s.listedRows = probed.filter.AppendCandidates(s.listedRows)
+		probed.listedEnd = len(s.listedRows)
+		s.listedLists = append(s.listedLists, s.listedRows[probed.listedStart:]...)
+		if lists := s.listedLists[probed.listedStart:]; probed.buffer != nil {
+			probed.buffer.convertToLists(lists)
+		} else {
+			s.sources[probed.source].Index.convertToLists(lists)
+		}
+	}
+}
+
+// isCorrelated reports whether the best lists hold clearly fewer candidates than their share. The
+// results are then farther away than the filter's selectivity implies.
+func (s *Searcher) isCorrelated(p *plan) bool {
+	var listedCount, sketchedCount float32
+	for index := range p.sources {
+		switch probed := &p.sources[index]; probed.method {
+		case scanListed:
+			listedCount += float32(probed.listedEnd - probed.listedStart)
+		case scanSketch:
+			sketchedCount += probed.sketch.getShare() * probed.rowCount
+		case scanSlices:
+		}
+	}
+	listCount := float32(p.codebook.ListCount())
+	level := p.findLevel(p.limitCount(max(correlationTestRows*listCount/(listedCount+sketchedCount), 4)))
+	var expected float32
+	var observed int
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if probed.method == scanSlices || probed.layout == nil {
+			continue
+		}
+		var nearRows uint32
+		offsets := probed.layout.Offsets
+		for word := probed.firstList / 64; word < (probed.firstList+probed.listCount+63)/64; word++ {
+			for mask := p.masks[word]; mask != 0; mask &= mask - 1 {
+				list := 64*word + uint32(bits.TrailingZeros64(mask)) - probed.firstList
+				if list >= probed.listCount {
+					continue
+				}
+				start, end := offsets[list], offsets[list+1]
+				nearRows += end - start
+				for ; probed.method == scanSketch && start < end; start += 64 {
+					observed += bits.OnesCount64(probed.sketch.maskRows(start) << (64 - min(end-start, 64)))
+				}
+			}
+		}
+		share := probed.sketch.getShare()
+		if probed.method == scanListed {
+			share = float32(probed.listedEnd-probed.listedStart) / probed.rowCount
+			for _, list := range s.listedLists[probed.listedStart:probed.listedEnd] {
+				if p.levels[list] <= level {
+					observed++
+				}
+			}
+		}
+		expected += share * float32(nearRows)
+	}
+	return float32(observed) < minNearShare*expected
+}
+
+// scanListedRows scans the listed candidates whose lists have a level in [p.nextLevel, level].
+func (s *Searcher) scanListedRows(p *plan, level int) {
+	levels, low, width := p.levels, p.nextLevel, uint(level-p.nextLevel)
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if probed.method != scanListed {
+			continue
+		}
+		lists, count := s.listedLists[probed.listedStart:probed.listedEnd], 0
+		s.rows = resize(s.rows, len(lists))
+		selected := s.rows
+		for offset, list := range lists {
+			// The increment compiles without a branch.
+			selected[count] = uint32(offset)
+			if uint(int(levels[list])-low) <= width {
+				count++
+			}
+		}
+		if rows := s.listedRows[probed.listedStart:]; probed.buffer != nil {
+			s.scanBufferedRows(probed.source, rows, selected[:count])
+		} else {
+			s.collectBlocks(p, probed, rows, lists, selected[:count])
+		}
+		if len(s.slices)-s.scannedSlices >= blocksPerBatch {
+			s.scanSlices(p)
+		}
+	}
+	s.scanSlices(p)
+}
+
+// scanBufferedRows scores the selected unflushed rows exactly, because a row does not locate its code.
+func (s *Searcher) scanBufferedRows(sourceIndex uint32, rows, selected []uint32) {
+	source := &s.sources[sourceIndex]
+	s.rows = selected[:0]
+	for _, offset := range selected {
+		if row := rows[offset]; int(row) < source.RowCount && source.Filter.Matches(row) {
+			s.rows = append(s.rows, row)
+		}
+	}
+	s.scanRows(sourceIndex)
+}
+
+// collectBlocks appends a slice for the block of each selected row. It overwrites selected.
+func (s *Searcher) collectBlocks(p *plan, probed *probedSource, rows, lists, selected []uint32) {
+	layout, rowSize := probed.layout, GetCodeRowSize(p.codebook.codeDimension)
+	if len(selected) > layout.RowCount()/64 {
+		// So many rows share blocks that sorting them pays.
+		for index, offset := range selected {
+			selected[index] = rows[offset]
+		}
+		s.sortedRows = append(s.sortedRows[:0], s.sortRows(selected, layout.RowCount())...)
+		s.sortedLists = append(s.sortedLists[:0], s.sortedRows...)
+		s.sources[probed.source].Index.convertToLists(s.sortedLists)
+		rows, lists, selected = s.sortedRows, s.sortedLists, selected[:len(s.sortedRows)]
+		for index := range selected {
+			selected[index] = uint32(index)
+		}
+	}
+	previousStart := ^uint32(0)
+	for _, offset := range selected {
+		row, list := rows[offset], lists[offset]
+		listStart, listEnd := layout.Offsets[list-probed.firstList], layout.Offsets[list-probed.firstList+1]
+		start := row - (row-listStart)%simd.BlockRows
+		if start != previousStart {
+			rowCount, distance := min(listEnd-start, simd.BlockRows), p.estimateListDistance(list)
+			s.slices = append(s.slices, listSlice{
+				codes: layout.Codes[int(start)*rowSize:][:int(rowCount)*rowSize], rowCount: rowCount, lastStride: uint16(rowCount), excluded: ^uint16(0),
+				source: probed.source, firstPosition: start, list: list, listDistance: distance, listError: p.getListError(distance),
+			})
+			previousStart = start
+		}
+		s.slices[len(s.slices)-1].excluded &^= 1 << (row - start)
+	}
+}

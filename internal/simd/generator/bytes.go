@@ -1,0 +1,59 @@
+package main
+
+import (
+	. "github.com/mmcloughlin/avo/build"
+	. "github.com/mmcloughlin/avo/operand"
+)
+
+func emitMaskRange() {
+	declareFunction("maskRangeAVX2", "func(values *byte, masks *uint64, maskCount int, low, width uint64) int")
+	values, masks, remaining := loadPointer("values"), loadPointer("masks"), loadInteger("maskCount")
+	low, width, total := YMM(), YMM(), GP64()
+	VMOVQ(loadInteger("low"), low.AsX())
+	VPBROADCASTB(low.AsX(), low)
+	VMOVQ(loadInteger("width"), width.AsX())
+	VPBROADCASTB(width.AsX(), width)
+	XORQ(total, total)
+	Label("mask")
+	for half := range 2 {
+		offsets, limited, bits := YMM(), YMM(), GP64()
+		VMOVDQU(values.Offset(32*half), offsets)
+		VPSUBB(low, offsets, offsets)
+		VPMINUB(width, offsets, limited)
+		VPCMPEQB(limited, offsets, offsets)
+		VPMOVMSKB(offsets, bits.As32())
+		MOVL(bits.As32(), masks.Offset(4*half))
+		POPCNTL(bits.As32(), bits.As32())
+		ADDQ(bits, total)
+	}
+	ADDQ(U8(64), values.Base)
+	ADDQ(U8(8), masks.Base)
+	DECQ(remaining)
+	JNZ(LabelRef("mask"))
+	Store(total, ReturnIndex(0))
+	emitReturn()
+}
+
+func emitQuantizeRoots() {
+	declareFunction("quantizeRootsAVX2", "func(values *float32, levels *byte, count int, offset, scale float32)")
+	values, levels, remaining := loadPointer("values"), loadPointer("levels"), loadInteger("count")
+	offset, scale, maximum := avx2.broadcastFloat("offset"), avx2.broadcastFloat("scale"), avx2.broadcastConstant(0x437f0000)
+	Label("group")
+	roots, upper := YMM(), XMM()
+	VMOVUPS(values, roots)
+	VSUBPS(offset, roots, roots)
+	VMULPS(scale, roots, roots)
+	VSQRTPS(roots, roots)
+	Comment("NaN becomes 255.")
+	VMINPS(maximum, roots, roots)
+	VCVTTPS2DQ(roots, roots)
+	VEXTRACTI128(U8(1), roots, upper)
+	VPACKUSDW(upper, roots.AsX(), upper)
+	VPACKUSWB(upper, upper, upper)
+	VMOVQ(upper, levels)
+	ADDQ(U8(32), values.Base)
+	ADDQ(U8(8), levels.Base)
+	SUBQ(U8(8), remaining)
+	JG(LabelRef("group"))
+	emitReturn()
+}
