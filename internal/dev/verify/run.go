@@ -113,7 +113,7 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-// Run performs a run and stops its cluster. After a violation, the history is in config.Directory. An
+// Run performs a run and stops its cluster. It leaves the history in config.Directory. An
 // error means that the run could not start or was cancelled.
 func Run(ctx context.Context, config Config) (*Result, error) {
 	if err := errors.Join(config.applyDefaults(), os.MkdirAll(config.Directory, 0o755)); err != nil {
@@ -134,10 +134,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	operations := r.getOperations()
 	result := &Result{Elapsed: r.getTime(), Report: history.Check(operations), FaultCount: int(r.faultCount.Load()), ShardCount: shardCount}
-	if len(result.Violations) > 0 {
-		return result, history.WriteFile(filepath.Join(config.Directory, HistoryFileName), operations)
-	}
-	return result, nil
+	return result, history.WriteFile(filepath.Join(config.Directory, HistoryFileName), operations)
 }
 
 func (r *run) execute(ctx context.Context) (shardCount int, err error) {
