@@ -30,7 +30,8 @@ test-broken-builds: ## Show that verify detects servers with deliberate defects 
 test-race: ## Run the unit and property tests under the race detector (needs a C compiler).
 	go test -race -short -timeout 30m ./internal/... ./cmd/...
 
-test-clients: build $(CLIENTS) ## Test with the unmodified Milvus clients (needs Python 3.11, Node 20 and curl).
+test-clients: build ## Test with the unmodified Milvus clients (needs Python 3.11, Node 20 and curl).
+	$(MAKE) -j 3 $(CLIENTS)
 	CGO_ENABLED=0 go -C test/clients/go build -o $(CURDIR)/bin/go-client-test .
 	.cache/pymilvus3/bin/pytest -q test/clients/python
 	.cache/pymilvus2/bin/pytest -q test/clients/python -m pymilvus
@@ -85,7 +86,7 @@ $(VENV)/installed: requirements-dev.txt
 
 .cache/pymilvus%/installed: test/clients/python/requirements-pymilvus%.txt
 	python3 -m venv --clear $(@D)
-	$(@D)/bin/pip install --quiet --no-deps -r $<
+	$(@D)/bin/pip install --quiet --no-deps --no-compile -r $<
 	touch $@
 
 test/clients/node/node_modules/.package-lock.json: test/clients/node/package-lock.json
