@@ -129,8 +129,10 @@ func (x *LogRequest) GetLog() uint32 {
 }
 
 type LogEnd struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EndSequence   uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	EndSequence uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	// WaitForRelease: the node is still writing its last chunks, and the caller should ask again.
+	Releasing     bool `protobuf:"varint,2,opt,name=releasing,proto3" json:"releasing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *LogEnd) GetEndSequence() uint64 {
 		return x.EndSequence
 	}
 	return 0
+}
+
+func (x *LogEnd) GetReleasing() bool {
+	if x != nil {
+		return x.Releasing
+	}
+	return false
 }
 
 type LogRecord struct {
@@ -971,9 +980,10 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x11seguepb/log.proto\x12\x05segue\x1a\x14seguepb/schema.proto\"\x1e\n" +
 	"\n" +
 	"LogRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\rR\x03log\"+\n" +
+	"\x03log\x18\x01 \x01(\rR\x03log\"I\n" +
 	"\x06LogEnd\x12!\n" +
-	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\"\xbf\x01\n" +
+	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\x1c\n" +
+	"\treleasing\x18\x02 \x01(\bR\treleasing\"\xbf\x01\n" +
 	"\tLogRecord\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x1b\n" +

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	listPageSize = 1000
+	listPageSize  = 1000
+	maxProbeCount = 4
 	// prefixSize covers the index of a chunk with several hundred requests.
 	prefixSize = 8 << 10
 	// readConcurrency bounds the parallel requests of one read, recovery or trim.
@@ -94,9 +95,12 @@ func (b bucketLog) findEnd(ctx context.Context, knownEnd uint64) (uint64, error)
 	end := knownEnd
 	exists := true
 	var err error
-	if end != 0 {
+	// A handover adds a few chunks. Probes find them, so that its followers do not all list the log.
+	for end != 0 && exists && end < knownEnd+maxProbeCount {
 		if exists, _, err = b.probeChunk(ctx, end); err != nil {
 			return 0, err
+		} else if exists {
+			end++
 		}
 	}
 	if end == 0 || !exists {

@@ -125,6 +125,9 @@ type logClient struct {
 	// readIndexSamples is immutable, in request order, and written only by readIndexRequests.
 	readIndexSamples atomic.Pointer[[]readIndexSample]
 
+	// backlogRetryTime is the clock value from which a long read waits for the owner again.
+	backlogRetryTime atomic.Int64
+
 	feed    feed
 	trimmer trimmer
 }

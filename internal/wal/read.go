@@ -21,7 +21,13 @@ const (
 	// tailHedgeDelay is how long a read waits for the owner's memory before it also reads the bucket.
 	tailHedgeDelay  = 250 * time.Millisecond
 	readTailTimeout = 10 * time.Second
+	// A read of more than windowChunkCount chunks waits this long for the owner, across takeovers. It then
+	// does not wait for backlogRetryInterval, so that a node that cannot reach the owner keeps up.
+	backlogHedgeDelay    = 8 * time.Second
+	backlogRetryInterval = time.Minute
 )
+
+var errNotInMemory = errors.New("the chunk is not in the owner's memory")
 
 // ReadRange calls deliver with the selected records of the chunks in [from, end), in order. end is
 // at most a read index. It reads the owner's memory where possible, and otherwise the bucket. It
@@ -44,17 +50,22 @@ func (c *Client) ReadRange(ctx context.Context, selector Selector, from, end uin
 
 // readBatch returns a nonempty prefix of [from, end).
 func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
-	route := l.route.Load()
 	readOwner := func(ctx context.Context) (*seguepb.LogBatch, error) {
 		request := &seguepb.ReadTailRequest{Log: l.bucket.log, Selector: selector, FromSequence: from, EndSequence: end}
-		batch, err := callOwner(ctx, l, route, readTailTimeout, seguepb.LogClient.ReadTail, request)
+		batch, err := callOwner(ctx, l, l.route.Load(), readTailTimeout, seguepb.LogClient.ReadTail, request)
 		if err != nil {
 			return nil, err
 		}
 		if batch.FromSequence != from || batch.EndSequence <= from || batch.EndSequence > end {
-			return nil, fmt.Errorf("chunk %d is not in the owner's memory", from)
+			return nil, errNotInMemory
 		}
 		return batch, nil
+	}
+	// Replicas that restart together would overload the bucket, on which the owner's lease depends.
+	if end-from > windowChunkCount && l.route.Load().address != "" && l.config.Clock() >= time.Duration(l.backlogRetryTime.Load()) {
+		if batch, err := l.retryOwnerRead(ctx, readOwner); err == nil {
+			return batch, nil
+		}
 	}
 	// Only the bucket's error is conclusive. runHedged has received it if it returns an error.
 	var bucketErr error
@@ -63,7 +74,7 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 		return batch, bucketErr
 	}
 	delay := tailHedgeDelay
-	if route.unresponsive.Load() {
+	if l.route.Load().unresponsive.Load() {
 		delay = 0
 	}
 	batch, err := runHedged(ctx, delay, readOwner, readBucket)
@@ -71,6 +82,24 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 		return nil, bucketErr
 	}
 	return batch, nil
+}
+
+// retryOwnerRead repeats read until the owner answers or backlogHedgeDelay has passed.
+func (l *logClient) retryOwnerRead(ctx context.Context, read func(context.Context) (*seguepb.LogBatch, error)) (*seguepb.LogBatch, error) {
+	readContext, cancel := context.WithTimeout(ctx, backlogHedgeDelay)
+	defer cancel()
+	for {
+		batch, err := read(readContext)
+		if err == nil || errors.Is(err, errNotInMemory) {
+			return batch, err
+		}
+		if !sleepFor(readContext, maxRetryDelay, nil) {
+			if ctx.Err() == nil {
+				l.backlogRetryTime.Store(int64(l.config.Clock() + backlogRetryInterval))
+			}
+			return nil, err
+		}
+	}
 }
 
 // readWindow returns a nonempty prefix of [from, end), validated against the trim point.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
@@ -280,7 +281,7 @@ func TestFreshnessCountsFromTheRequestOfAnAppliedReadIndex(t *testing.T) {
 	})
 }
 
-func TestIdleFollowersSendOneRequestPerSecondAndStayFresh(t *testing.T) {
+func TestIdleFollowersSendOneRequestEveryTwoSecondsAndStayFresh(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
 		for range 10 {
@@ -292,7 +293,7 @@ func TestIdleFollowersSendOneRequestPerSecondAndStayFresh(t *testing.T) {
 			time.Sleep(time.Second)
 			require.True(c, c.client.IsFresh(testLog, 2))
 		}
-		assert.InDelta(c, 60, owner.getCallCount("GetReadIndex").Load()-callCount, 1)
+		assert.InDelta(c, 30, owner.getCallCount("GetReadIndex").Load()-callCount, 1)
 		assert.InDelta(c, 120, owner.requestCount.Load()-probeCount, 2)
 		assert.Zero(c, c.client.requestCount.Load())
 	})
@@ -359,5 +360,62 @@ func TestTrimResumesAndRemovesARecreatedChunkWithoutReadingFences(t *testing.T) 
 		time.Sleep(fullScanInterval)
 		require.NoError(c, restarted.Trim(c.ctx, testLog, end))
 		assert.Equal(c, expected, c.readTypes())
+	})
+}
+
+// countChunkReads counts the client's requests for chunks from now on.
+func (c *testCluster) countChunkReads() *atomic.Int64 {
+	var count atomic.Int64
+	c.client.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+		if strings.HasPrefix(request.Key, catalog.LogsPrefix) {
+			count.Add(1)
+		}
+		return apply()
+	})
+	return &count
+}
+
+func TestSuccessorServesTheUnflushedChunksOfEarlierOwnersFromMemory(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		first := c.startOwner("a", Limits{})
+		var values []string
+		for index := range 2 * windowChunkCount {
+			values = append(values, fmt.Sprint(index))
+		}
+		end := c.appendValues(values...) + 1
+		first.kill()
+		second := c.startOwner("b", Limits{})
+		second.SetAssignments(second.makeAssignments(&seguepb.ShardLogState{CollectionId: testCollection, Range: fullRange, FlushSequence: 12}))
+		time.Sleep(2 * flushedRetention)
+
+		readCount, consumer := c.countChunkReads(), &testConsumer{}
+		selector := Selector{Log: testLog, CollectionID: testCollection, Range: fullRange}
+		require.NoError(c, c.client.ReadRange(c.ctx, selector, 12, end, consumer.deliverBatch))
+		read, _ := consumer.getState()
+		require.Equal(c, values[10:], read)
+		require.Zero(c, readCount.Load())
+
+		// The flushed chunks are in the bucket only.
+		consumer = &testConsumer{}
+		require.NoError(c, c.client.ReadRange(c.ctx, selector, 1, end, consumer.deliverBatch))
+		read, _ = consumer.getState()
+		require.Equal(c, values, read)
+	})
+}
+
+func TestIdleCollectionSkipsEvictedChunksWithoutTheBucket(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.startOwner("a", Limits{TailBytes: 1})
+		end := c.appendValues("1", "2", "3") + 1
+		readCount := c.countChunkReads()
+		for collectionID, expectedValues := range [][]string{nil, {"1", "2", "3"}} {
+			consumer := &testConsumer{}
+			selector := Selector{Log: testLog, CollectionID: testCollection + 1 - uint64(collectionID), Range: fullRange}
+			require.NoError(c, c.client.ReadRange(c.ctx, selector, 1, end, consumer.deliverBatch))
+			values, readEnd := consumer.getState()
+			require.Equal(c, expectedValues, values)
+			require.Equal(c, end, readEnd)
+			require.Equal(c, expectedValues == nil, readCount.Load() == 0)
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/tick"
 )
 
 const (
@@ -14,7 +15,7 @@ const (
 	ownerHedgeDelay = 50 * time.Millisecond
 	// readIndexTimeout bounds one round; it is short, because the next round waits for it.
 	readIndexTimeout = 2 * time.Second
-	// pollInterval is the age of the latest read index at which a followed log requests another.
+	// pollInterval is the period at which a followed log requests a read index.
 	pollInterval = time.Second
 	// sampleInterval is the least distance between retained samples.
 	sampleInterval = 200 * time.Millisecond
@@ -110,13 +111,17 @@ func (l *logClient) recordSample(sample readIndexSample) {
 	l.readIndexSamples.Store(&samples)
 }
 
-// pollReadIndex keeps the latest read index younger than about pollInterval until ctx ends.
+// pollReadIndex requests a read index at each pollInterval, unless a read has just requested one, until
+// ctx ends. While the log is not written, it skips every second request.
 func (l *logClient) pollReadIndex(ctx context.Context) {
 	failing := false
 	for delay := time.Duration(0); sleepFor(ctx, delay, nil); {
 		if samples := *l.readIndexSamples.Load(); len(samples) > 0 {
-			if delay = samples[len(samples)-1].requestedAt + pollInterval - l.config.Clock(); delay > 0 {
-				delay = max(delay, minRetryDelay)
+			last, minAge := samples[len(samples)-1], pollInterval/4
+			if len(samples) > 1 && samples[0].end == l.feed.getKnownEnd() && !l.route.Load().unresponsive.Load() {
+				minAge += pollInterval
+			}
+			if delay = tick.GetDelay(pollInterval); l.config.Clock()-last.requestedAt < minAge {
 				continue
 			}
 		}

@@ -119,16 +119,12 @@ func (s *Server) Follow(request *seguepb.FollowRequest, stream grpc.ServerStream
 }
 
 // ReadTail implements seguepb.LogServer.
-func (s *Server) ReadTail(_ context.Context, request *seguepb.ReadTailRequest) (*seguepb.LogBatch, error) {
-	term := s.findTerm(request.GetLog())
-	if term == nil || !isClosed(term.established) {
-		return nil, newUnavailableError(request.GetLog(), notOwnerMessage)
+func (s *Server) ReadTail(ctx context.Context, request *seguepb.ReadTailRequest) (*seguepb.LogBatch, error) {
+	term, err := s.waitForTerm(ctx, request.GetLog(), getEstablishedStage)
+	if err != nil {
+		return nil, err
 	}
-	batch, _ := term.readTail(groupSelectors(request.GetSelector()), request.GetFromSequence(), request.GetEndSequence())
-	if batch.FromSequence != request.GetFromSequence() {
-		return &seguepb.LogBatch{FromSequence: batch.FromSequence, EndSequence: batch.FromSequence}, nil
-	}
-	return batch, nil
+	return term.readSelected(ctx, request.GetSelector(), request.GetFromSequence(), request.GetEndSequence()), nil
 }
 
 // RefreshDirectory implements seguepb.LogServer. The probe shows that every later fence is written
@@ -152,10 +148,13 @@ func (s *Server) WaitForRelease(ctx context.Context, request *seguepb.LogRequest
 	if owned == nil {
 		return &seguepb.LogEnd{}, nil
 	}
-	select {
-	case <-owned.done:
-		return &seguepb.LogEnd{EndSequence: owned.lastEnd}, nil
-	case <-ctx.Done():
-		return nil, status.FromContextError(ctx.Err()).Err()
+	for sleepFor(ctx, releaseProgressDelay, owned.done) {
+		if isClosed(owned.done) {
+			return &seguepb.LogEnd{EndSequence: owned.lastEnd}, nil
+		}
+		if term := owned.term.Load(); owned.ctx.Err() != nil && term != nil && term.ctx.Err() == nil {
+			return &seguepb.LogEnd{Releasing: true}, nil
+		}
 	}
+	return nil, status.FromContextError(ctx.Err()).Err()
 }

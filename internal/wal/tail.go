@@ -40,6 +40,10 @@ type tail struct {
 	start     uint64
 	chunks    []tailChunk
 	byteCount int
+	// The chunks in [knownStart, start) were evicted. evictedEnds bounds the records of each collection
+	// in them, so that an idle collection's reader skips them without the bucket.
+	knownStart  uint64
+	evictedEnds map[uint64]uint64
 }
 
 func (t *tail) getEnd() uint64 { return t.start + uint64(len(t.chunks)) }
@@ -54,6 +58,22 @@ func (t *tail) addChunk(records []*seguepb.LogRecord, now time.Duration, limitBy
 	}
 }
 
+// prependChunks adds chunks that end at start. No chunk may have been evicted.
+func (t *tail) prependChunks(chunks []tailChunk, now time.Duration) {
+	for i := range chunks {
+		chunks[i].committedAt = now
+		t.byteCount += chunks[i].byteCount
+	}
+	t.chunks = slices.Concat(chunks, t.chunks)
+	t.start -= uint64(len(chunks))
+	t.knownStart = t.start
+}
+
+// canSkipEvicted reports whether the chunks in [from, start) have no record of a collection.
+func (t *tail) canSkipEvicted(collectionID, from uint64) bool {
+	return from >= t.knownStart && from >= t.evictedEnds[collectionID]
+}
+
 func (t *tail) evictFlushed(firstUnflushed uint64, now time.Duration) {
 	for len(t.chunks) > 0 && t.start < firstUnflushed && now-t.chunks[0].committedAt > flushedRetention {
 		t.evictFirst()
@@ -61,6 +81,9 @@ func (t *tail) evictFlushed(firstUnflushed uint64, now time.Duration) {
 }
 
 func (t *tail) evictFirst() {
+	for _, record := range t.chunks[0].records {
+		t.evictedEnds[record.CollectionId] = t.start + 1
+	}
 	t.byteCount -= t.chunks[0].byteCount
 	t.chunks[0] = tailChunk{}
 	t.chunks = t.chunks[1:]

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// releaseWaitTimeout is how long a successor waits for a reachable predecessor's release.
-	releaseWaitTimeout = 500 * time.Millisecond
+	// releaseWaitTimeout is how long a successor waits for an answer of its predecessor. One that is still
+	// releasing says so after releaseProgressDelay.
+	releaseWaitTimeout   = 500 * time.Millisecond
+	releaseProgressDelay = 200 * time.Millisecond
 	// maxFenceConflicts is the number of occupied sequences after which a successor lists again.
 	maxFenceConflicts = 4
 	// recoveryChunkCount is the number of chunks before the fence whose indexes a successor loads.
@@ -67,7 +69,8 @@ func (t *term) writeFence() (fence validatedFence, err error) {
 		}
 
 		t.mutex.Lock()
-		t.tail.start, t.requests.start, t.usage.firstKnown = fence.sequence, fence.sequence, fence.sequence
+		t.tail = tail{start: fence.sequence, knownStart: fence.sequence, evictedEnds: map[uint64]uint64{}}
+		t.fenceSequence, t.requests.start, t.usage.firstKnown = fence.sequence, fence.sequence, fence.sequence
 		t.advanceEndLocked(nil)
 		t.extendLeaseLocked(firstAttemptAt)
 		t.mutex.Unlock()
@@ -98,8 +101,14 @@ func (t *term) waitForPredecessor() uint64 {
 	if err != nil {
 		return 0
 	}
-	response, _ := seguepb.NewLogClient(connection).WaitForRelease(ctx, &seguepb.LogRequest{Log: t.bucket.log})
-	return response.GetEndSequence()
+	// A fence before the release costs the wait for the lease. A predecessor gives up after releaseTimeout.
+	for {
+		callContext, cancelCall := context.WithTimeout(t.ctx, releaseWaitTimeout)
+		response, _ := seguepb.NewLogClient(connection).WaitForRelease(callContext, &seguepb.LogRequest{Log: t.bucket.log})
+		if cancelCall(); !response.GetReleasing() {
+			return response.GetEndSequence()
+		}
+	}
 }
 
 // isReleased reports whether the log is known to be empty or released below sequence.

@@ -318,3 +318,16 @@ func TestTakeoverOfALongLogReadsOnlyRecentChunks(t *testing.T) {
 		assert.EqualValues(c, chunkCount+1-recoveryChunkCount, owner.CollectReports()[0].FirstKnownSequence)
 	})
 }
+
+func TestSuccessorWaitsForASlowRelease(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
+		time.Sleep(time.Second)
+		unblock := previous.blockRequests(func(request objstore.Request) bool { return request.Method == "PUT" })
+		c.assignLog(successor, previous, successor)
+		time.Sleep(2 * releaseWaitTimeout)
+		unblock()
+		successor.waitUntilActive()
+		assert.Equal(c, map[uint64]chunk.Type{1: chunk.Fence, 2: chunk.Release, 3: chunk.Fence}, c.readTypes())
+	})
+}

@@ -38,6 +38,10 @@ type term struct {
 	// queued signals a nonempty queue.
 	queued        chan struct{}
 	confirmations batcher[struct{}]
+	// fenceSequence is set before established is closed.
+	fenceSequence uint64
+	backfillOnce  sync.Once
+	backfilled    chan struct{}
 
 	mutex sync.Mutex
 	// tail.getEnd() is the sequence of the next chunk. It is 0 before the term is established.
@@ -70,7 +74,7 @@ func newTerm(server *Server, log uint32, owned *ownership) *term {
 		server: server, config: &server.config, owned: owned, nonce: rand.Uint64(),
 		bucket: bucketLog{server.config.Store, server.config.Catalog, log}, logger: server.config.Logger.With("log", log),
 		established: make(chan struct{}), active: make(chan struct{}), recovered: make(chan struct{}), ended: make(chan struct{}),
-		queued: make(chan struct{}, 1), appended: make(chan struct{}), pending: map[chunk.RequestID]*pendingAppend{},
+		backfilled: make(chan struct{}), queued: make(chan struct{}, 1), appended: make(chan struct{}), pending: map[chunk.RequestID]*pendingAppend{},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(server.ctx)
 	t.confirmations.execute = func() (struct{}, error) { return struct{}{}, t.confirmOwnership() }
@@ -161,6 +165,22 @@ func (t *term) readTail(selectors selectorSet, from, end uint64) (*seguepb.LogBa
 	return t.tail.readRecords(selectors, from, end), t.appended
 }
 
+// readSelected returns a bounded prefix of [from, end), which is empty if chunk from is not in memory.
+func (t *term) readSelected(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) *seguepb.LogBatch {
+	if from < t.fenceSequence {
+		t.waitForBackfill(ctx)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case from >= t.tail.start:
+		return t.tail.readRecords(groupSelectors(selector), from, end)
+	case t.tail.canSkipEvicted(selector.GetCollectionId(), from):
+		return &seguepb.LogBatch{FromSequence: from, EndSequence: min(end, t.tail.start)}
+	}
+	return &seguepb.LogBatch{FromSequence: t.tail.start, EndSequence: t.tail.start}
+}
+
 // runHousekeeping keeps a confirmed ownership key and frees memory, until the term ends.
 func (t *term) runHousekeeping(mustWriteKey bool) {
 	for delay := time.Duration(0); sleepFor(t.ctx, delay, nil); {
@@ -187,6 +207,10 @@ func (t *term) pruneMemory() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	firstUnflushed := t.usage.pruneFlushed(t.owned.assignment.Load().GetShards(), t.server.directory.hasCollection)
+	// The usage table does not cover all chunks of earlier terms, and the tail has no gaps.
+	if start := t.getInheritedStart(); start < t.fenceSequence {
+		firstUnflushed = min(firstUnflushed, start)
+	}
 	t.tail.evictFlushed(firstUnflushed, t.config.Clock())
 }
 
