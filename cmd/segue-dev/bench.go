@@ -47,7 +47,7 @@ func addScenarioFlags(flags *pflag.FlagSet, s *bench.Scenario) *pflag.FlagSet {
 	flags.Float64Var(&s.SurgeWriteRate, "surge-write-rate", 0, "extra written rows per second in that stage")
 	flags.IntVar(&s.Concurrency, "concurrency", s.Concurrency, "search from this many closed-loop clients instead of at a rate")
 	flags.IntVar(&s.ConnectionCount, "connections", s.ConnectionCount, "number of gRPC connections")
-	flags.DurationVar(&s.IdleDuration, "idle", s.IdleDuration, "measure the idle cluster for this time before the traffic")
+	flags.DurationVar(&s.IdleDuration, "idle", s.IdleDuration, "before the traffic, wait for this time, and then measure the idle cluster for as long")
 	flags.DurationVar(&s.WarmupDuration, "warmup", s.WarmupDuration, "duration of the traffic that is not measured")
 	flags.DurationVar(&s.BaselineDuration, "baseline", s.BaselineDuration, "duration of the baseline; the whole run if there is no upgrade")
 	flags.DurationVar(&s.TailDuration, "tail", s.TailDuration, "duration of the traffic after the upgrade")

@@ -2,10 +2,8 @@ package membership
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -46,7 +44,7 @@ func (c *Client) Campaign(ctx context.Context, address string) (term context.Con
 func (c *Client) holdLeadership(ctx context.Context, address string, elected chan<- struct{}) {
 	isLeader := false
 	for {
-		if granted, err := c.grantLease(ctx, leaderTTLSeconds); err == nil {
+		if granted, err := c.grantLease(ctx, leaderTTLSeconds, heartbeatInterval); err == nil {
 			isSuperseded, silentCount := false, 0
 			for {
 				holder, holderLease, err := c.putIfAbsent(granted.ctx, leaderKey, []byte(address), granted.id)
@@ -55,7 +53,7 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 						isLeader = true
 						close(elected)
 					}
-					c.sendHeartbeats(granted)
+					<-granted.ctx.Done()
 					break
 				}
 				// A key with this address and another lease is from an earlier lease or process, and will expire.
@@ -80,25 +78,6 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 			}
 		}
 		if !sleep(ctx) {
-			return
-		}
-	}
-}
-
-// sendHeartbeats renews a lease until it is lost or its context ends.
-func (c *Client) sendHeartbeats(granted *lease) {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-granted.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		ctx, cancel := context.WithTimeout(granted.ctx, requestTimeout)
-		_, err := c.etcd.KeepAliveOnce(ctx, granted.id)
-		cancel()
-		if errors.Is(err, rpctypes.ErrLeaseNotFound) {
 			return
 		}
 	}

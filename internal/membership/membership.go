@@ -5,16 +5,20 @@ package membership
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+
+	"github.com/segue-db/segue/internal/tick"
 )
 
 const (
@@ -118,7 +122,7 @@ type lease struct {
 	revoke func()
 }
 
-func (c *Client) grantLease(ctx context.Context, ttlSeconds int64) (*lease, error) {
+func (c *Client) grantLease(ctx context.Context, ttlSeconds int64, renewalInterval time.Duration) (*lease, error) {
 	grantContext, cancelGrant := context.WithTimeout(ctx, requestTimeout)
 	defer cancelGrant()
 	granted, err := c.etcd.Grant(grantContext, ttlSeconds)
@@ -126,20 +130,34 @@ func (c *Client) grantLease(ctx context.Context, ttlSeconds int64) (*lease, erro
 		return nil, fmt.Errorf("grant an etcd lease: %w", err)
 	}
 	leaseContext, cancel := context.WithCancel(ctx)
-	renewals, err := c.etcd.KeepAlive(leaseContext, granted.ID)
-	if err != nil {
-		cancel()
-		return nil, fmt.Errorf("renew an etcd lease: %w", err)
-	}
 	go func() {
 		defer cancel()
-		for range renewals {
-		}
+		c.renewLease(leaseContext, granted.ID, time.Duration(granted.TTL)*time.Second, renewalInterval)
 	}()
 	return &lease{id: granted.ID, ctx: leaseContext, revoke: func() {
 		cancel()
 		c.revokeLease(context.WithoutCancel(ctx), granted.ID)
 	}}, nil
+}
+
+// renewLease returns when the lease is lost, has not been renewed for ttl, or ctx ends. The etcd client's
+// own loop has a fixed interval, and wakes three times a second.
+func (c *Client) renewLease(ctx context.Context, id clientv3.LeaseID, ttl, interval time.Duration) {
+	for expiry := time.Now().Add(ttl); time.Now().Before(expiry); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(tick.GetDelay(interval)):
+		}
+		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		_, err := c.etcd.KeepAliveOnce(callContext, id)
+		cancel()
+		if err == nil {
+			expiry = time.Now().Add(ttl)
+		} else if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			return
+		}
+	}
 }
 
 func (c *Client) revokeLease(ctx context.Context, id clientv3.LeaseID) {

@@ -11,7 +11,10 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-const registrationTTLSeconds = 6
+const (
+	registrationTTLSeconds      = 6
+	registrationRenewalInterval = 2 * time.Second
+)
 
 // RegistrationHooks connects KeepRegistered to its node.
 type RegistrationHooks struct {
@@ -29,7 +32,7 @@ type RegistrationHooks struct {
 func (c *Client) KeepRegistered(ctx context.Context, node *seguepb.NodeRegistration, hooks RegistrationHooks) error {
 	var lastWarning time.Time
 	for {
-		granted, err := c.grantLease(ctx, registrationTTLSeconds)
+		granted, err := c.grantLease(ctx, registrationTTLSeconds, registrationRenewalInterval)
 		if err == nil {
 			if err = c.putRegistration(granted, node, false); err == nil {
 				if checkErr := hooks.Check(granted.ctx); checkErr != nil && granted.ctx.Err() == nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	mathrand "math/rand/v2"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -14,6 +13,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/tick"
 )
 
 const (
@@ -119,7 +119,7 @@ func (p *process) pollCluster(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-notAdmitted:
-		case <-time.After(interval/2 + mathrand.N(interval)):
+		case <-time.After(tick.GetDelay(interval)):
 		}
 		err := env.Gate.Check(ctx)
 		if err == nil {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/tick"
 )
 
 const (
@@ -151,7 +152,7 @@ func (s *session) sendReports(ctx context.Context, stream seguepb.Coordinator_Sy
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(interval):
+		case <-time.After(tick.GetDelay(interval)):
 		case <-s.env.changes:
 			time.Sleep(minReportGap - time.Since(s.reportTime))
 		}

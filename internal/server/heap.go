@@ -31,6 +31,7 @@ func startHeapTuner() {
 	if os.Getenv("GOGC") == "" {
 		tuner := &heapTuner{collectionTime: time.Now(), gcPercent: defaultGCPercent}
 		tuner.watchCollection()
+		startHeapTrimmer()
 	}
 }
 

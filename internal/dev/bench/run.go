@@ -158,6 +158,10 @@ func (r *run) prepareCluster(ctx context.Context) error {
 	if err := setConditions(r.scenario.Store); err != nil {
 		return err
 	}
+	// The processes return the memory of the load before the idle period is measured.
+	if err := sleepContext(ctx, r.scenario.IdleDuration); err != nil {
+		return err
+	}
 	before := r.meter.measure()
 	if r.result.ProcessCount = before.serverCount; r.cluster == nil {
 		r.result.ProcessCount = len(r.getStatus(ctx).GetNodes())
