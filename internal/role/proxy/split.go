@@ -7,6 +7,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/segue-db/segue/internal/rawsocket"
 )
 
 const (
@@ -77,7 +79,7 @@ func splitConnections(listener net.Listener, http2, http1 *connectionQueue) {
 			case !cancelClose() || err != nil:
 				connection.Close()
 			case string(prefix) == http2Prefix:
-				http2.addConnection(unread)
+				http2.addConnection(rawsocket.Wrap(unread))
 			default:
 				http1.addConnection(unread)
 			}
@@ -86,7 +88,7 @@ func splitConnections(listener net.Listener, http2, http1 *connectionQueue) {
 }
 
 // peekPrefix fills prefix, and returns a connection that still reads those bytes. A TCP connection is returned
-// itself, because gRPC sets socket options and reads without an idle buffer only on that type.
+// itself, so that package rawsocket gets its descriptor.
 func peekPrefix(connection net.Conn, prefix []byte) (net.Conn, error) {
 	socket, isSocket := connection.(*net.TCPConn)
 	if !isSocket {
