@@ -163,6 +163,10 @@ func (c *Config) getNodeCounts() map[string]int {
 func (c *Config) getCoreCount(role string) int {
 	cores := runtime.NumCPU()
 	share := (cores + c.getNodeCounts()[role] - 1) / c.getNodeCounts()[role]
+	if role == RoleProxy {
+		// A proxy's goroutines are short, and each idle processor adds wakeups (journal/read-transport.md).
+		share = (share + 2) / 3
+	}
 	return min(max(share, 2), 8, cores)
 }
 
