@@ -143,17 +143,17 @@ func (r *run) injectPartition(ctx context.Context, random *rand.Rand) {
 }
 
 // injectIsolation cuts a node off from all but its callers for longer than the staleness bound and the
-// timeout of an append attempt. It begins while writes are in flight, and no coordinator routes around it.
+// timeout of an append attempt. It begins while writes are in flight, and often no coordinator routes around it.
 func (r *run) injectIsolation(ctx context.Context, random *rand.Rand) {
 	nodes := r.drawNodes(random, localcluster.RoleQuery, localcluster.RoleProxy, localcluster.RoleData, localcluster.RoleStream)
 	duration := drawDuration(random, 6*time.Second, 9*time.Second).Round(time.Millisecond)
-	if state, err := r.cluster.ReadState(); err == nil {
-		trap := emulator.Trap{Method: http.MethodPut, KeyPattern: "^logs/", Action: emulator.TrapApplyFirst, Hold: time.Second, Timeout: time.Second}
-		_, _ = emulator.WaitForTrap(ctx, state.ObjectStore.Endpoint, trap)
-		sleepContext(ctx, trap.Hold/2)
-	}
 	var group sync.WaitGroup
-	group.Go(func() { r.pauseNodes(ctx, getIDs(r.listNodes(localcluster.RoleCoordinator)), duration) })
+	// Writes accumulate at their log owners, which then answer during the partition.
+	group.Go(func() { r.pauseNodes(ctx, []string{localcluster.ServiceStore}, time.Second) })
+	sleepContext(ctx, 700*time.Millisecond)
+	if random.IntN(2) == 0 {
+		group.Go(func() { r.pauseNodes(ctx, getIDs(r.listNodes(localcluster.RoleCoordinator)), duration) })
+	}
 	r.partitionNodes(ctx, getIDs(nodes), emulator.Partition{Outbound: true}, duration)
 	group.Wait()
 }
