@@ -1,6 +1,10 @@
 package filter
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/segue-db/segue/internal/simd"
+)
 
 // minWideRanks is the size from which a range of ranks may include the rows up to its next fences.
 const minWideRanks = 8 * fenceStride
@@ -13,6 +17,30 @@ type rankRange struct {
 	isWide bool
 }
 
+// intervalSearch finds the rankRange of one interval in steps.
+type intervalSearch struct {
+	bounds       *interval
+	index        *scalarIndex
+	isStarted    bool
+	lower, upper rankSearch
+}
+
+// advanceSearch returns a range with an index after its last step.
+func (i *intervalSearch) advanceSearch() rankRange {
+	if !i.isStarted {
+		i.isStarted, i.lower.key, i.upper.key = true, getSortKey(i.bounds.lower.value), getSortKey(i.bounds.upper.value)
+		i.index.prefetchTopKeys()
+		return rankRange{}
+	}
+	i.lower.advanceSearch(i.index, i.bounds.isReached)
+	i.upper.advanceSearch(i.index, i.bounds.isAbove)
+	isWide := i.lower.step == loadValues && i.upper.end-i.lower.first >= minWideRanks
+	if !isWide && i.lower.step != searchDone {
+		return rankRange{}
+	}
+	return rankRange{i.index, i.lower.first, max(i.lower.first, i.upper.end), isWide}
+}
+
 func getInterval(leaf predicate) *interval {
 	if integers, isInteger := leaf.(*integerInterval); isInteger {
 		return integers.interval
@@ -21,36 +49,56 @@ func getInterval(leaf predicate) *interval {
 	return bounds
 }
 
-// findHull returns the smallest range among the indexed intervals that root requires.
-func (s *Selection) findHull(root predicate) (best rankRange) {
-	if children, isConjunction := root.(conjunction); isConjunction {
-		for _, child := range children {
-			if hull := s.findHull(child); hull.index != nil && (best.index == nil || hull.end-hull.first < best.end-best.first) {
-				best = hull
+// startNextSearch starts on the next indexed interval that the filter requires, if there is one.
+func (s *Selection) startNextSearch() bool {
+	conjuncts, isConjunction := s.root.(conjunction)
+	if !isConjunction {
+		conjuncts = conjunction{s.root}
+	}
+	for s.nextConjunct < len(conjuncts) {
+		conjunct := conjuncts[s.nextConjunct]
+		s.nextConjunct++
+		if bounds, source := getInterval(conjunct), findIndexedReference(conjunct); bounds != nil && source != nil {
+			if index := s.table.Indexes.find(source.key); index != nil {
+				s.search = intervalSearch{bounds: bounds, index: index}
+				simd.PrefetchValue(index)
+				return true
 			}
 		}
-		return best
 	}
-	bounds, source := getInterval(root), findIndexedReference(root)
-	if bounds == nil || source == nil {
-		return best
-	}
-	index := s.table.Indexes.find(source.key)
-	if index == nil {
-		return best
-	}
-	firstFence, endFence := index.findFence(bounds.lower.value, bounds.isReached), index.findFence(bounds.upper.value, bounds.isAbove)
-	if first, end := max(firstFence-1, 0)*fenceStride, min(endFence*fenceStride, len(index.rows)); end-first >= minWideRanks {
-		return rankRange{index, first, end, true}
-	}
-	first := index.findRank(firstFence, bounds.isReached)
-	return rankRange{index, first, max(first, index.findRank(endFence, bounds.isAbove)), false}
+	return false
 }
 
-// isInterval reports whether the filter is one interval, whose hull is then about its matches.
+// AdvancePlan does one step of the search of the scalar indexes, and reports whether more remain.
+// Calling it is optional. Advancing several selections in turns overlaps their cache misses.
+func (s *Selection) AdvancePlan() bool {
+	if s.search.index == nil {
+		return s.startNextSearch()
+	}
+	if hull := s.search.advanceSearch(); hull.index != nil {
+		if s.search.index = nil; s.hull.index == nil || hull.end-hull.first < s.hull.end-s.hull.first {
+			s.hull = hull
+		}
+	}
+	return true
+}
+
+// PrefetchRow starts loading the value of row in the field of the most selective interval.
+func (s *Selection) PrefetchRow(row uint32) {
+	if index := s.hull.index; index != nil && int(row) < index.rowCount {
+		if index.values.Width > 0 {
+			simd.PrefetchValue(&index.values.Data[int(row)*index.values.Width])
+		} else {
+			simd.PrefetchValue(&index.values.Offsets[row])
+		}
+	}
+}
+
+// isInterval completes the hull. It reports whether the filter is one interval, whose hull is then
+// about its matches.
 func (s *Selection) isInterval() bool {
-	if !s.isHullPlanned {
-		s.hull, s.isHullPlanned = s.findHull(s.root), true
+	for !s.isHullPlanned {
+		s.isHullPlanned = !s.AdvancePlan()
 	}
 	return s.hull.index != nil && getInterval(s.root) != nil
 }

@@ -19,14 +19,20 @@ type Table struct {
 
 // Indexes holds the scalar indexes of a set of rows. The zero value is empty. Reads are lock-free.
 type Indexes struct {
-	list atomic.Pointer[[]*scalarIndex]
+	list atomic.Pointer[[]keyedIndex]
+}
+
+// keyedIndex repeats the key, so that find reads no other index.
+type keyedIndex struct {
+	key   referenceKey
+	index *scalarIndex
 }
 
 func (x *Indexes) find(key referenceKey) *scalarIndex {
 	if list := x.list.Load(); list != nil {
-		for _, index := range *list {
-			if index.source.key == key {
-				return index
+		for _, entry := range *list {
+			if entry.key == key {
+				return entry.index
 			}
 		}
 	}
@@ -34,9 +40,9 @@ func (x *Indexes) find(key referenceKey) *scalarIndex {
 }
 
 // update replaces the list with a modified copy.
-func (x *Indexes) update(modify func([]*scalarIndex) []*scalarIndex) {
+func (x *Indexes) update(modify func([]keyedIndex) []keyedIndex) {
 	for {
-		var next []*scalarIndex
+		var next []keyedIndex
 		current := x.list.Load()
 		if current != nil {
 			next = slices.Clone(*current)
@@ -49,9 +55,9 @@ func (x *Indexes) update(modify func([]*scalarIndex) []*scalarIndex) {
 
 // Retain drops the indexes of every target that is not in targets.
 func (x *Indexes) Retain(targets []IndexTarget) {
-	x.update(func(list []*scalarIndex) []*scalarIndex {
-		return slices.DeleteFunc(list, func(index *scalarIndex) bool {
-			return !slices.ContainsFunc(targets, IndexTarget{index.source}.Equal)
+	x.update(func(list []keyedIndex) []keyedIndex {
+		return slices.DeleteFunc(list, func(entry keyedIndex) bool {
+			return !slices.ContainsFunc(targets, IndexTarget{entry.index.source}.Equal)
 		})
 	})
 }
@@ -149,8 +155,8 @@ func (t *Table) BuildIndex(target IndexTarget) {
 	} else {
 		index.indexValues()
 	}
-	t.Indexes.update(func(list []*scalarIndex) []*scalarIndex {
-		return append(slices.DeleteFunc(list, func(other *scalarIndex) bool { return other.source.key == index.source.key }), index)
+	t.Indexes.update(func(list []keyedIndex) []keyedIndex {
+		return append(slices.DeleteFunc(list, func(other keyedIndex) bool { return other.key == index.source.key }), keyedIndex{index.source.key, index})
 	})
 }
 

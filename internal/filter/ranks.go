@@ -11,7 +11,6 @@ import (
 	"github.com/segue-db/segue/internal/simd"
 )
 
-// A search of a scalar index is a chain of cache misses, so each step loads all of its lines at once.
 const (
 	// fenceStride is the number of sorted rows per fence.
 	fenceStride = 64
@@ -48,54 +47,86 @@ func (x *scalarIndex) indexFences() {
 
 func (x *scalarIndex) getSketchValue(rank int) byte { return byte(rank * 256 / len(x.rows)) }
 
-// countFencesBelow returns the number of fences whose key is below key.
-func (x *scalarIndex) countFencesBelow(key uint64) int {
+// rankSearch finds the first rank that satisfies a monotonic condition. Each step prefetches what
+// the next one reads, so a caller can overlap the cache misses of several searches.
+type rankSearch struct {
+	// key is that of the value at which the condition changes, or 0 if that is unknown.
+	key  uint64
+	step searchStep
+	// After findFence, the rank is in [first, end].
+	first, end int
+}
+
+type searchStep uint8
+
+const (
+	findTopKey searchStep = iota
+	findFence
+	loadValues
+	findValueGroup
+	findValue
+	searchDone
+)
+
+func (x *scalarIndex) prefetchTopKeys() {
 	simd.Prefetch(column.Cast[byte](x.topKeys[:min(len(x.topKeys), 128)]))
-	top, _ := slices.BinarySearch(x.topKeys, key)
-	if top == 0 {
-		return 0
-	}
-	keys := x.fenceKeys[(top-1)*topStride : min(top*topStride, len(x.fenceKeys))]
-	simd.Prefetch(column.Cast[byte](keys))
-	offset, _ := slices.BinarySearch(keys, key)
-	return (top-1)*topStride + offset
 }
 
-// findFence returns the first fence that satisfies the monotonic condition isReached, which changes
-// at the value boundary. A null boundary means that it is unknown.
-func (x *scalarIndex) findFence(boundary value, isReached func(value) bool) int {
-	first, end := 0, len(x.fences)
-	if boundary.kind != kindNull {
-		key := getSortKey(boundary)
-		if first = x.countFencesBelow(key); first == end || x.fenceKeys[first] != key {
-			return first
+// getFenceKeys returns the keys that follow the first topCount top keys, and the index of the first.
+func (x *scalarIndex) getFenceKeys(topCount int) (keys []uint64, first int) {
+	first = max(topCount-1, 0) * topStride
+	return x.fenceKeys[first:min(topCount*topStride, len(x.fenceKeys))], first
+}
+
+// prefetchValues loads the values of the last rank of each group of stride ranks.
+func (r *rankSearch) prefetchValues(x *scalarIndex, stride int) {
+	for rank := r.first + stride - 1; rank < r.end; rank += stride {
+		data := x.values.Bytes(int(x.rows[rank]))
+		simd.Prefetch(data[:min(len(data), 1)])
+	}
+}
+
+func (r *rankSearch) narrowRanks(x *scalarIndex, stride int, isReached func(value) bool) {
+	r.first += stride * sort.Search((r.end-r.first)/stride, func(group int) bool { return isReached(x.load(r.first + (group+1)*stride - 1)) })
+	r.end = min(r.end, r.first+stride-1)
+}
+
+func (r *rankSearch) advanceSearch(x *scalarIndex, isReached func(value) bool) {
+	switch r.step {
+	case findTopKey:
+		r.first, _ = slices.BinarySearch(x.topKeys, r.key)
+		keys, _ := x.getFenceKeys(r.first)
+		simd.Prefetch(column.Cast[byte](keys))
+	case findFence:
+		keys, fence := x.getFenceKeys(r.first)
+		offset, _ := slices.BinarySearch(keys, r.key)
+		if fence += offset; r.key == 0 || fence < len(x.fences) && x.fenceKeys[fence] == r.key {
+			fences := x.fences[fence:]
+			fence += sort.Search(len(fences), func(index int) bool { return isReached(fences[index]) })
 		}
-		end = x.countFencesBelow(key + 1)
+		r.first, r.end = max((fence-1)*fenceStride+1, 0), min(fence*fenceStride, len(x.rows))
+		simd.Prefetch(column.Cast[byte](x.rows[r.first:r.end]))
+	case loadValues:
+		r.prefetchValues(x, valueStride)
+	case findValueGroup:
+		r.narrowRanks(x, valueStride, isReached)
+		r.prefetchValues(x, 1)
+	case findValue:
+		r.narrowRanks(x, 1, isReached)
+	case searchDone:
+		return
 	}
-	return first + sort.Search(end-first, func(offset int) bool { return isReached(x.fences[first+offset]) })
+	r.step++
 }
 
-// findRank returns the first rank whose value satisfies isReached, given the result of findFence.
-func (x *scalarIndex) findRank(fence int, isReached func(value) bool) int {
-	if fence == 0 {
-		return 0
-	}
-	// The value at rank `below` has not reached the condition.
-	below, end := (fence-1)*fenceStride, min(fence*fenceStride, len(x.rows))
-	simd.Prefetch(column.Cast[byte](x.rows[below:end]))
-	for _, stride := range [...]int{valueStride, 1} {
-		count := (end - below - 1) / stride
-		for step := 1; step <= count; step++ {
-			simd.Prefetch(x.values.Bytes(int(x.rows[below+step*stride])))
-		}
-		below += stride * sort.Search(count, func(step int) bool { return isReached(x.load(below + (step+1)*stride)) })
-		end = min(end, below+stride)
-	}
-	return below + 1
-}
-
+// search returns the first rank whose value satisfies isReached, which changes at boundary. A null
+// boundary means that it is unknown.
 func (x *scalarIndex) search(boundary value, isReached func(value) bool) int {
-	return x.findRank(x.findFence(boundary, isReached), isReached)
+	r := rankSearch{key: getSortKey(boundary)}
+	for r.step != searchDone {
+		r.advanceSearch(x, isReached)
+	}
+	return r.first
 }
 
 func (i *interval) isReached(v value) bool { return !i.isBelow(v) }

@@ -27,9 +27,11 @@ type Selection struct {
 	// mayOverlap is set if a row can be in several spans.
 	mayOverlap bool
 
-	// hull is planned separately, because it needs no exact ranks.
+	// hull is the smallest range among the indexed intervals that the filter requires.
 	hull          rankRange
 	isHullPlanned bool
+	search        intervalSearch
+	nextConjunct  int
 }
 
 // Bind selects the rows of table that match program. A nil program matches every row.

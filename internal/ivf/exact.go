@@ -3,49 +3,88 @@ package ivf
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/segue-db/segue/internal/simd"
 )
+
+// exactRowsPerBatch bounds the rows that are queued for an exact scan.
+const exactRowsPerBatch = 4096
 
 // scanExactSources scores every matching row of exactSources.
 func (s *Searcher) scanExactSources() {
 	for _, sourceIndex := range s.exactSources {
 		source := &s.sources[sourceIndex]
-		s.rows = s.rows[:0]
 		if source.Filter != nil {
-			s.rows = source.Filter.AppendRows(s.rows)
-			s.scanRows(sourceIndex)
+			s.rows = source.Filter.AppendRows(s.rows[:0])
+			s.queueRows(sourceIndex)
 			continue
 		}
-		const rowsPerBatch = 4096
-		for start := 0; start < source.RowCount; start += rowsPerBatch {
-			s.rows = resize(s.rows, min(rowsPerBatch, source.RowCount-start))
+		for start := 0; start < source.RowCount; start += exactRowsPerBatch {
+			s.rows = resize(s.rows, min(exactRowsPerBatch, source.RowCount-start))
 			for index := range s.rows {
 				s.rows[index] = uint32(start + index)
 			}
-			s.scanRows(sourceIndex)
+			s.queueRows(sourceIndex)
+		}
+	}
+	s.scoreQueuedRows()
+}
+
+// queuedRow is a matching row. It has a plan if its compact row is to be read instead of float32,
+// so that a selective filter does not page float32 in.
+type queuedRow struct {
+	plan        *plan
+	source, row uint32
+}
+
+// queueRows queues s.rows of one source. One queue serves all sources, so that the prefetch runs across them.
+func (s *Searcher) queueRows(sourceIndex uint32) {
+	source, rows := &s.sources[sourceIndex], s.rows
+	// The pages of a search iterator must partition the rows, so they rely on no probabilistic bound.
+	isExactRange := s.query.Exact && s.query.MinDistance != nil
+	p := s.findPlan(source)
+	if p != nil && source.isRefinable() && len(rows) > 0 && !isExactRange {
+		s.preparePlan(p)
+	} else {
+		p = nil
+	}
+	for _, row := range rows {
+		if int(row) >= source.RowCount {
+			continue
+		}
+		if s.queue = append(s.queue, queuedRow{p, sourceIndex, row}); len(s.queue) == exactRowsPerBatch {
+			s.scoreQueuedRows()
 		}
 	}
 }
 
-// scanRows scores s.rows of one source.
-func (s *Searcher) scanRows(sourceIndex uint32) {
-	source, rows := &s.sources[sourceIndex], s.rows[:0]
-	for _, row := range s.rows {
-		if int(row) < source.RowCount {
-			rows = append(rows, row)
+func (s *Searcher) scoreQueuedRows() {
+	const prefetchRows = 2 * rerankPrefetchRows
+	for index := -2 * prefetchRows; index < len(s.queue); index++ {
+		if next := index + 2*prefetchRows; next < len(s.queue) && s.queue[next].plan != nil {
+			simd.PrefetchValue(&s.sources[s.queue[next].source].Index.groups[s.queue[next].row/32])
+		}
+		if next := index + prefetchRows; next >= 0 && next < len(s.queue) {
+			if queued, source := s.queue[next], &s.sources[s.queue[next].source]; queued.plan == nil {
+				prefetchVector(source.Vectors.Row(int(queued.row)))
+			} else {
+				source.Index.refiner.Prefetch(queued.row)
+				queued.plan.prefetchListDistance(source.Index.findList(queued.row))
+			}
+		}
+		if index < 0 {
+			continue
+		}
+		queued := s.queue[index]
+		if entry := (hitEntry{Hit{Source: queued.source, Row: queued.row}, noCodeBound}); queued.plan == nil {
+			s.scoreRow(entry)
+		} else {
+			x := s.sources[queued.source].Index
+			s.rerankRow(queued.plan, &pendingRow{entry, queued.row, x.findList(queued.row), x.refiner})
 		}
 	}
-	if p := s.findPlan(source); p != nil && source.isRefinable() && len(rows) > 0 {
-		s.refineRows(p, sourceIndex, s.sortRows(rows, source.RowCount))
-		return
-	}
-	for index := -rerankPrefetchRows; index < len(rows); index++ {
-		if next := index + rerankPrefetchRows; next < len(rows) {
-			prefetchVector(source.Vectors.Row(int(rows[next])))
-		}
-		if index >= 0 {
-			s.scoreRow(hitEntry{Hit{Source: sourceIndex, Row: rows[index]}, noCodeBound})
-		}
-	}
+	clear(s.queue)
+	s.queue = s.queue[:0]
 }
 
 // sortRows sorts distinct rows below rowCount in place, which groups them by list.
@@ -65,24 +104,4 @@ func (s *Searcher) sortRows(rows []uint32, rowCount int) []uint32 {
 		}
 	}
 	return rows
-}
-
-// refineRows scans through the compact rows, so that a selective filter does not page float32 in.
-func (s *Searcher) refineRows(p *plan, sourceIndex uint32, rows []uint32) {
-	s.preparePlan(p)
-	const prefetchRows = 2 * rerankPrefetchRows
-	x := s.sources[sourceIndex].Index
-	pending := pendingRow{hitEntry: hitEntry{Hit{Source: sourceIndex}, noCodeBound}, refiner: x.refiner}
-	for index := -prefetchRows; index < len(rows); index++ {
-		if next := index + prefetchRows; next < len(rows) {
-			x.refiner.Prefetch(rows[next])
-			p.prefetchListDistance(x.findList(rows[next]))
-		}
-		if index < 0 {
-			continue
-		}
-		row := rows[index]
-		pending.Row, pending.position, pending.list = row, row, x.findList(row)
-		s.rerankRow(p, &pending)
-	}
 }

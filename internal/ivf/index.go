@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/simd"
 )
 
@@ -171,6 +172,20 @@ func (x *Index) AppendLists(lists []uint32) []uint32 {
 func (x *Index) findList(position uint32) uint32 {
 	group := x.groups[position/32]
 	return x.filledLists[group.previousCount+uint32(bits.OnesCount32(group.starts<<(31-position%32)))-1]
+}
+
+// prefetchLists starts loading what finds the lists of positions and their blocks.
+func (x *Index) prefetchLists(positions []uint32) {
+	const groupsPerLine, listsPerLine = 8, 16
+	if len(positions) < len(x.groups)/groupsPerLine {
+		for _, position := range positions {
+			simd.PrefetchValue(&x.groups[position/32])
+		}
+	}
+	if len(positions) > len(x.filledLists)/(4*listsPerLine) {
+		simd.Prefetch(column.Cast[byte](x.filledLists))
+		simd.Prefetch(column.Cast[byte](x.layout.Offsets))
+	}
 }
 
 // convertToLists replaces each position with its list.

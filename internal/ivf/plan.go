@@ -32,7 +32,7 @@ const (
 	sliceCost                            = 30
 	filterCallCost                       = 15
 	// listedRowCost finds the list of a row, and sketchRowCost tests its sketch.
-	listedRowCost, sketchRowCost = 2.5, 0.1
+	listedRowCost, sketchRowCost = 5, 0.1
 	blockCost                    = 12
 )
 
@@ -66,6 +66,7 @@ type plan struct {
 // sourceState is what the handling of a candidate reads about its source.
 type sourceState struct {
 	sketch Sketch
+	filter IndexedFilter
 	// isObserved is set if the source's rejected rows count towards the observed depth.
 	isObserved bool
 }
@@ -152,7 +153,8 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 		probed.firstList, probed.listCount = probed.layout.FirstList, uint32(len(probed.layout.Offsets)-1)
 	}
 	probed.candidateCount, s.states[sourceIndex] = probed.rowCount, sourceState{isObserved: true}
-	if filter, isIndexed := source.Filter.(IndexedFilter); isIndexed && filter.EstimateCandidateCount() >= 0 {
+	filter, isIndexed := source.Filter.(IndexedFilter)
+	if s.states[sourceIndex].filter = filter; isIndexed && filter.EstimateCandidateCount() >= 0 {
 		probed.sketch = filter.GetSketch()
 		s.states[sourceIndex].sketch = probed.sketch
 		if probed.layout == nil || len(probed.layout.Rows) == 0 {
@@ -171,6 +173,12 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 func (s *Searcher) planSearch() (isProbing bool) {
 	s.plans, s.exactSources = s.plans[:0], s.exactSources[:0]
 	s.states = resize(s.states, len(s.sources))
+	for index := range s.sources {
+		if source := &s.sources[index]; source.Index != nil && source.RowCount > 0 {
+			simd.PrefetchValue(source.Index)
+			simd.PrefetchValue(&source.Vectors.Pages[0])
+		}
+	}
 	var rowCount, matchCount float32
 	for index := range s.sources {
 		source := &s.sources[index]

@@ -24,6 +24,7 @@ const (
 	candidatesPerBatch = 192
 	// rerankPrefetchRows is how many rows are loading while one is scored.
 	rerankPrefetchRows = 8
+	filterPrefetchRows = 24
 	sortBuckets        = 32
 )
 
@@ -269,6 +270,15 @@ type pendingRow struct {
 	refiner        Refiner
 }
 
+func (s *Searcher) prefetchFilter(entry candidate) {
+	slice := &s.slices[entry.slice]
+	if len(slice.rows) > 0 {
+		simd.PrefetchValue(&slice.rows[entry.offset])
+	} else if filter := s.states[slice.source].filter; filter != nil {
+		filter.PrefetchRow(slice.firstPosition + entry.offset)
+	}
+}
+
 // rerankCandidates scores the candidates that can be results. Unless isFinal is set, it scores only
 // those that will probably lower the threshold, and keeps the others until it is lower.
 func (s *Searcher) rerankCandidates(p *plan, isFinal bool) {
@@ -276,7 +286,13 @@ func (s *Searcher) rerankCandidates(p *plan, isFinal bool) {
 	var head, tail uint
 	sorted := s.sortCandidates()
 	s.candidates = s.candidates[:0]
-	for _, entry := range sorted {
+	nextPrefetched := 0
+	for index, entry := range sorted {
+		for ; nextPrefetched < min(index+filterPrefetchRows, len(sorted)); nextPrefetched++ {
+			if next := sorted[nextPrefetched]; next.bound <= s.threshold && (isFinal || next.bound+next.margin <= s.threshold) {
+				s.prefetchFilter(next)
+			}
+		}
 		if entry.bound > s.threshold {
 			continue
 		}
@@ -294,7 +310,7 @@ func (s *Searcher) rerankCandidates(p *plan, isFinal bool) {
 		if int(hit.Row) >= source.RowCount || s.isLosingDuplicate(hit) {
 			continue
 		}
-		if source.Filter != nil && (!state.sketch.mayMatch(hit.Row) || !source.Filter.Matches(hit.Row)) {
+		if source.Filter != nil && !source.Filter.Matches(hit.Row) {
 			if state.isObserved {
 				s.rejectedBounds = append(s.rejectedBounds, entry.bound)
 			}

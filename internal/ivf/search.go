@@ -34,6 +34,7 @@ type Searcher struct {
 	// acceptedBounds and rejectedBounds hold the bounds of the candidates that the filters tested.
 	acceptedBounds, rejectedBounds []float32
 	rows                           []uint32
+	queue                          []queuedRow
 	rowBitmap                      []uint64
 	bounds                         [simd.ScanRows]float32
 	results                        []Hit

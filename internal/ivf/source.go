@@ -35,6 +35,8 @@ type IndexedFilter interface {
 	EstimateCandidateCount() int
 	// AppendCandidates appends every candidate once, in any order. They are below Source.RowCount.
 	AppendCandidates(rows []uint32) []uint32
+	// PrefetchRow starts loading what Matches reads. row is below Source.RowCount.
+	PrefetchRow(row uint32)
 	// GetSketch may return the zero Sketch.
 	GetSketch() Sketch
 }

@@ -82,8 +82,17 @@ func (s *Searcher) listCandidates(p *plan) {
 		probed.listedStart = len(s.listedRows)
 		s.listedRows = probed.filter.AppendCandidates(s.listedRows)
 		probed.listedEnd = len(s.listedRows)
-		s.listedLists = append(s.listedLists, s.listedRows[probed.listedStart:]...)
-		if lists := s.listedLists[probed.listedStart:]; probed.buffer != nil {
+		if probed.layout != nil {
+			s.sources[probed.source].Index.prefetchLists(s.listedRows[probed.listedStart:])
+		}
+	}
+	s.listedLists = append(s.listedLists, s.listedRows[len(s.listedLists):]...)
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if probed.method != scanListed {
+			continue
+		}
+		if lists := s.listedLists[probed.listedStart:probed.listedEnd]; probed.buffer != nil {
 			probed.buffer.convertToLists(lists)
 		} else {
 			s.sources[probed.source].Index.convertToLists(lists)
@@ -108,25 +117,11 @@ func (s *Searcher) isCorrelated(p *plan) bool {
 	level := p.findLevel(p.limitCount(max(correlationTestRows*listCount/(listedCount+sketchedCount), 4)))
 	var expected float32
 	var observed int
+	s.collected = s.collected[:0]
 	for index := range p.sources {
 		probed := &p.sources[index]
 		if probed.method == scanSlices || probed.layout == nil {
 			continue
-		}
-		var nearRows uint32
-		offsets := probed.layout.Offsets
-		for word := probed.firstList / 64; word < (probed.firstList+probed.listCount+63)/64; word++ {
-			for mask := p.masks[word]; mask != 0; mask &= mask - 1 {
-				list := 64*word + uint32(bits.TrailingZeros64(mask)) - probed.firstList
-				if list >= probed.listCount {
-					continue
-				}
-				start, end := offsets[list], offsets[list+1]
-				nearRows += end - start
-				for ; probed.method == scanSketch && start < end; start += 64 {
-					observed += bits.OnesCount64(probed.sketch.maskRows(start) << (64 - min(end-start, 64)))
-				}
-			}
 		}
 		share := probed.sketch.getShare()
 		if probed.method == scanListed {
@@ -137,9 +132,35 @@ func (s *Searcher) isCorrelated(p *plan) bool {
 				}
 			}
 		}
-		expected += share * float32(nearRows)
+		expected += share * float32(s.collectNearRows(p, probed))
+	}
+	for index := range s.collected {
+		slice := &s.collected[index]
+		for first := uint32(0); first < slice.rowCount; first += 64 {
+			observed += bits.OnesCount64(s.states[slice.source].sketch.maskRows(slice.firstPosition+first) << (64 - min(slice.rowCount-first, 64)))
+		}
 	}
 	return float32(observed) < minNearShare*expected
+}
+
+// collectNearRows counts the rows of a source in the lists of p.masks. For scanSketch, it also
+// appends their positions to collected.
+func (s *Searcher) collectNearRows(p *plan, probed *probedSource) (rowCount uint32) {
+	offsets := probed.layout.Offsets
+	for word := probed.firstList / 64; word < (probed.firstList+probed.listCount+63)/64; word++ {
+		for mask := p.masks[word]; mask != 0; mask &= mask - 1 {
+			list := 64*word + uint32(bits.TrailingZeros64(mask)) - probed.firstList
+			if list >= probed.listCount {
+				continue
+			}
+			start, count := offsets[list], offsets[list+1]-offsets[list]
+			if rowCount += count; probed.method == scanSketch {
+				probed.sketch.prefetchRows(start, count)
+				s.collected = append(s.collected, listSlice{source: probed.source, firstPosition: start, rowCount: count})
+			}
+		}
+	}
+	return rowCount
 }
 
 // scanListedRows scans the listed candidates whose lists have a level in [p.nextLevel, level].
@@ -170,18 +191,22 @@ func (s *Searcher) scanListedRows(p *plan, level int) {
 		}
 	}
 	s.scanSlices(p)
+	s.scoreQueuedRows()
 }
 
 // scanBufferedRows scores the selected unflushed rows exactly, because a row does not locate its code.
 func (s *Searcher) scanBufferedRows(sourceIndex uint32, rows, selected []uint32) {
 	source := &s.sources[sourceIndex]
+	for _, offset := range selected {
+		s.states[sourceIndex].filter.PrefetchRow(rows[offset])
+	}
 	s.rows = selected[:0]
 	for _, offset := range selected {
-		if row := rows[offset]; int(row) < source.RowCount && source.Filter.Matches(row) {
+		if row := rows[offset]; source.Filter.Matches(row) {
 			s.rows = append(s.rows, row)
 		}
 	}
-	s.scanRows(sourceIndex)
+	s.queueRows(sourceIndex)
 }
 
 // collectBlocks appends a slice for the block of each selected row. It overwrites selected.
@@ -199,6 +224,9 @@ func (s *Searcher) collectBlocks(p *plan, probed *probedSource, rows, lists, sel
 		for index := range selected {
 			selected[index] = uint32(index)
 		}
+	}
+	for _, offset := range selected {
+		simd.PrefetchValue(&p.codebook.rankOffsets[lists[offset]])
 	}
 	previousStart := ^uint32(0)
 	for _, offset := range selected {

@@ -14,22 +14,28 @@ type deleteSet struct {
 	// written before the row's bit and read only after it.
 	ordinals []uint32
 	count    uint32
+	// newestCount is the count of the original. It is stored before the bit of a delete.
+	newestCount *atomic.Uint32
 }
 
 func newDeleteSet(capacity int) *deleteSet {
-	return &deleteSet{bitmap: make([]atomic.Uint64, (capacity+63)/64), ordinals: make([]uint32, capacity)}
+	return &deleteSet{bitmap: make([]atomic.Uint64, (capacity+63)/64), ordinals: make([]uint32, capacity), newestCount: new(atomic.Uint32)}
 }
 
 // isMarked reports whether row is deleted in the newest state. It does not read count.
 func (d *deleteSet) isMarked(row uint32) bool { return d.bitmap[row/64].Load()>>(row%64)&1 != 0 }
 
 // isDeleted reports whether row was deleted when this copy was made.
-func (d *deleteSet) isDeleted(row uint32) bool { return d.isMarked(row) && d.ordinals[row] <= d.count }
+func (d *deleteSet) isDeleted(row uint32) bool {
+	// Most copies are current, which saves the cache miss of the ordinal.
+	return d.isMarked(row) && (d.newestCount.Load() == d.count || d.ordinals[row] <= d.count)
+}
 
 func (d *deleteSet) markDeleted(row uint32) {
 	if !d.isMarked(row) {
 		d.count++
 		d.ordinals[row] = d.count
+		d.newestCount.Store(d.count)
 		d.bitmap[row/64].Or(1 << (row % 64))
 	}
 }
@@ -42,5 +48,6 @@ func (d *deleteSet) clone(capacity int) *deleteSet {
 		result.bitmap[index].Store(word)
 		result.count += uint32(bits.OnesCount64(word))
 	}
+	result.newestCount.Store(result.count)
 	return result
 }

@@ -13,10 +13,13 @@ import (
 	"github.com/segue-db/segue/internal/ivf"
 	"github.com/segue-db/segue/internal/schema"
 	"github.com/segue-db/segue/internal/shard/keyindex"
+	"github.com/segue-db/segue/internal/simd"
 )
 
 // MaxResponseBytes bounds the values in one response.
 const MaxResponseBytes = 100 << 20
+
+const maxPrefetchedHits = 128
 
 // errInvalidRequest marks a request that no replica can answer.
 var errInvalidRequest = errors.New("invalid read request")
@@ -115,6 +118,7 @@ func (e *executor) execute(ctx context.Context) (err error) {
 		for _, target := range e.targets {
 			e.requestIndex(target)
 		}
+		e.planSelections()
 	}
 
 	switch {
@@ -169,9 +173,24 @@ func (e *executor) bindSources(hasKeys bool) {
 			e.sources = slices.Grow(e.sources, 1)[:len(e.sources)+1]
 			bound := &e.sources[len(e.sources)-1]
 			bound.part, bound.hasKeys, bound.hasRows, bound.estimate = &view.parts[index], hasKeys, hasKeys, -1
-			bound.selection.Bind(e.program, &bound.table)
+			simd.PrefetchValue(bound.rowSet)
+			simd.PrefetchValue(bound.deletes.newestCount)
 		}
 		e.sourceEnds = append(e.sourceEnds, len(e.sources))
+	}
+	for index := range e.sources {
+		bound := &e.sources[index]
+		bound.selection.Bind(e.program, &bound.table)
+	}
+}
+
+// planSelections searches the scalar indexes of all sources in turns, which overlaps their cache misses.
+func (e *executor) planSelections() {
+	for isPending := e.program != nil; isPending; {
+		isPending = false
+		for index := range e.sources {
+			isPending = e.sources[index].selection.AdvancePlan() || isPending
+		}
 	}
 }
 
@@ -238,6 +257,10 @@ func (e *executor) copyOutputs() error {
 		layout := &e.views[0].getUnflushedPart().table.Columns[index]
 		values := column.Column{FieldID: layout.FieldID, Width: layout.Width}
 		size := len(e.hits) * values.Width
+		for _, hit := range e.hits[:min(len(e.hits), maxPrefetchedHits)] {
+			value := e.sources[hit.Source].getValue(index, int(hit.Row))
+			simd.Prefetch(value[:min(len(value), 1)])
+		}
 		if values.Width == 0 {
 			for _, hit := range e.hits {
 				size += len(e.sources[hit.Source].getValue(index, int(hit.Row)))

@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/filter"
 	"github.com/segue-db/segue/internal/ivf"
 	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/simd"
 )
 
 // Limits of one search. They leave room above the limits of the client protocol.
@@ -65,6 +66,9 @@ func (e *executor) executeSearch(ctx context.Context, hasKeys bool) error {
 	}
 	e.hits = e.hits[:0]
 	columnIndex := filter.GetColumnIndex(e.schema, search.GetFieldId())
+	for index := range e.sources {
+		simd.PrefetchValue(&e.sources[index].vectors[columnIndex])
+	}
 	for index := range e.sources {
 		rows := &e.sources[index]
 		slices.Sort(rows.rows)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/segue-db/segue/internal/filter"
 	"github.com/segue-db/segue/internal/ivf"
+	"github.com/segue-db/segue/internal/simd"
 )
 
 // source is the live rows of one part that match one request.
@@ -43,6 +44,12 @@ func (s *source) Matches(row uint32) bool {
 		return found
 	}
 	return int(row) < s.rowCount && !s.deletes.isDeleted(row) && s.selection.Matches(row)
+}
+
+// PrefetchRow implements ivf.IndexedFilter.
+func (s *source) PrefetchRow(row uint32) {
+	simd.PrefetchValue(&s.deletes.bitmap[row/64])
+	s.selection.PrefetchRow(row)
 }
 
 // EstimateCount assumes that deletes are independent of the filter.
@@ -101,6 +108,9 @@ func (s *source) findRows() []uint32 {
 // appendLiveRows evaluates the filter into buffer, which is empty.
 func (s *source) appendLiveRows(buffer []uint32) []uint32 {
 	rows, liveCount := s.selection.AppendRows(buffer), 0
+	if s.deletes.count == 0 {
+		return rows
+	}
 	for _, row := range rows {
 		if rows[liveCount] = row; !s.deletes.isDeleted(row) {
 			liveCount++
