@@ -17,7 +17,7 @@ const (
 	exitWindowCount = 10
 	// targetDelay is the median queue delay while shedding.
 	targetDelay = 5 * time.Millisecond
-	// minReadLimit keeps the nodes busy when the delay has another cause, such as distance.
+	// minReadLimit keeps the nodes busy when the delay has another cause, such as a busy host.
 	minReadLimit = 32
 	// strongLimitFactor times the limit applies to strong reads, so that other reads cannot starve them.
 	strongLimitFactor = 2
@@ -34,12 +34,16 @@ type overloadController struct {
 	window      overloadCounts
 	// streakCount is the number of consecutive windows that call for a start or an end of shedding.
 	streakCount int
+	// baseDelay is the part of every delay that is not queueing, such as the round trip. It follows the
+	// lowest delay of each window: down at once, and up slowly and only without congestion.
+	baseDelay time.Duration
 }
 
 type overloadCounts struct {
 	// slowCount and standingCount are the completed reads above targetDelay and above standingDelay.
 	completedCount, slowCount, standingCount int
 	refusedCount                             int
+	minDelay                                 time.Duration
 }
 
 func (o *overloadController) isShedding() bool { return o.readLimit.Load() > 0 }
@@ -65,7 +69,11 @@ func (o *overloadController) recordDelay(now, delay time.Duration) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.advanceWindow(now)
-	o.window.completedCount++
+	if o.window.completedCount++; o.window.completedCount == 1 || delay < o.window.minDelay {
+		o.window.minDelay = delay
+	}
+	o.baseDelay = max(min(o.baseDelay, delay), 0)
+	delay -= o.baseDelay
 	if delay > targetDelay {
 		o.window.slowCount++
 	}
@@ -87,6 +95,9 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 	}
 	if o.streakCount++; !extendsStreak {
 		o.streakCount = 0
+	}
+	if limit == 0 && o.streakCount == 0 && counts.completedCount > 0 {
+		o.baseDelay += (counts.minDelay - o.baseDelay) / 64
 	}
 	switch {
 	case elapsed > exitWindowCount*overloadWindow || limit > 0 && o.streakCount >= exitWindowCount:

@@ -11,6 +11,7 @@ import (
 type queueSimulation struct {
 	controller overloadController
 	now        time.Duration
+	roundTrip  time.Duration
 	// queue holds the arrival times.
 	queue []time.Duration
 }
@@ -36,6 +37,9 @@ func (s *queueSimulation) runFor(duration time.Duration, arrivalCount, serviceCo
 		}
 		for range min(serviceCount, len(s.queue)) {
 			delay := s.now - s.queue[0]
+			if delay < s.roundTrip {
+				break
+			}
 			s.controller.recordDelay(s.now, delay)
 			s.queue, result.completedCount, result.maxDelay = s.queue[1:], result.completedCount+1, max(result.maxDelay, delay)
 		}
@@ -63,4 +67,12 @@ func TestStallOrBurstAtNormalLoadRefusesNoRead(t *testing.T) {
 		assert.Zero(t, simulation.runFor(time.Second, 10, 20).refusedCount)
 		assert.Zero(t, simulation.runFor(time.Second, 22, 20).refusedCount)
 	}
+}
+
+func TestSheddingEndsAlthoughTheRoundTripExceedsTheTargetDelay(t *testing.T) {
+	simulation := queueSimulation{roundTrip: 4 * targetDelay}
+	simulation.runFor(time.Minute, 10, 20)
+	assert.Positive(t, simulation.runFor(5*time.Second, 60, 20).refusedCount)
+	simulation.runFor(3*time.Second, 10, 20)
+	assert.False(t, simulation.controller.isShedding())
 }
