@@ -74,7 +74,6 @@ func mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
 // verifyMapping unmaps data if its checksum is wrong. Reading it also fills the page tables, so that
 // the first searches take no page faults.
 func verifyMapping(data []byte, reference *seguepb.FileReference) ([]byte, error) {
-	requestHugePages(data)
 	if checksum := format.Checksum(data); checksum != reference.GetChecksum() {
 		unmapPages(data)
 		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "checksum is %08x, expected %08x", checksum, reference.GetChecksum())

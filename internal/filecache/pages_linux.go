@@ -5,20 +5,20 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
 
-const hugePageBytes = 2 << 20
+	"github.com/segue-db/segue/internal/paging"
+)
 
 // mapPages maps size bytes of file, or anonymous writable memory if file is nil. The address is a
 // multiple of the huge page size, which the kernel does not ensure on every file system.
 func mapPages(file *os.File, size int) ([]byte, error) {
 	length := (size + os.Getpagesize() - 1) &^ (os.Getpagesize() - 1)
-	reserved, err := unix.MmapPtr(-1, 0, nil, uintptr(length+hugePageBytes), unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	reserved, err := unix.MmapPtr(-1, 0, nil, uintptr(length+paging.HugePageBytes), unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		return nil, err
 	}
-	region := unsafe.Slice((*byte)(reserved), length+hugePageBytes)
-	start := int(-uintptr(reserved) % hugePageBytes)
+	region := unsafe.Slice((*byte)(reserved), length+paging.HugePageBytes)
+	start := int(-uintptr(reserved) % paging.HugePageBytes)
 	descriptor, protection, flags := getMappingArguments(file)
 	if _, err := unix.MmapPtr(descriptor, 0, unsafe.Pointer(&region[start]), uintptr(length), protection, flags|unix.MAP_FIXED); err != nil {
 		unmapPages(region)
@@ -32,14 +32,5 @@ func mapPages(file *os.File, size int) ([]byte, error) {
 func unmapPages(data []byte) {
 	if len(data) > 0 {
 		_ = unix.MunmapPtr(unsafe.Pointer(&data[0]), uintptr(len(data)))
-	}
-}
-
-// requestHugePages asks the kernel to map data with huge pages, because a search reads scattered
-// rows; see journal/search-memory.md. A failure costs only speed.
-func requestHugePages(data []byte) {
-	// One call per page holds the address space lock briefly.
-	for ; len(data) >= hugePageBytes; data = data[hugePageBytes:] {
-		_ = unix.Madvise(data[:hugePageBytes], unix.MADV_COLLAPSE)
 	}
 }

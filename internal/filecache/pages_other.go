@@ -15,5 +15,3 @@ func mapPages(file *os.File, size int) ([]byte, error) {
 }
 
 func unmapPages(data []byte) { _ = unix.Munmap(data) }
-
-func requestHugePages([]byte) {}

@@ -15,6 +15,8 @@ type rankRange struct {
 	first, end int
 	// isWide is set if the range extends to fences.
 	isWide bool
+	// The ranks [innerFirst, innerEnd) are certain to be in the interval.
+	innerFirst, innerEnd int
 }
 
 // intervalSearch finds the rankRange of one interval in steps.
@@ -38,7 +40,7 @@ func (i *intervalSearch) advanceSearch() rankRange {
 	if !isWide && i.lower.step != searchDone {
 		return rankRange{}
 	}
-	return rankRange{i.index, i.lower.first, max(i.lower.first, i.upper.end), isWide}
+	return rankRange{i.index, i.lower.first, max(i.lower.first, i.upper.end), isWide, i.lower.end, i.upper.first}
 }
 
 func getInterval(leaf predicate) *interval {
@@ -78,14 +80,41 @@ func (s *Selection) AdvancePlan() bool {
 	if hull := s.search.advanceSearch(); hull.index != nil {
 		if s.search.index = nil; s.hull.index == nil || hull.end-hull.first < s.hull.end-s.hull.first {
 			s.hull = hull
+			s.prepareSketch()
 		}
 	}
 	return true
 }
 
-// PrefetchRow starts loading the value of row in the field of the most selective interval.
+// sketchTest decides most rows of a broad interval from one byte each.
+type sketchTest struct {
+	values []byte
+	// A row outside [low, high] does not match, and one inside [innerLow, innerEnd) does.
+	low, high, innerLow, innerEnd int
+}
+
+// minSketchValues is the width of an interval below which its sketch decides too few of the matches.
+const minSketchValues = 5
+
+func (s *Selection) prepareSketch() {
+	hull := &s.hull
+	if s.sketch = (sketchTest{}); hull.first == hull.end {
+		return
+	}
+	s.sketch.low, s.sketch.high = hull.index.getSketchValue(hull.first), hull.index.getSketchValue(hull.end-1)
+	if s.sketch.high-s.sketch.low+1 < minSketchValues {
+		return
+	}
+	if s.sketch.values = hull.index.sketch; getInterval(s.root) != nil {
+		s.sketch.innerLow, s.sketch.innerEnd = hull.index.getSketchValue(hull.innerFirst)+1, hull.index.getSketchValue(hull.innerEnd)
+	}
+}
+
+// PrefetchRow starts loading what Matches reads first.
 func (s *Selection) PrefetchRow(row uint32) {
-	if index := s.hull.index; index != nil && int(row) < index.rowCount {
+	if int(row) < len(s.sketch.values) {
+		simd.PrefetchValue(&s.sketch.values[row])
+	} else if index := s.hull.index; index != nil && int(row) < index.rowCount {
 		if index.values.Width > 0 {
 			simd.PrefetchValue(&index.values.Data[int(row)*index.values.Width])
 		} else {
@@ -152,5 +181,5 @@ func (s *Selection) GetSketch() (values []byte, low, high byte) {
 	if s.isInterval(); s.hull.first == s.hull.end {
 		return nil, 0, 0
 	}
-	return s.hull.index.sketch, s.hull.index.getSketchValue(s.hull.first), s.hull.index.getSketchValue(s.hull.end - 1)
+	return s.hull.index.sketch, byte(s.sketch.low), byte(s.sketch.high)
 }

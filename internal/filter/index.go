@@ -146,6 +146,17 @@ func (t *Table) CountIndexedRows(target IndexTarget) int {
 	return 0
 }
 
+// VisitIndexMemory visits the memory that a search of the scalar indexes reads at random.
+func (t *Table) VisitIndexMemory(visit func([]byte)) {
+	if list := t.Indexes.list.Load(); list != nil {
+		for _, entry := range *list {
+			for _, data := range [][]byte{entry.index.values.Data, entry.index.sketch, column.Cast[byte](entry.index.rows), column.Cast[byte](entry.index.fenceKeys)} {
+				visit(data)
+			}
+		}
+	}
+}
+
 // BuildIndex indexes all rows of the table. It may run concurrently with any other method.
 func (t *Table) BuildIndex(target IndexTarget) {
 	index := &scalarIndex{source: target.source, values: t.Columns[target.source.columnIndex]}
@@ -175,7 +186,7 @@ func (x *scalarIndex) indexValues() {
 	x.indexFences()
 	x.sketch = make([]byte, len(x.rows))
 	for rank, row := range x.rows {
-		x.sketch[row] = x.getSketchValue(rank)
+		x.sketch[row] = byte(x.getSketchValue(rank))
 	}
 }
 

@@ -45,7 +45,7 @@ func (x *scalarIndex) indexFences() {
 	}
 }
 
-func (x *scalarIndex) getSketchValue(rank int) byte { return byte(rank * 256 / len(x.rows)) }
+func (x *scalarIndex) getSketchValue(rank int) int { return rank * 256 / len(x.rows) }
 
 // rankSearch finds the first rank that satisfies a monotonic condition. Each step prefetches what
 // the next one reads, so a caller can overlap the cache misses of several searches.

@@ -31,6 +31,7 @@ type Selection struct {
 	hull          rankRange
 	isHullPlanned bool
 	search        intervalSearch
+	sketch        sketchTest
 	nextConjunct  int
 }
 
@@ -51,6 +52,13 @@ func (s *Selection) Reset() {
 
 // Matches reports whether the filter is true for row, which must be in the table.
 func (s *Selection) Matches(row uint32) bool {
+	if sketch := &s.sketch; int(row) < len(sketch.values) {
+		if value := int(sketch.values[row]); value < sketch.low || value > sketch.high {
+			return false
+		} else if value >= sketch.innerLow && value < sketch.innerEnd {
+			return true
+		}
+	}
 	return s.root == nil || s.root.matchesRow(s.table.Columns, int(row))
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/simd"
@@ -148,6 +149,15 @@ func NewIndex(codebook *Codebook, layout Layout, refiner Refiner) (*Index, error
 
 // Codebook returns the codebook that the index was built with.
 func (x *Index) Codebook() *Codebook { return x.codebook }
+
+// HasRefiner reports whether a search reads float32 vectors only for its results.
+func (x *Index) HasRefiner() bool { return x.refiner != nil }
+
+// VisitMemory visits the heap memory that a filtered search reads at random.
+func (x *Index) VisitMemory(visit func([]byte)) {
+	visit(unsafe.Slice((*byte)(unsafe.Pointer(&x.groups[0])), len(x.groups)*int(unsafe.Sizeof(x.groups[0]))))
+	visit(column.Cast[byte](x.filledLists))
+}
 
 // RowCount returns the number of indexed rows.
 func (x *Index) RowCount() int { return x.layout.RowCount() }

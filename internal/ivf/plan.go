@@ -26,14 +26,14 @@ const (
 
 // Costs in nanoseconds, measured on memory that is not in the cache. Only their ratios matter.
 const (
-	exactRowCost, exactDimensionCost     = 12, 0.2
-	refinedRowCost, refinedDimensionCost = 20, 0.08
+	exactRowCost, exactDimensionCost     = 50, 0.3
+	refinedRowCost, refinedDimensionCost = 50, 0.1
 	codeRowCost, codeDimensionCost       = 0.2, 0.007
-	sliceCost                            = 30
+	sliceCost                            = 50
 	filterCallCost                       = 15
 	// listedRowCost finds the list of a row, and sketchRowCost tests its sketch.
-	listedRowCost, sketchRowCost = 5, 0.1
-	blockCost                    = 12
+	listedRowCost, sketchRowCost = 4, 0.1
+	blockCost                    = 25
 )
 
 // plan is the part of a search that uses one codebook.
@@ -52,8 +52,8 @@ type plan struct {
 	targetCount, probedCount int
 	probedLists              []uint64
 	// The next round starts at probes[nextProbe], and for scanListed at nextLevel.
-	nextProbe, nextLevel int
-	tableVariance        float32
+	nextProbe, nextLevel      int
+	tableVariance, deviations float32
 	// candidateShare is the share of the rows that a sparse search sees, and otherwise 1.
 	candidateShare float32
 	// testsSketches is set if the scan of whole slices applies the filters' sketches.
@@ -225,6 +225,7 @@ func (s *Searcher) planSearch() (isProbing bool) {
 			p.setListDistance(probe.list, probe.distance)
 		}
 		p.table.Build(p.query)
+		p.deviations = getCodeDeviations(s.query.K, s.query.HashFraction)
 		p.tableVariance, p.probedLists = p.table.GetErrorVariance(), resetBitmap(p.probedLists, p.codebook.ListCount())
 		isProbing = isProbing || len(p.sources) > 0
 	}

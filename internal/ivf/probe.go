@@ -10,6 +10,8 @@ import (
 const (
 	// A row is a candidate if its estimate, less this many standard deviations, passes the threshold.
 	codeDeviations = 2
+	// minCodeDeviations limits getCodeDeviations.
+	minCodeDeviations = 1.4
 	// codeErrorVariance is the variance of RaBitQ's error in <signs, query - centroid> for a unit
 	// query - centroid: 1 - 2/pi.
 	codeErrorVariance = 1 - 2/math.Pi
@@ -96,8 +98,15 @@ func (s *Searcher) finishSlices(p *plan) {
 	s.slices, s.scannedSlices = s.slices[:0], 0
 }
 
+// getCodeDeviations lowers codeDeviations for a share of a collection. The threshold of a share is
+// that of more than k global neighbors, so the results have a margin already.
+func getCodeDeviations(k int, hashFraction float32) float32 {
+	depthRatio := float64(getPruneCount(k, hashFraction)) / (float64(k) * float64(hashFraction))
+	return max(codeDeviations-0.4*float32(math.Log(depthRatio)), minCodeDeviations)
+}
+
 func (p *plan) getListError(distance float32) float32 {
-	return codeDeviations * computeSqrt(codeErrorVariance*distance+p.tableVariance)
+	return p.deviations * computeSqrt(codeErrorVariance*distance+p.tableVariance)
 }
 
 // prefetchLookups overlaps the cache misses of collectSlices, whose branches would serialize them.
@@ -310,7 +319,7 @@ func (s *Searcher) rerankCandidates(p *plan, isFinal bool) {
 		if int(hit.Row) >= source.RowCount || s.isLosingDuplicate(hit) {
 			continue
 		}
-		if source.Filter != nil && !source.Filter.Matches(hit.Row) {
+		if source.Filter != nil && (len(slice.rows) > 0 && !state.sketch.mayMatch(hit.Row) || !source.Filter.Matches(hit.Row)) {
 			if state.isObserved {
 				s.rejectedBounds = append(s.rejectedBounds, entry.bound)
 			}

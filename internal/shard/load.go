@@ -277,6 +277,7 @@ func (l *loader) loadSegment(metadata *seguepb.Segment, loaded liveSegment, getT
 		return result, nil
 	}
 	l.indexer.buildIndexes(&result.table)
+	l.advisePaging(result)
 	return result, result.indexKeys(l.config.Shard.GetRange())
 }
 

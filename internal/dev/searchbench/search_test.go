@@ -249,13 +249,18 @@ func newSynthetic(dimension int) dataset.Source {
 	return dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: dimension, Seed: 11})
 }
 
-// BenchmarkScenario has the collections and the search mix of two scenarios of segue-dev bench.
+// BenchmarkScenario has the collections and the search mix of two scenarios of segue-dev bench, and
+// the first with one sorted run per shard.
 func BenchmarkScenario(b *testing.B) {
 	cases := []searchCase{{name: "unfiltered", weight: 0.7}}
 	for _, share := range []float64{0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.2, 0.5, 0.8} {
 		cases = append(cases, searchCase{name: fmt.Sprintf("rank=%.3g%%", 100*share), makeFilter: filterRanks(share), weight: 0.03})
 	}
-	for _, config := range []collectionConfig{{name: "headline", rowCount: 10_000_000, shardCount: 6}, {name: "pangolin", rowCount: 5_000_000, shardCount: 15}} {
+	for _, config := range []collectionConfig{
+		{name: "headline", rowCount: 10_000_000, shardCount: 6},
+		{name: "pangolin", rowCount: 5_000_000, shardCount: 15},
+		{name: "compacted", rowCount: 10_000_000, shardCount: 6, isCompacted: true},
+	} {
 		b.Run(config.name, func(b *testing.B) {
 			config.source, config.metric, config.deletedPercent = newSynthetic(128), seguepb.Metric_METRIC_L2, 8
 			newCollection(b, config).runCases(cases)

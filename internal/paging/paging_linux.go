@@ -1,0 +1,34 @@
+package paging
+
+import (
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// adviseRange applies advice to each block of blockBytes that overlaps data, in steps that hold the
+// address space lock briefly. The blocks may extend past data, so the advice must preserve contents.
+func adviseRange(data []byte, blockBytes uintptr, advice int) {
+	if len(data) == 0 {
+		return
+	}
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(data)))
+	end := (start + uintptr(len(data)) + blockBytes - 1) &^ (blockBytes - 1)
+	for start &^= blockBytes - 1; start < end; start += HugePageBytes {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, min(end-start, HugePageBytes), uintptr(advice))
+	}
+}
+
+// RequestHugePages moves data, and its neighbors in the same huge pages, into huge pages. data is on
+// the heap or in a mapped file. It copies only what is not in a huge page yet.
+func RequestHugePages(data []byte) { adviseRange(data, HugePageBytes, unix.MADV_COLLAPSE) }
+
+// MarkRarelyRead makes a part of a mapped file the first to be evicted, and disables its readahead.
+func MarkRarelyRead(data []byte) {
+	adviseRange(data, uintptr(os.Getpagesize()), unix.MADV_RANDOM)
+	adviseRange(data, uintptr(os.Getpagesize()), unix.MADV_COLD)
+}
+
+// StartReading starts reading data from its mapped file, if it was evicted.
+func StartReading(data []byte) { adviseRange(data, uintptr(os.Getpagesize()), unix.MADV_WILLNEED) }

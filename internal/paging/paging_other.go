@@ -1,0 +1,12 @@
+//go:build !linux
+
+package paging
+
+// RequestHugePages does nothing on this system.
+func RequestHugePages([]byte) {}
+
+// MarkRarelyRead does nothing on this system.
+func MarkRarelyRead([]byte) {}
+
+// StartReading does nothing on this system.
+func StartReading([]byte) {}
