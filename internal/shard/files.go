@@ -16,9 +16,6 @@ import (
 	"github.com/segue-db/segue/internal/ivf"
 )
 
-// maxConcurrentOpens bounds the downloads and checksum passes of one load.
-const maxConcurrentOpens = 16
-
 // sharedFile is a mapped file with one reference for each fileSet that holds it.
 type sharedFile struct {
 	*filecache.File
@@ -34,11 +31,11 @@ type fileSet struct {
 
 // openFileSet returns the files of references with a reference count of 1. It opens only those
 // that previous, which may be nil, does not hold. The caller holds a reference to previous.
-func openFileSet(ctx context.Context, opener FileOpener, references []*seguepb.FileReference, previous *fileSet) (*fileSet, error) {
+func openFileSet(ctx context.Context, opener FileOpener, references []*seguepb.FileReference, previous *fileSet, concurrency int) (*fileSet, error) {
 	set := &fileSet{byKey: make(map[string]*sharedFile, len(references))}
 	set.references.Store(1)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentOpens)
+	group.SetLimit(concurrency)
 	for _, reference := range references {
 		key := reference.GetKey()
 		if set.byKey[key] != nil {

@@ -80,6 +80,15 @@ type loader struct {
 
 func (l *loader) getFlushSequence() uint64 { return l.next.manifest.GetContents().GetFlushSequence() }
 
+// getConcurrency leaves most processors to searches. While every processor is busy, the Go runtime
+// polls the network only each 10 ms, and all replicas of a shard load at the same time.
+func (l *loader) getConcurrency() int {
+	if l.previous == nil {
+		return max(runtime.GOMAXPROCS(0)/2, 1)
+	}
+	return max(runtime.GOMAXPROCS(0)/4, 1)
+}
+
 func (l *loader) load(ctx context.Context) error {
 	var previousFiles *fileSet
 	if l.start != nil {
@@ -96,7 +105,7 @@ func (l *loader) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if l.next.files, err = openFileSet(ctx, l.config.Files, references, previousFiles); err != nil {
+	if l.next.files, err = openFileSet(ctx, l.config.Files, references, previousFiles, 2*l.getConcurrency()); err != nil {
 		return err
 	}
 	if err := l.decodeCodebooks(codebooks); err != nil {
@@ -217,7 +226,7 @@ func (l *loader) loadSegments(ctx context.Context) error {
 
 	l.indexer.expireTargets()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(l.getConcurrency())
 	for index, metadata := range contents.GetSegments() {
 		group.Go(func() (err error) {
 			if err := ctx.Err(); err != nil {
