@@ -19,6 +19,8 @@ const (
 	// maxLogBacklog is the unflushed volume of one log, in multiples of FlushBytes, above which its
 	// larger shards are flushed early, while the owner still has their records in memory.
 	maxLogBacklog = 3
+	// flushRoundDuration is the time over which one deferrable flush of every shard is spread.
+	flushRoundDuration = 12 * time.Second
 )
 
 type flushState struct {
@@ -34,6 +36,8 @@ type flushState struct {
 type plannedFlush struct {
 	shard       *shardState
 	endSequence uint64
+	// isDeferrable is set if nothing waits for the flush and the shard is not far above its threshold.
+	isDeferrable bool
 }
 
 func (m *Manager) scheduleFlushesLocked(now time.Time) {
@@ -64,7 +68,9 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 			}
 			switch action, endSequence := compaction.PlanFlush(input); {
 			case action == compaction.FlushRecords:
-				flushes = append(flushes, plannedFlush{shard, endSequence})
+				isDeferrable := input.RequiredSequence <= input.FlushSequence && !collection.training.needsFlush &&
+					urgentBytes[log] == m.config.FlushBytes && shard.logState.GetUnflushedBytes() < m.config.FlushBytes*3/2
+				flushes = append(flushes, plannedFlush{shard, endSequence, isDeferrable})
 			case action == compaction.FlushAdvance && m.advanceCount < maxAdvanceCount:
 				m.startAdvanceLocked(shard, endSequence)
 			}
@@ -74,6 +80,9 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 		return left.shard.flush.changeTime.Compare(right.shard.flush.changeTime)
 	})
 	for _, flush := range flushes {
+		if flush.isDeferrable && !m.admitDeferrableFlushLocked(now) {
+			continue
+		}
 		// The log's owner has the records in memory.
 		worker := m.pool.selectWorker(workerRequest{
 			capability: node.CapabilityFlush, preferredID: m.host.GetLogOwner(flush.shard.Shard.Shard.GetLog()), lastResortID: flush.shard.failedNodeID,
@@ -83,6 +92,19 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 		}
 		m.startFlushLocked(flush.shard, worker, flush.endSequence)
 	}
+}
+
+// admitDeferrableFlushLocked spaces flushes in time. The shards of a collection fill at the same rate,
+// and flushing them together would load every query node and the store at once.
+func (m *Manager) admitDeferrableFlushLocked(now time.Time) bool {
+	if m.nextFlushTime.After(now) {
+		return false
+	}
+	if earliest := now.Add(-maxStepInterval); m.nextFlushTime.Before(earliest) {
+		m.nextFlushTime = earliest
+	}
+	m.nextFlushTime = m.nextFlushTime.Add(min(m.config.FlushInterval/4, flushRoundDuration) / time.Duration(m.shardCount))
+	return true
 }
 
 // getUrgentBytes returns the unflushed volume at which a shard of the log is flushed. It is below

@@ -66,6 +66,8 @@ type Manager struct {
 	logs        []logState
 	pool        workerPool
 	conversion  conversionState
+	// nextFlushTime is the earliest start of the next deferrable flush.
+	nextFlushTime time.Time
 	// The numbers of running jobs that use no worker.
 	advanceCount, collectionPassCount int
 	// deletedCollectionIDs can still get a file from an abandoned task.
