@@ -15,6 +15,8 @@ import (
 const (
 	maxConcurrentCodebookLoads = 4
 	codebookRetryDelay         = time.Second
+	// codebookStartTimeout bounds the wait of a starting proxy, so that it also starts with the bucket down.
+	codebookStartTimeout = time.Second
 )
 
 // codebookEntry is an active codebook. Until it is loaded, the query nodes rank its centroids.
@@ -59,6 +61,20 @@ func (c *codebookCache) retainActive(routing *seguepb.Routing) {
 		}
 	}
 	c.entries = retained
+}
+
+// waitForCodebooks delays the start of a proxy, because every query node would rank the centroids of
+// each of its searches until the codebooks are loaded.
+func (r *router) waitForCodebooks(ctx context.Context) {
+	r.mutex.Lock()
+	entries := r.codebooks.entries
+	r.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, codebookStartTimeout)
+	defer cancel()
+	for _, entry := range entries {
+		for entry.loaded.Load() == nil && sleepFor(ctx, 5*time.Millisecond) {
+		}
+	}
 }
 
 // listActive returns the entries of a collection in the routing of the last retainActive.

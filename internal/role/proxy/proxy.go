@@ -70,6 +70,7 @@ func (c *component) Run(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
+	c.backend.waitForCodebooks(ctx)
 	listener, err := net.Listen("tcp", c.config.PublicListenAddress)
 	if err != nil {
 		return fmt.Errorf("open the public port: %w", err)
