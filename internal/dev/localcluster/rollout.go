@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -22,6 +24,10 @@ const (
 	maxStartFailures   = 3
 	progressInterval   = 2 * time.Second
 	maxListedNodeCount = 4
+	// All nodes share this host, so a whole wave that started at once would take the processors of the
+	// nodes that still serve. A restart counts against the limit for at most maxRestartDuration.
+	coresPerRestart    = 8
+	maxRestartDuration = 2 * time.Second
 
 	noCoordinator = "no coordinator answers"
 )
@@ -38,7 +44,9 @@ type rollout struct {
 	options            UpgradeOptions
 
 	// terminated holds the processes that have a permit and have received SIGTERM.
-	terminated   map[Process]bool
+	terminated map[Process]bool
+	// restartTimes holds, by node ID, when each restart in progress began.
+	restartTimes map[string]time.Time
 	downSince    map[string]time.Time
 	failureCount map[string]int
 	// restarting is set while nodes that exit come back on the target generation.
@@ -63,7 +71,7 @@ func (c *Cluster) newRollout(previousGeneration, generation uint32, options Upgr
 	return &rollout{
 		cluster: c, client: client, options: options,
 		generation: generation, previousGeneration: previousGeneration, roles: state.Config.getRelease(generation).roles,
-		terminated: map[Process]bool{}, downSince: map[string]time.Time{}, failureCount: map[string]int{},
+		terminated: map[Process]bool{}, restartTimes: map[string]time.Time{}, downSince: map[string]time.Time{}, failureCount: map[string]int{},
 	}, err
 }
 
@@ -278,12 +286,19 @@ func (r *rollout) drainNodes(ctx context.Context, nodes []*Node, status *seguepb
 	if len(nodes) == 0 {
 		return "", nil
 	}
+	maps.DeleteFunc(r.restartTimes, func(id string, startTime time.Time) bool {
+		restarted := admin.FindNode(status, id)
+		return time.Since(startTime) > maxRestartDuration || restarted.GetRegistration().GetGeneration() == r.generation && restarted.GetReady()
+	})
 	var unrequested []string
 	for _, node := range nodes {
 		switch registration := findRegistration(status, node); {
 		case registration == nil || r.terminated[node.Process] || !node.IsRunning():
 		case registration.GetDrainPermitted():
-			r.terminated[node.Process] = true
+			if len(r.restartTimes) >= max(runtime.NumCPU()/coresPerRestart, 2) {
+				continue
+			}
+			r.terminated[node.Process], r.restartTimes[node.ID] = true, time.Now()
 			if err := node.Signal(syscall.SIGTERM); err != nil {
 				return "", err
 			}
