@@ -67,7 +67,7 @@ func (b *batcher) finishRead(now time.Duration) {
 }
 
 func (b *batcher) isFlushDue(now time.Duration) bool {
-	return b.heldCount >= maxHeldReads || now-b.flushTime >= b.maxDelay || b.maxDelay < 0
+	return b.heldCount >= min(b.readCount, maxHeldReads) || now-b.flushTime >= b.maxDelay || b.maxDelay < 0
 }
 
 func (b *batcher) flushAndUnlock(now time.Duration) {
