@@ -18,20 +18,10 @@ import (
 	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/filecache"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/allcodecs"
 	"github.com/segue-db/segue/internal/format/codebook"
-	"github.com/segue-db/segue/internal/format/codec"
-	"github.com/segue-db/segue/internal/format/index"
-	indexv1 "github.com/segue-db/segue/internal/format/index/v1"
-	indexv2 "github.com/segue-db/segue/internal/format/index/v2"
 	"github.com/segue-db/segue/internal/format/record"
-	recordv1 "github.com/segue-db/segue/internal/format/record/v1"
-	recordv2 "github.com/segue-db/segue/internal/format/record/v2"
-	"github.com/segue-db/segue/internal/format/segment"
-	segmentv1 "github.com/segue-db/segue/internal/format/segment/v1"
-	segmentv2 "github.com/segue-db/segue/internal/format/segment/v2"
 	"github.com/segue-db/segue/internal/format/tombstone"
-	tombstonev1 "github.com/segue-db/segue/internal/format/tombstone/v1"
-	tombstonev2 "github.com/segue-db/segue/internal/format/tombstone/v2"
 	"github.com/segue-db/segue/internal/ivf"
 	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/schema"
@@ -48,12 +38,7 @@ const (
 )
 
 var (
-	testCodecs = codec.Set{
-		Segments:   format.Codecs[segment.Codec]{segmentv1.Codec{}, segmentv2.Codec{}},
-		Records:    format.Codecs[record.Codec]{recordv1.Codec{}, recordv2.Codec{}},
-		Indexes:    format.Codecs[index.Codec]{indexv1.Codec{}, indexv2.Codec{}},
-		Tombstones: format.Codecs[tombstone.Codec]{tombstonev1.Codec{}, tombstonev2.Codec{}},
-	}
+	testCodecs = allcodecs.NewSet()
 	wholeRange = &seguepb.HashRange{End: schema.HashSpace}
 	halfRanges = []*seguepb.HashRange{{End: schema.HashSpace / 2}, {Start: schema.HashSpace / 2, End: schema.HashSpace}}
 )

@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codec"
 	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/ivf"
 	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/schema"
 	"github.com/segue-db/segue/internal/wal"
@@ -54,6 +55,9 @@ type Replica struct {
 	mutex    sync.Mutex
 	state    *state
 	isClosed bool
+
+	// These are last, so that their stores do not invalidate the cache line of view.
+	probedLists, scannedCodes, refinedRows, exactRows atomic.Int64
 }
 
 // NewReplica returns a replica without rows. It serves after the first LoadManifest.
@@ -170,6 +174,22 @@ func (r *Replica) WaitForSequence(ctx context.Context, endSequence uint64) error
 			return ctx.Err()
 		}
 	}
+}
+
+// GetSearchStatistics returns the work of all searches so far. A search of several shards counts
+// towards its first.
+func (r *Replica) GetSearchStatistics() ivf.Statistics {
+	return ivf.Statistics{
+		ProbedLists: int(r.probedLists.Load()), ScannedCodes: int(r.scannedCodes.Load()),
+		RefinedRows: int(r.refinedRows.Load()), ExactRows: int(r.exactRows.Load()),
+	}
+}
+
+func (r *Replica) addSearchStatistics(work ivf.Statistics) {
+	r.probedLists.Add(int64(work.ProbedLists))
+	r.scannedCodes.Add(int64(work.ScannedCodes))
+	r.refinedRows.Add(int64(work.RefinedRows))
+	r.exactRows.Add(int64(work.ExactRows))
 }
 
 // FillReport sets the shard ID, the serving revision and the row counts of report.

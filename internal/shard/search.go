@@ -97,6 +97,7 @@ func (e *executor) executeSearch(ctx context.Context, hasKeys bool) error {
 			e.query.Probes = search.GetProbes()[index]
 		}
 		hits := searcher.Search(&e.query, e.vectorSources)
+		e.views[0].replica.addSearchStatistics(searcher.GetStatistics())
 		e.response.HitCounts[index] = uint32(len(hits))
 		if e.hits = append(e.hits, hits...); len(e.hits) > maxResultRows {
 			return newTooLargeError(len(e.hits))

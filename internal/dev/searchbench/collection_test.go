@@ -1,6 +1,7 @@
 package searchbench
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -79,6 +80,8 @@ type collectionConfig struct {
 	// isCompacted puts all rows in one sorted run.
 	isCompacted    bool
 	deletedPercent uint64
+	// trainedRowCount is the number of rows that existed at training time; 0 means all.
+	trainedRowCount int
 }
 
 type collection struct {
@@ -126,6 +129,14 @@ func (c *collection) encodeKey(row int) []byte {
 	return column.Cast[byte]([]int64{int64(row)})
 }
 
+// formatKey returns a key as filter text.
+func (c *collection) formatKey(row int) string {
+	if c.hasStringKeys {
+		return "'" + string(c.encodeKey(row)) + "'"
+	}
+	return fmt.Sprint(row)
+}
+
 func (c *collection) makeBatch(rows []int) column.Batch {
 	batch, dimension := schema.NewBatch(c.schema), c.source.Dimension()
 	vectors := make([]float32, len(rows)*dimension)
@@ -165,12 +176,13 @@ func (c *collection) storeFile(key string, kind format.Kind, version format.Vers
 
 func (c *collection) trainCodebook() *seguepb.FileReference {
 	dimension := c.source.Dimension()
-	sample := make([]float32, ivf.GetSampleRowCount(c.rowCount, dimension)*dimension)
+	rowCount := cmp.Or(c.trainedRowCount, c.rowCount)
+	sample := make([]float32, ivf.GetSampleRowCount(rowCount, dimension)*dimension)
 	sampleCount := len(sample) / dimension
 	runParallel(sampleCount, func(index int) {
-		c.source.FillRow(uint64(index*c.rowCount/sampleCount), sample[index*dimension:][:dimension])
+		c.source.FillRow(uint64(index*rowCount/sampleCount), sample[index*dimension:][:dimension])
 	})
-	trained, err := ivf.Train(c.b.Context(), sample, ivf.TrainConfig{Dimension: dimension, Metric: c.metric, CollectionRowCount: c.rowCount, Seed: 1})
+	trained, err := ivf.Train(c.b.Context(), sample, ivf.TrainConfig{Dimension: dimension, Metric: c.metric, CollectionRowCount: rowCount, Seed: 1})
 	require.NoError(c.b, err)
 	return c.storeFile("codebook", format.KindCodebook, codebook.Version, codebook.Encode(trained))
 }

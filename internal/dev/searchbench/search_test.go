@@ -76,11 +76,27 @@ func (c *collection) makeRequest(s *searchCase, index int) (*seguepb.ReadRequest
 	var selected rowFilter
 	if s.makeFilter != nil {
 		selected = s.makeFilter(index)
-		var err error
-		request.Filter, err = filter.Parse(c.schema, selected.text, nil)
-		assert.NoError(c.b, err)
+		request.Filter = c.parseFilter(selected.text)
 	}
 	return request, selected
+}
+
+func (c *collection) parseFilter(text string) *seguepb.Expression {
+	expression, err := filter.Parse(c.schema, text, nil)
+	assert.NoError(c.b, err)
+	return expression
+}
+
+// countWork returns the codes that all replicas have scanned, and the bytes of codes and vectors
+// that they have read.
+func (c *collection) countWork() (codeCount, byteCount float64) {
+	dimension := c.source.Dimension()
+	for _, replica := range c.replicas {
+		total := replica.GetSearchStatistics()
+		codeCount += float64(total.ScannedCodes)
+		byteCount += float64(total.ScannedCodes*ivf.GetCodeRowSize(dimension) + total.RefinedRows*(ivf.GetCodeDimension(dimension)+8) + total.ExactRows*4*dimension)
+	}
+	return codeCount, byteCount
 }
 
 // rankLists does the proxy's part of a search.
@@ -230,9 +246,13 @@ func (c *collection) runCases(cases []searchCase) {
 			if b.N > 1 {
 				runtime.GC()
 			}
+			earlierCodes, earlierBytes := c.countWork()
 			b.ResetTimer()
 			rankTime = measureCPU(b, len(requests), func(index int) { c.rankLists(requests[index]) }) / queryCount
 			shardTime = measureCPU(b, len(requests)*c.shardCount, func(index int) { c.executeRequest(index%c.shardCount, requests[index/c.shardCount]) }) / queryCount
+			codeCount, byteCount := c.countWork()
+			b.ReportMetric((codeCount-earlierCodes)/queryCount, "codes")
+			b.ReportMetric((byteCount-earlierBytes)/queryCount/1000, "kB")
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(rankTime, "rank-µs")
 			b.ReportMetric(shardTime, "shards-µs")
@@ -254,7 +274,7 @@ func newSynthetic(dimension int) dataset.Source {
 func BenchmarkScenario(b *testing.B) {
 	cases := []searchCase{{name: "unfiltered", weight: 0.7}}
 	for _, share := range []float64{0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.2, 0.5, 0.8} {
-		cases = append(cases, searchCase{name: fmt.Sprintf("rank=%.3g%%", 100*share), makeFilter: filterRanks(share), weight: 0.03})
+		cases = append(cases, searchCase{name: "rank=" + formatShare(share), makeFilter: filterRanks(share), weight: 0.03})
 	}
 	for _, config := range []collectionConfig{
 		{name: "headline", rowCount: 10_000_000, shardCount: 6},
