@@ -7,29 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/format/codec"
-	"github.com/segue-db/segue/internal/format/index"
-	indexv1 "github.com/segue-db/segue/internal/format/index/v1"
-	indexv2 "github.com/segue-db/segue/internal/format/index/v2"
-	"github.com/segue-db/segue/internal/format/record"
-	recordv1 "github.com/segue-db/segue/internal/format/record/v1"
-	recordv2 "github.com/segue-db/segue/internal/format/record/v2"
-	"github.com/segue-db/segue/internal/format/segment"
-	segmentv1 "github.com/segue-db/segue/internal/format/segment/v1"
-	segmentv2 "github.com/segue-db/segue/internal/format/segment/v2"
-	"github.com/segue-db/segue/internal/format/tombstone"
-	tombstonev1 "github.com/segue-db/segue/internal/format/tombstone/v1"
-	tombstonev2 "github.com/segue-db/segue/internal/format/tombstone/v2"
+	"github.com/segue-db/segue/internal/format/allcodecs"
 	"github.com/segue-db/segue/internal/inspect"
 )
 
-var codecs = codec.Set{
-	Segments:   format.Codecs[segment.Codec]{segmentv1.Codec{}, segmentv2.Codec{}},
-	Records:    format.Codecs[record.Codec]{recordv1.Codec{}, recordv2.Codec{}},
-	Indexes:    format.Codecs[index.Codec]{indexv1.Codec{}, indexv2.Codec{}},
-	Tombstones: format.Codecs[tombstone.Codec]{tombstonev1.Codec{}, tombstonev2.Codec{}},
-}
+var codecs = allcodecs.NewSet()
 
 func newInspectCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
