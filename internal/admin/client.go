@@ -19,6 +19,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -98,7 +99,7 @@ func callWithRetry[Request, Response any](ctx context.Context, c *Client,
 		if deadline.IsZero() {
 			deadline = time.Now().Add(c.config.RetryTimeout)
 		}
-		if time.Now().After(deadline) || sleepContext(ctx, retryInterval) != nil {
+		if time.Now().After(deadline) || syncutil.SleepOrError(ctx, retryInterval) != nil {
 			return response, fmt.Errorf("no coordinator answered through %s: %w", c.config.Endpoint, err)
 		}
 	}
@@ -119,17 +120,6 @@ func withAttemptTimeout[Request any](method func(context.Context, Request, ...gr
 	}
 }
 
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-timer.C:
-		return nil
-	}
-}
-
 // GetStatus returns the cluster's status. NewReport gives its JSON form, and PlanUpgrade the next steps.
 func (c *Client) GetStatus(ctx context.Context) (*seguepb.ClusterStatus, error) {
 	return callWithRetry(ctx, c, withAttemptTimeout(c.service.GetStatus), &seguepb.GetStatusRequest{})
@@ -146,7 +136,7 @@ func (c *Client) WaitForStatus(ctx context.Context, done func(*seguepb.ClusterSt
 		if last = current; done(last) {
 			return last, nil
 		}
-		if err := sleepContext(ctx, 2*pollInterval); err != nil {
+		if err := syncutil.SleepOrError(ctx, 2*pollInterval); err != nil {
 			return last, err
 		}
 	}
@@ -206,7 +196,7 @@ func (c *Client) DrainNodes(ctx context.Context, nodeIDs []string, onChange func
 		if len(waiting) == 0 {
 			return nil
 		}
-		if err = sleepContext(ctx, pollInterval); err == nil && len(forgotten) > 0 {
+		if err = syncutil.SleepOrError(ctx, pollInterval); err == nil && len(forgotten) > 0 {
 			// The coordinator failed before it stored these requests.
 			current, err = c.RequestDrain(ctx, forgotten)
 		} else if err == nil {

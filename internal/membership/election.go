@@ -5,6 +5,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -77,7 +79,7 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 				return
 			}
 		}
-		if !sleep(ctx) {
+		if !syncutil.Sleep(ctx, retryDelay) {
 			return
 		}
 	}
@@ -123,7 +125,7 @@ func (c *Client) watchLeader(ctx context.Context, setLeader func(address string)
 			}
 			cancel()
 		}
-		if !sleep(ctx) {
+		if !syncutil.Sleep(ctx, retryDelay) {
 			return
 		}
 	}

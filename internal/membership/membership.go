@@ -141,21 +141,35 @@ func (c *Client) grantLease(ctx context.Context, ttlSeconds int64, renewalInterv
 }
 
 // renewLease returns when the lease is lost, has not been renewed for ttl, or ctx ends. The etcd client's
-// own loop has a fixed interval, and wakes three times a second.
+// own loop has a fixed interval, and wakes three times a second. The client sends its calls to the members
+// in turn, also to a paused or partitioned one, so a renewal is repeated after retryDelay without a response.
 func (c *Client) renewLease(ctx context.Context, id clientv3.LeaseID, ttl, interval time.Duration) {
-	for expiry := time.Now().Add(ttl); time.Now().Before(expiry); {
+	expiry, results := time.Now().Add(ttl), make(chan error)
+	renewOnce := func() {
+		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		_, err := c.etcd.KeepAliveOnce(callContext, id)
+		select {
+		case results <- err:
+		case <-ctx.Done():
+		}
+	}
+	timer := time.NewTimer(tick.GetDelay(interval))
+	defer timer.Stop()
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(tick.GetDelay(interval)):
-		}
-		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		_, err := c.etcd.KeepAliveOnce(callContext, id)
-		cancel()
-		if err == nil {
-			expiry = time.Now().Add(ttl)
-		} else if errors.Is(err, rpctypes.ErrLeaseNotFound) {
-			return
+		case <-timer.C:
+			timer.Reset(retryDelay)
+			go renewOnce()
+		case err := <-results:
+			if err == nil {
+				expiry = time.Now().Add(ttl)
+				timer.Reset(tick.GetDelay(interval))
+			} else if errors.Is(err, rpctypes.ErrLeaseNotFound) || time.Now().After(expiry) {
+				return
+			}
 		}
 	}
 }
@@ -164,14 +178,4 @@ func (c *Client) revokeLease(ctx context.Context, id clientv3.LeaseID) {
 	ctx, cancel := context.WithTimeout(ctx, retryDelay)
 	defer cancel()
 	_, _ = c.etcd.Revoke(ctx, id) // Otherwise the lease expires.
-}
-
-// sleep reports whether retryDelay passed before ctx ended.
-func sleep(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(retryDelay):
-		return true
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -49,7 +50,7 @@ func (c *Client) KeepRegistered(ctx context.Context, node *seguepb.NodeRegistrat
 			}
 			granted.revoke()
 		}
-		if !sleep(ctx) {
+		if !syncutil.Sleep(ctx, retryDelay) {
 			return nil
 		}
 		if time.Since(lastWarning) > 10*time.Second {

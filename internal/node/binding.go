@@ -12,6 +12,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/gate"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -121,10 +122,8 @@ func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string) er
 	})
 	nonce := cluster.GetEtcdClaim().GetNonce()
 	for deadline := time.Now().Add(claimTimeout); err == nil && cluster.GetEtcdId() == previousID && time.Now().Before(deadline); {
-		select {
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, claimPollInterval) {
 			return ctx.Err()
-		case <-time.After(claimPollInterval):
 		}
 		cluster, err = b.readCluster(ctx)
 	}

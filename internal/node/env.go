@@ -23,6 +23,7 @@ import (
 	"github.com/segue-db/segue/internal/membership"
 	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/syncutil"
 	"github.com/segue-db/segue/internal/wal"
 )
 
@@ -92,15 +93,7 @@ func (e *Env) HasCapability(capability string) bool {
 }
 
 // NotifyChange sends a report to the coordinator now instead of at the next interval. It does not block.
-func (e *Env) NotifyChange() { Notify(e.changes) }
-
-// Notify wakes the receiver of a channel of capacity 1 without blocking.
-func Notify(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
+func (e *Env) NotifyChange() { syncutil.Notify(e.changes) }
 
 // GetDirective returns the last directive, or nil. It must not be modified.
 func (e *Env) GetDirective() *seguepb.NodeDirective { return e.directive.Load() }
@@ -120,10 +113,8 @@ func (e *Env) NewPacer(conversion bool) objstore.Pacer {
 					return nil
 				}
 			}
-			select {
-			case <-ctx.Done():
+			if !syncutil.Sleep(ctx, 200*time.Millisecond) {
 				return ctx.Err()
-			case <-time.After(200 * time.Millisecond):
 			}
 		}
 	}

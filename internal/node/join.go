@@ -13,6 +13,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/syncutil"
 	"github.com/segue-db/segue/internal/tick"
 )
 
@@ -111,7 +112,7 @@ func (p *process) pollCluster(ctx context.Context) error {
 	notAdmitted := make(chan struct{}, 1)
 	env.Gate.Subscribe(func() {
 		if !env.Gate.IsAdmitted() {
-			Notify(notAdmitted)
+			syncutil.Notify(notAdmitted)
 		}
 	})
 	for {

@@ -29,6 +29,7 @@ import (
 	"github.com/segue-db/segue/internal/membership"
 	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/syncutil"
 	"github.com/segue-db/segue/internal/wal"
 )
 
@@ -184,7 +185,7 @@ func (p *process) requestDrain() {
 	if p.env.GetDirective() == nil {
 		p.fail(nil)
 	}
-	Notify(p.drainChanges)
+	syncutil.Notify(p.drainChanges)
 	p.env.NotifyChange()
 }
 
@@ -224,7 +225,7 @@ func (p *process) join(ctx context.Context, background *sync.WaitGroup) error {
 
 func (p *process) setLeader(address string) {
 	if p.env.replaceLeader(address) {
-		Notify(p.leaderChanges)
+		syncutil.Notify(p.leaderChanges)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/syncutil"
 	"github.com/segue-db/segue/internal/tick"
 )
 
@@ -131,7 +132,7 @@ func (s *session) synchronize(ctx context.Context) error {
 		for _, component := range s.components {
 			component.ApplyDirective(directive)
 		}
-		Notify(s.drainChanges)
+		syncutil.Notify(s.drainChanges)
 		appliedRevision.Store(directive.GetRevision())
 		s.env.NotifyChange()
 	}

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"time"
+
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -23,10 +25,8 @@ func Retry(ctx context.Context, attempt func(context.Context) error) error {
 		if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrRejected) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, delay/2+mathrand.N(delay/2)) {
 			return fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
-		case <-time.After(delay/2 + mathrand.N(delay/2)):
 		}
 	}
 }

@@ -28,6 +28,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/rawsocket"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -116,20 +117,11 @@ func callWithRetry[Request, Response any](ctx context.Context, c *client, timeou
 			}
 			retryable, err = result.GetCode() == rateLimitCode, fmt.Errorf("code %d: %s", result.GetCode(), result.GetReason())
 		}
-		if !retryable || ctx.Value(noRetryKey{}) != nil || sleepContext(ctx, delay) != nil {
+		if !retryable || ctx.Value(noRetryKey{}) != nil || syncutil.SleepOrError(ctx, delay) != nil {
 			return response, retried, err
 		}
 		retried = true
 		c.retryCount.Add(1)
-	}
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/admin"
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -42,7 +43,7 @@ func (r *run) killNode(ctx context.Context, role string) error {
 		return err
 	}
 	r.addEvent("kill " + id)
-	if err := errors.Join(r.cluster.KillNode(ctx, id), sleepContext(ctx, killDuration)); err != nil {
+	if err := errors.Join(r.cluster.KillNode(ctx, id), syncutil.SleepOrError(ctx, killDuration)); err != nil {
 		return err
 	}
 	// The upgrade may have restarted the node already, or have retired it.
@@ -58,14 +59,14 @@ func (r *run) pauseQueryNode(ctx context.Context) error {
 		return err
 	}
 	r.addEvent("pause " + id)
-	return errors.Join(r.cluster.PauseNode(id), sleepContext(ctx, pauseDuration), r.cluster.ResumeNode(id))
+	return errors.Join(r.cluster.PauseNode(id), syncutil.SleepOrError(ctx, pauseDuration), r.cluster.ResumeNode(id))
 }
 
 // injectRestartFaults runs while the nodes restart.
 func (r *run) injectRestartFaults(ctx context.Context) error {
 	indexDone := make(chan error, 1)
 	go func() { indexDone <- r.killNode(ctx, localcluster.RoleIndex) }()
-	return errors.Join(sleepContext(ctx, 500*time.Millisecond), r.killNode(ctx, localcluster.RoleCoordinator), <-indexDone)
+	return errors.Join(syncutil.SleepOrError(ctx, 500*time.Millisecond), r.killNode(ctx, localcluster.RoleCoordinator), <-indexDone)
 }
 
 // injectConversionFaults runs after the finalization, one fault at a time. Query nodes fail here and
@@ -78,7 +79,7 @@ func (r *run) injectConversionFaults(ctx context.Context) error {
 		return err
 	}
 	for _, role := range []string{localcluster.RoleQuery, localcluster.RoleStream, localcluster.RoleData, localcluster.RoleProxy} {
-		if err := errors.Join(sleepContext(ctx, 2*time.Second), waitForReplicas(), r.killNode(ctx, role)); err != nil {
+		if err := errors.Join(syncutil.SleepOrError(ctx, 2*time.Second), waitForReplicas(), r.killNode(ctx, role)); err != nil {
 			return err
 		}
 	}

@@ -14,12 +14,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/dev/dataset"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
 	loadBatchBytes = 2 << 20
 	// loadConcurrency batches fill the chunk that one log is writing, and its next one.
-	loadConcurrency = 32
+	loadConcurrency = 48
 	// settledDuration is how long no background task must run before the measurement starts.
 	settledDuration = 2 * time.Second
 	// driftDuration is the time in which the clusters of the written rows move by their radius.
@@ -167,7 +168,7 @@ func (r *run) waitUntilSettled(ctx context.Context) error {
 				r.printf("indexing: %s", work)
 			}
 		}
-		if err := sleepContext(ctx, 200*time.Millisecond); err != nil {
+		if err := syncutil.SleepOrError(ctx, 200*time.Millisecond); err != nil {
 			return fmt.Errorf("wait for indexing: %w", err)
 		}
 	}

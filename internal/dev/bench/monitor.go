@@ -9,6 +9,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // Sample describes one second of a run.
@@ -151,7 +152,7 @@ func (r *run) monitorCluster(ctx context.Context) (timeline []Sample) {
 	var status *seguepb.ClusterStatus
 	previous := r.meter.measure()
 	previousBytes, previousRequests := r.getStoreTotals(ctx)
-	for second := 0; sleepContext(ctx, time.Duration(second+1)*time.Second-r.traffic.getTime()) == nil; second++ {
+	for second := 0; syncutil.SleepOrError(ctx, time.Duration(second+1)*time.Second-r.traffic.getTime()) == nil; second++ {
 		current := r.meter.measure()
 		sample := Sample{Second: second, Stage: r.getStageName(), CoresByRole: map[string]float64{}, RSSBytesByRole: current.rssBytesByRole}
 		for role, total := range current.cpuByRole {

@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // The stages of a run.
@@ -159,7 +160,7 @@ func (r *run) prepareCluster(ctx context.Context) error {
 		return err
 	}
 	// The processes return the memory of the load before the idle period is measured.
-	if err := sleepContext(ctx, r.scenario.IdleDuration); err != nil {
+	if err := syncutil.SleepOrError(ctx, r.scenario.IdleDuration); err != nil {
 		return err
 	}
 	before := r.meter.measure()
@@ -167,7 +168,7 @@ func (r *run) prepareCluster(ctx context.Context) error {
 		r.result.ProcessCount = len(r.getStatus(ctx).GetNodes())
 	}
 	if r.scenario.IdleDuration > 0 {
-		if err := sleepContext(ctx, r.scenario.IdleDuration); err != nil {
+		if err := syncutil.SleepOrError(ctx, r.scenario.IdleDuration); err != nil {
 			return err
 		}
 		after := r.meter.measure()
@@ -213,17 +214,17 @@ func (r *run) runStages(ctx context.Context, watchUpgrade bool, startWrites func
 	if !saturated {
 		startWrites()
 	}
-	if err := sleepContext(ctx, r.scenario.WarmupDuration); err != nil {
+	if err := syncutil.SleepOrError(ctx, r.scenario.WarmupDuration); err != nil {
 		return err
 	}
 	r.beginStage(stageBaseline)
-	if err := sleepContext(ctx, r.scenario.BaselineDuration); err != nil {
+	if err := syncutil.SleepOrError(ctx, r.scenario.BaselineDuration); err != nil {
 		return err
 	}
 	if saturated && r.scenario.WriteRate > 0 {
 		startWrites()
 		r.beginStage(stageWithWrites)
-		if err := sleepContext(ctx, r.scenario.BaselineDuration); err != nil {
+		if err := syncutil.SleepOrError(ctx, r.scenario.BaselineDuration); err != nil {
 			return err
 		}
 	}
@@ -276,7 +277,7 @@ func (r *run) driveUpgrade(ctx context.Context) error {
 	if faultsErr := faults.Wait(); err != nil || faultsErr != nil {
 		return errors.Join(err, faultsErr)
 	}
-	return sleepContext(ctx, r.scenario.TailDuration)
+	return syncutil.SleepOrError(ctx, r.scenario.TailDuration)
 }
 
 func (r *run) findOldFiles(ctx context.Context) error {
@@ -322,5 +323,5 @@ func (r *run) watchUpgrade(ctx context.Context) error {
 		r.beginStage(next.name)
 	}
 	r.result.Converted = true
-	return sleepContext(ctx, r.scenario.TailDuration)
+	return syncutil.SleepOrError(ctx, r.scenario.TailDuration)
 }

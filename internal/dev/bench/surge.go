@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // surgeOnset is left out of a surge's figures, since a server cannot tell an overload from a burst at once.
@@ -47,7 +49,7 @@ func (r *run) runSurge(ctx context.Context) error {
 	startGenerator(s.SurgeWriteRate/meanBatchRowCount, s.Seed+4, surge.sendWrite)
 	<-surgeContext.Done()
 	r.beginStage(stageRecovery)
-	err := sleepContext(ctx, s.BaselineDuration)
+	err := syncutil.SleepOrError(ctx, s.BaselineDuration)
 	generators.Wait()
 
 	seconds := (period.end.Truncate(slotDuration) - period.start.Truncate(slotDuration)).Seconds()

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/dev/emulator"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // ExitError reports a process that exited before it became ready.
@@ -195,7 +196,7 @@ func (c *Cluster) waitForNodes(ctx context.Context, nodes []*Node) error {
 		}
 		if probeErr == nil {
 			nodes = nodes[1:]
-		} else if err := sleepContext(ctx, 20*time.Millisecond); err != nil {
+		} else if err := syncutil.SleepOrError(ctx, 20*time.Millisecond); err != nil {
 			return fmt.Errorf("%s is not ready (%s; see %s): %w", nodes[0].ID, probeErr.Error(), c.GetLogPath(nodes[0].ID), err)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // Process identifies a process. The start time distinguishes it from a later one with the same PID.
@@ -73,7 +75,7 @@ func (p Process) Signal(signal syscall.Signal) error {
 
 func (p Process) waitForExit(ctx context.Context) error {
 	for p.IsRunning() {
-		if err := sleepContext(ctx, 5*time.Millisecond); err != nil {
+		if err := syncutil.SleepOrError(ctx, 5*time.Millisecond); err != nil {
 			return fmt.Errorf("wait for process %d to exit: %w", p.PID, err)
 		}
 	}
@@ -107,13 +109,4 @@ func (p Process) GetUsage() (Usage, bool) {
 	}
 	const tick = 10 * time.Millisecond
 	return Usage{time.Duration(getField(statUserTicks)+getField(statSystemTicks)) * tick, getField(statRSSPages) * int64(os.Getpagesize())}, true
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -109,7 +110,7 @@ func (r *rollout) repeatStep(ctx context.Context, next step) error {
 			reportedAt = time.Now()
 			r.reportProgress("waiting: %s", blocker)
 		}
-		if err := sleepContext(ctx, pollInterval); err != nil {
+		if err := syncutil.SleepOrError(ctx, pollInterval); err != nil {
 			return fmt.Errorf("%s: %w", blocker, err)
 		}
 	}

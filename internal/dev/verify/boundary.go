@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/admin"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -53,7 +54,7 @@ func (r *run) getStatus(ctx context.Context) (*seguepb.ClusterStatus, error) {
 
 // watchGate polls the status, and reports a Parquet segment that exists while a rollback is allowed.
 func (r *run) watchGate(ctx context.Context) {
-	for sleepContext(ctx, 500*time.Millisecond) {
+	for syncutil.Sleep(ctx, 500*time.Millisecond) {
 		var newFile string
 		if !r.committed.Load() {
 			_ = filepath.WalkDir(r.cluster.GetDataDirectory(localcluster.ServiceStore), func(path string, _ fs.DirEntry, _ error) error {
@@ -87,7 +88,7 @@ func (r *run) commitGate(ctx context.Context) error {
 			return err
 		}
 		if err := r.requestFinalize(ctx); err != nil {
-			sleepContext(ctx, time.Second)
+			syncutil.Sleep(ctx, time.Second)
 			return err
 		}
 		return fmt.Errorf("the gate is %s", status.GetGate())
@@ -138,7 +139,7 @@ func (r *run) joinDuringFinalize(ctx context.Context, random *rand.Rand) error {
 	r.finalizeRequested.Store(true)
 	var group sync.WaitGroup
 	group.Go(func() {
-		sleepContext(ctx, delay)
+		syncutil.Sleep(ctx, delay)
 		_ = r.requestFinalize(ctx)
 	})
 	id, err := r.addOldNode(ctx, drawElement(random, oldRoles...))
@@ -146,7 +147,7 @@ func (r *run) joinDuringFinalize(ctx context.Context, random *rand.Rand) error {
 		return err
 	}
 	r.writesPaused.Store(false)
-	sleepContext(ctx, time.Second)
+	syncutil.Sleep(ctx, time.Second)
 	r.checkFinalizeRefused(ctx, id)
 	return r.cluster.RemoveNode(ctx, id)
 }
@@ -157,13 +158,13 @@ func (r *run) wakeAfterFinalize(ctx context.Context, random *rand.Rand) error {
 	if id == "" {
 		return errors.Join(err, errors.New("an old node did not start although the gate is open"))
 	}
-	sleepContext(ctx, drawDuration(random, 0, 2*time.Second))
+	syncutil.Sleep(ctx, drawDuration(random, 0, 2*time.Second))
 	r.checkFinalizeRefused(ctx, id)
 	r.addEvent("pause %s", id)
 	if err := errors.Join(r.cluster.PauseNode(id), r.commitGate(ctx)); err != nil {
 		return err
 	}
-	sleepContext(ctx, drawDuration(random, 0, 2*time.Second))
+	syncutil.Sleep(ctx, drawDuration(random, 0, 2*time.Second))
 	r.addEvent("resume %s", id)
 	if err := r.cluster.ResumeNode(id); err != nil {
 		return err
@@ -188,7 +189,7 @@ func (r *run) wakeAfterFinalize(ctx context.Context, random *rand.Rand) error {
 // rollBackDuringFinalize starts a rollback just after the finalize request. It must be refused or succeed.
 func (r *run) rollBackDuringFinalize(ctx context.Context, random *rand.Rand) error {
 	r.writesPaused.Store(true)
-	sleepContext(ctx, drawDuration(random, 0, 3*time.Second))
+	syncutil.Sleep(ctx, drawDuration(random, 0, 3*time.Second))
 	_ = r.requestFinalize(ctx)
 	time.AfterFunc(drawDuration(random, 0, 50*time.Millisecond), func() { r.writesPaused.Store(false) })
 	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
@@ -209,7 +210,7 @@ func (r *run) rollBackDuringFinalize(ctx context.Context, random *rand.Rand) err
 func (r *run) crashDuringFinalize(ctx context.Context, random *rand.Rand) error {
 	var group sync.WaitGroup
 	group.Go(func() { r.interruptWriter(ctx, random, "^cluster$", random.IntN(3)) })
-	sleepContext(ctx, 300*time.Millisecond)
+	syncutil.Sleep(ctx, 300*time.Millisecond)
 	_ = r.requestFinalize(ctx)
 	group.Wait()
 	return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/dev/verify/history"
 	"github.com/segue-db/segue/internal/inspect"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // cleanupTimeout is the time in which an idle cluster must delete its old and unreferenced files.
@@ -169,7 +170,7 @@ func (r *run) checkBucket(ctx context.Context) {
 		if err != nil {
 			return err
 		}
-		sleepContext(ctx, time.Second)
+		syncutil.Sleep(ctx, time.Second)
 		result, err := inspect.CheckBucket(ctx, store)
 		if err != nil {
 			return err
@@ -219,6 +220,6 @@ func (r *run) saveDiagnostics(ctx context.Context) {
 		for _, node := range r.listNodes() {
 			_ = node.Signal(syscall.SIGQUIT)
 		}
-		sleepContext(ctx, time.Second)
+		syncutil.Sleep(ctx, time.Second)
 	}
 }

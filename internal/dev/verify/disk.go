@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // injectCacheDamage restarts nodes on an empty, an old or a corrupt cache directory.
@@ -24,7 +25,7 @@ func (r *run) injectCacheDamage(ctx context.Context, random *rand.Rand) {
 			// Files that the node deletes meanwhile end the copy early, which is another old state.
 			_ = os.CopyFS(r.cluster.GetDataDirectory(node.ID+".old"), os.DirFS(r.cluster.GetDataDirectory(node.ID)))
 		}
-		sleepContext(ctx, drawDuration(random, 2*time.Second, 5*time.Second))
+		syncutil.Sleep(ctx, drawDuration(random, 2*time.Second, 5*time.Second))
 	}
 	r.addEvent("restart %v with cache=%s", getIDs(nodes), damage)
 	for _, node := range nodes {
@@ -68,7 +69,7 @@ func (r *run) injectFullDisk(ctx context.Context, random *rand.Rand) {
 	for _, node := range nodes {
 		_ = limitFileSize(node.Process, limitBytes)
 	}
-	sleepContext(ctx, duration)
+	syncutil.Sleep(ctx, duration)
 	for _, node := range nodes {
 		_ = limitFileSize(node.Process, math.MaxUint64)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // fault starts, lasts for a few seconds and ends within one call of inject.
@@ -59,7 +60,7 @@ func (r *run) injectFaults(ctx context.Context, random *rand.Rand) {
 		delay += drawDuration(random, 0, 1500*time.Millisecond)
 		r.faultCount.Add(1)
 		group.Go(func() {
-			if sleepContext(ctx, startDelay) {
+			if syncutil.Sleep(ctx, startDelay) {
 				selected.inject(r, ctx, faultRandom)
 			}
 		})
@@ -111,7 +112,7 @@ func (r *run) killNodes(ctx context.Context, ids []string, duration time.Duratio
 	for _, id := range ids {
 		_ = r.cluster.KillNode(ctx, id)
 	}
-	sleepContext(ctx, duration)
+	syncutil.Sleep(ctx, duration)
 	for _, id := range ids {
 		r.launchNode(ctx, id, localcluster.NodeOptions{})
 	}
@@ -122,7 +123,7 @@ func (r *run) pauseNodes(ctx context.Context, ids []string, duration time.Durati
 	for _, id := range ids {
 		_ = r.cluster.PauseNode(id)
 	}
-	sleepContext(ctx, duration)
+	syncutil.Sleep(ctx, duration)
 	for _, id := range ids {
 		_ = r.cluster.ResumeNode(id)
 	}
@@ -150,7 +151,7 @@ func (r *run) injectIsolation(ctx context.Context, random *rand.Rand) {
 	var group sync.WaitGroup
 	// Writes accumulate at their log owners, which then answer during the partition.
 	group.Go(func() { r.pauseNodes(ctx, []string{localcluster.ServiceStore}, time.Second) })
-	sleepContext(ctx, 700*time.Millisecond)
+	syncutil.Sleep(ctx, 700*time.Millisecond)
 	if random.IntN(2) == 0 {
 		group.Go(func() { r.pauseNodes(ctx, getIDs(r.listNodes(localcluster.RoleCoordinator)), duration) })
 	}
@@ -163,7 +164,7 @@ func (r *run) partitionNodes(ctx context.Context, ids []string, partition emulat
 	for _, id := range ids {
 		_ = r.cluster.PartitionNode(ctx, id, partition)
 	}
-	sleepContext(ctx, duration)
+	syncutil.Sleep(ctx, duration)
 	for _, id := range ids {
 		_ = r.cluster.PartitionNode(ctx, id, emulator.Partition{})
 	}
@@ -176,7 +177,7 @@ func (r *run) injectTermination(ctx context.Context, random *rand.Rand) {
 	for _, node := range nodes {
 		_ = node.Signal(syscall.SIGTERM)
 	}
-	sleepContext(ctx, gracePeriod)
+	syncutil.Sleep(ctx, gracePeriod)
 	r.killNodes(ctx, getIDs(nodes), 0)
 }
 
@@ -191,7 +192,7 @@ func (r *run) injectRestartOrder(ctx context.Context, random *rand.Rand) {
 				r.launchNode(ctx, node.ID, localcluster.NodeOptions{Generation: state.Config.Generation})
 			}
 		}
-		sleepContext(ctx, drawDuration(random, 0, 500*time.Millisecond))
+		syncutil.Sleep(ctx, drawDuration(random, 0, 500*time.Millisecond))
 	}
 }
 
@@ -212,7 +213,7 @@ func (r *run) injectEtcdFault(ctx context.Context, random *rand.Rand) {
 	wipe := random.IntN(3) > 0
 	r.addEvent("kill etcd for %s, with wipe=%t", duration, wipe)
 	_ = r.cluster.KillNode(ctx, localcluster.ServiceEtcd)
-	sleepContext(ctx, duration)
+	syncutil.Sleep(ctx, duration)
 	r.launchNode(ctx, localcluster.ServiceEtcd, localcluster.NodeOptions{Wipe: wipe})
 }
 
@@ -233,7 +234,7 @@ func (r *run) injectStoreFault(ctx context.Context, random *rand.Rand) {
 	}
 	r.addEvent("store conditions %+v for %s", conditions, duration)
 	_ = r.cluster.SetStoreConditions(ctx, conditions)
-	sleepContext(ctx, duration)
+	syncutil.Sleep(ctx, duration)
 	_ = retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error { return r.cluster.SetStoreConditions(ctx, baseConditions) })
 }
 
@@ -249,7 +250,7 @@ func (r *run) injectWriteCrash(ctx context.Context, random *rand.Rand) {
 		// These records change only when a coordinator takes over or a proxy starts.
 		ids := getIDs(r.listNodes(drawElement(random, localcluster.RoleCoordinator, localcluster.RoleProxy)))
 		group.Go(func() {
-			sleepContext(ctx, 100*time.Millisecond)
+			syncutil.Sleep(ctx, 100*time.Millisecond)
 			r.killNodes(ctx, ids, 0)
 		})
 	}

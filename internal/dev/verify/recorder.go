@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // recorder collects a history. It is safe for concurrent use.
@@ -65,16 +66,6 @@ func (r *recorder) recordRequest(operation *history.Operation, send func() error
 	return err
 }
 
-// sleepContext reports whether the duration passed before ctx ended.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	}
-}
-
 // retryUntilSuccess returns the last error of attempt if it has not succeeded within timeout.
 func retryUntilSuccess(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -88,7 +79,7 @@ func retryUntilSuccess(ctx context.Context, timeout time.Duration, attempt func(
 		if lastError == nil || ctx.Err() == nil {
 			lastError = err
 		}
-		if !sleepContext(ctx, 200*time.Millisecond) {
+		if !syncutil.Sleep(ctx, 200*time.Millisecond) {
 			return fmt.Errorf("no success within %s: %w", timeout, lastError)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/segue-db/segue/internal/admin"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -197,7 +198,7 @@ func (r *run) runUnderLoad(ctx context.Context, random *rand.Rand) error {
 	defer cancel()
 	group.Go(func() { r.exerciseSnapshots(background, rand.New(rand.NewPCG(r.config.Seed, 1))) })
 	if r.cluster == nil {
-		sleepContext(ctx, r.config.Duration)
+		syncutil.Sleep(ctx, r.config.Duration)
 		return nil
 	}
 	group.Go(func() { r.watchGate(background) })

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -74,7 +75,7 @@ func (r *run) scanSnapshot(ctx context.Context, s *snapshot) (err error) {
 // exerciseSnapshots creates, restores and drops snapshots until ctx ends. It keeps the first one for
 // the whole run. An operation that a fault interrupts is abandoned.
 func (r *run) exerciseSnapshots(ctx context.Context, random *rand.Rand) {
-	for sleepContext(ctx, drawDuration(random, r.config.Duration/40, r.config.Duration/12)) {
+	for syncutil.Sleep(ctx, drawDuration(random, r.config.Duration/40, r.config.Duration/12)) {
 		if r.createSnapshot(ctx, r.collections[random.IntN(len(r.collections))]) == nil && !r.restoresPaused.Load() {
 			_ = r.scanSnapshot(ctx, r.snapshots[random.IntN(len(r.snapshots))])
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/admin"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // runUpgrade takes the cluster through an interrupted upgrade, a rollback, a complete upgrade and the
@@ -75,11 +76,11 @@ func (r *run) runStage(ctx context.Context, name string, minDuration time.Durati
 			r.addEvent("%s ended: error %v", name, err)
 		}
 		if actionResult <- err; err == nil {
-			sleepContext(running, endTime-r.getTime())
+			syncutil.Sleep(running, endTime-r.getTime())
 		}
 	}()
 	var err error
-	for pause := drawDuration(random, 0, time.Second); err == nil && sleepContext(running, pause); {
+	for pause := drawDuration(random, 0, time.Second); err == nil && syncutil.Sleep(running, pause); {
 		start := r.getTime()
 		r.injectFaults(ctx, random)
 		// Sometimes the next faults hit a cluster that is still recovering.
@@ -115,7 +116,7 @@ func (r *run) rollBackNodes(ctx context.Context, options localcluster.UpgradeOpt
 func (r *run) repeatRollout(ctx context.Context, rollout func(context.Context, localcluster.UpgradeOptions) error, options localcluster.UpgradeOptions) error {
 	for {
 		err := rollout(ctx, options)
-		if err == nil || errors.Is(err, admin.ErrRefused) || !sleepContext(ctx, time.Second) {
+		if err == nil || errors.Is(err, admin.ErrRefused) || !syncutil.Sleep(ctx, time.Second) {
 			return err
 		}
 		r.addEvent("repeating the rollout after: %v", err)
@@ -140,7 +141,7 @@ func (r *run) waitForConversion(ctx context.Context) error {
 func (r *run) runOutages(ctx context.Context, random *rand.Rand) error {
 	for _, role := range []string{localcluster.RoleCoordinator, localcluster.ServiceEtcd, localcluster.ServiceStore} {
 		// The outage of one component is covered only if the others have recovered from the previous one.
-		sleepContext(ctx, 10*time.Second)
+		syncutil.Sleep(ctx, 10*time.Second)
 		ids := []string{role}
 		if role == localcluster.RoleCoordinator {
 			ids = getIDs(r.listNodes(role))
@@ -153,7 +154,7 @@ func (r *run) runOutages(ctx context.Context, random *rand.Rand) error {
 		if err := r.waitForRecovery(ctx); err != nil {
 			return err
 		}
-		sleepContext(ctx, requestTimeout)
+		syncutil.Sleep(ctx, requestTimeout)
 		classes := history.CountClasses(r.getOperations(), start, end)
 		for _, class := range history.Classes {
 			counts := classes[class]

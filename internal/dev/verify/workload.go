@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -209,7 +210,7 @@ func (w *workload) startClients(ctx context.Context, config *Config) (stop func(
 	var group sync.WaitGroup
 	sendRequests := func(send func(context.Context, *rand.Rand), rate float64, random *rand.Rand) {
 		slots := make(chan struct{}, int(rate*maxBacklog.Seconds())+1)
-		for nextTime := time.Now(); sleepContext(pacing, time.Until(nextTime)); {
+		for nextTime := time.Now(); syncutil.Sleep(pacing, time.Until(nextTime)); {
 			nextTime = nextTime.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
 			requestRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
 			select {

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/placement"
 	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // persistence tracks the copy of the assignment in etcd. Only drain permits wait for it. Every other
@@ -58,7 +58,7 @@ func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 		next.Shards = append(next.Shards, entry)
 	}
 	s.assignment, s.savedReplicas, s.assignmentRevision = next, maps.Clone(s.replicas), s.revision
-	node.Notify(s.assignmentChanged)
+	syncutil.Notify(s.assignmentChanged)
 }
 
 // getAssignment returns the latest assignment, or nil before the first pass.

@@ -22,6 +22,7 @@ import (
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/role/maintenance"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // campaignDelay lets a standby win the election after this node has stopped leading.
@@ -130,7 +131,7 @@ func newCoordinator(env *node.Env, config Config, registry registry) *coordinato
 		registry:       registry,
 		clusterChanges: make(chan struct{}, 1),
 	}
-	c.keeper.Subscribe(func() { node.Notify(c.clusterChanges) })
+	c.keeper.Subscribe(func() { syncutil.Notify(c.clusterChanges) })
 	return c
 }
 
@@ -162,7 +163,7 @@ func (c *coordinator) Run(ctx context.Context) error {
 		if ctx.Err() == nil {
 			c.logger.Info("not leading", "cause", err)
 		}
-		if !sleepContext(ctx, campaignDelay) {
+		if !syncutil.Sleep(ctx, campaignDelay) {
 			return nil
 		}
 	}

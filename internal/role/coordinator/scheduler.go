@@ -10,8 +10,8 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/placement"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -123,7 +123,7 @@ func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *c
 	return s
 }
 
-func (s *scheduler) requestPass() { node.Notify(s.passRequested) }
+func (s *scheduler) requestPass() { syncutil.Notify(s.passRequested) }
 
 // setCluster records the latest cluster record.
 func (s *scheduler) setCluster(cluster *seguepb.ClusterRecord) {
@@ -174,19 +174,7 @@ func (s *scheduler) runPasses(ctx context.Context) {
 		passTime = time.Now()
 		timerPending = s.runPass()
 		// The pause lets events accumulate, and leaves the mutex free for at least half of the time.
-		sleepContext(ctx, max(minPassInterval, time.Since(passTime)))
-	}
-}
-
-// sleepContext returns false if ctx ends first.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return true
+		syncutil.Sleep(ctx, max(minPassInterval, time.Since(passTime)))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // Sync implements seguepb.CoordinatorServer.
@@ -27,7 +28,7 @@ func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
 		return status.Error(codes.InvalidArgument, "the first report has no node ID")
 	}
 	session := t.scheduler.openSession(first.GetRegistration())
-	node.Notify(t.sessionChanges)
+	syncutil.Notify(t.sessionChanges)
 	// Receiving has its own goroutine, so that a blocked Send does not make the node look silent.
 	received := make(chan error, 1)
 	go func() { received <- t.receiveReports(stream, session, first) }()
@@ -63,13 +64,13 @@ func (t *term) receiveReports(stream seguepb.Coordinator_SyncServer, session *se
 		t.scheduler.applyReport(session, report)
 		t.maintainer.ObserveReport(report)
 		if report.GetWriteGeneration() > t.keeper.GetCluster().GetGate().GetGeneration() {
-			node.Notify(t.gateHints)
+			syncutil.Notify(t.gateHints)
 		}
 	}
 	// The end of the term closes every stream, and says nothing about the nodes.
 	if t.ctx.Err() == nil {
 		t.scheduler.closeSession(session)
-		node.Notify(t.sessionChanges)
+		syncutil.Notify(t.sessionChanges)
 	}
 	return err
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/placement"
 	"github.com/segue-db/segue/internal/role/maintenance"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -93,7 +94,7 @@ func (c *testCluster) Campaign(ctx context.Context, address string) (context.Con
 				})
 			}), nil
 		}
-		if !sleepContext(ctx, 20*time.Millisecond) {
+		if !syncutil.Sleep(ctx, 20*time.Millisecond) {
 			return nil, nil, ctx.Err()
 		}
 	}
@@ -197,7 +198,7 @@ func (c *testCluster) startNode(id string, generation format.Generation, capabil
 				_ = leader.Sync(&testStream{ctx: streamContext, cluster: c, node: member, applied: make(chan uint64, 1)})
 				cancel()
 			}
-			sleepContext(ctx, 50*time.Millisecond)
+			syncutil.Sleep(ctx, 50*time.Millisecond)
 		}
 	})
 	return member
@@ -355,7 +356,7 @@ func (s *testStream) Context() context.Context { return s.ctx }
 
 func (s *testStream) waitWhilePaused() error {
 	for paused := true; paused; {
-		if s.cluster.runLocked(func() { paused = s.node.paused }); paused && !sleepContext(s.ctx, 50*time.Millisecond) {
+		if s.cluster.runLocked(func() { paused = s.node.paused }); paused && !syncutil.Sleep(s.ctx, 50*time.Millisecond) {
 			break
 		}
 	}

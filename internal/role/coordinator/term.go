@@ -12,8 +12,8 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/gate"
-	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/placement"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -171,14 +171,14 @@ func (t *term) pollRegistrations() {
 		}
 		if failed && err == nil {
 			// etcd may have come back empty.
-			node.Notify(t.scheduler.assignmentChanged)
+			syncutil.Notify(t.scheduler.assignmentChanged)
 		}
 		if failed = err != nil; failed {
 			// Logs wait for the end of the outage.
-			node.Notify(t.sessionChanges)
+			syncutil.Notify(t.sessionChanges)
 		}
 		t.scheduler.setListingFailed(failed)
-		sleepContext(t.ctx, minRegistrationPollInterval)
+		syncutil.Sleep(t.ctx, minRegistrationPollInterval)
 	}
 }
 
@@ -204,8 +204,8 @@ func (t *term) storeAssignments() {
 		delay := max(minAssignmentStoreInterval, time.Duration(len(data))*time.Microsecond)
 		if err != nil {
 			delay = max(delay, assignmentRetryInterval)
-			node.Notify(t.scheduler.assignmentChanged)
+			syncutil.Notify(t.scheduler.assignmentChanged)
 		}
-		sleepContext(t.ctx, delay)
+		syncutil.Sleep(t.ctx, delay)
 	}
 }

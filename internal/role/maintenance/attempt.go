@@ -15,7 +15,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/compaction"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -86,7 +86,7 @@ func (m *Manager) runTask(ctx context.Context, slot slotKey, worker *seguepb.Nod
 		if isRefusal(err) {
 			m.pool.refusedAt[worker.GetId()] = time.Now()
 		}
-		node.Notify(m.wake)
+		syncutil.Notify(m.wake)
 	}()
 	timeout := taskTimeout
 	if slot.isFlush {

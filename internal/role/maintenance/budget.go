@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/syncutil"
 	"github.com/segue-db/segue/internal/throttle"
 )
 
@@ -94,7 +94,7 @@ func (b *budget) run(ctx context.Context) {
 		if delay == 0 || delay > stepTime.Sub(now) {
 			delay = stepTime.Sub(now)
 		}
-		sleep(ctx, delay, b.wake)
+		syncutil.SleepOrWake(ctx, delay, b.wake)
 	}
 }
 
@@ -133,7 +133,7 @@ func (m *Manager) AcquireBudget(ctx context.Context, request *seguepb.BudgetRequ
 	}
 	b.bucket.Add(waiting)
 	if b.grantLocked(time.Now()) > 0 {
-		node.Notify(b.wake)
+		syncutil.Notify(b.wake)
 	}
 	b.mutex.Unlock()
 	err := errStopped

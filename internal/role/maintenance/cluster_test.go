@@ -23,6 +23,7 @@ import (
 	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const vectorFieldID = 101
@@ -151,7 +152,7 @@ func (c *testCluster) startLeader() {
 	var group sync.WaitGroup
 	group.Go(func() { _ = manager.Run(ctx) })
 	group.Go(func() {
-		for sleep(ctx, 250*time.Millisecond, nil) {
+		for syncutil.Sleep(ctx, 250*time.Millisecond) {
 			manager.ObserveReport(c.buildReport(mirror))
 		}
 	})

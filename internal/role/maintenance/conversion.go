@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -115,7 +116,7 @@ func (m *Manager) scheduleConversionLocked(now time.Time) {
 	}
 	for log, logState := range m.logs {
 		if !logState.isTrimmed || logState.trimPoint < state.endSequences[log] {
-			node.Notify(m.trimWake)
+			syncutil.Notify(m.trimWake)
 			return
 		}
 	}

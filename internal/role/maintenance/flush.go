@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/compaction"
 	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -183,7 +184,7 @@ func (m *Manager) flushCollection(ctx context.Context, collectionID uint64) erro
 			isFlushed = isFlushed && shard.getFlushSequence() >= readIndex
 			if shard.flush.requiredSequence < readIndex {
 				shard.flush.requiredSequence = readIndex
-				node.Notify(m.wake)
+				syncutil.Notify(m.wake)
 			}
 		}
 		return isFlushed

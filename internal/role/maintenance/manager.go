@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -103,7 +104,7 @@ func newManager(env *node.Env, mirror *catalog.Mirror, host Host, config Config,
 	m.inbox.addChange(directoryID)
 	mirror.Subscribe(func(collectionID uint64) {
 		m.inbox.addChange(collectionID)
-		node.Notify(m.wake)
+		syncutil.Notify(m.wake)
 	})
 	return m
 }
@@ -118,8 +119,8 @@ func (m *Manager) Run(ctx context.Context) error {
 	m.jobs.Go(m.runSweeper)
 	for {
 		m.step(time.Now())
-		sleep(ctx, minStepInterval, nil)
-		sleep(ctx, maxStepInterval-minStepInterval, m.wake)
+		syncutil.Sleep(ctx, minStepInterval)
+		syncutil.SleepOrWake(ctx, maxStepInterval-minStepInterval, m.wake)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -128,18 +129,6 @@ func (m *Manager) Run(ctx context.Context) error {
 		default:
 		}
 	}
-}
-
-// sleep waits for duration, a value on wake, or the end of ctx. It reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-wake:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // step starts the work that is due. Its cost for an unchanged shard is constant.
@@ -180,7 +169,7 @@ func (m *Manager) startJob(work func() error, finish func(err error)) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		finish(err)
-		node.Notify(m.wake)
+		syncutil.Notify(m.wake)
 	})
 }
 
@@ -189,7 +178,7 @@ func (m *Manager) startJob(work func() error, finish func(err error)) {
 func (m *Manager) waitUntil(ctx context.Context, isDone func() (bool, error)) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	node.Notify(m.wake)
+	syncutil.Notify(m.wake)
 	for {
 		stepped := m.stepped
 		m.mutex.Unlock()

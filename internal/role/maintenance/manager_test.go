@@ -20,6 +20,7 @@ import (
 	"github.com/segue-db/segue/internal/gate"
 	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -377,7 +378,7 @@ func runRandomFaults(t *testing.T, c *testCluster, seed uint64) {
 	c.change(func() {
 		c.interceptTask = func(ctx context.Context, _ *seguepb.Task, _ *seguepb.TaskResult) error {
 			fault := drawFault()
-			if sleep(ctx, time.Duration(fault)*50*time.Millisecond, nil); fault < 2 {
+			if syncutil.Sleep(ctx, time.Duration(fault)*50*time.Millisecond); fault < 2 {
 				return errors.New("task failed")
 			}
 			return ctx.Err()

@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/compaction"
 	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -162,7 +163,7 @@ func (m *Manager) copyFiles(ctx context.Context, collection *seguepb.CollectionR
 				if retry.recordOutcome(err); retry.failureCount == maxCopyFailures {
 					return status.Errorf(codes.Internal, "the copy of %s has failed %d times: %v", batch[0].GetKey(), maxCopyFailures, err)
 				}
-				sleep(groupContext, time.Until(retry.retryTime), nil)
+				syncutil.Sleep(groupContext, time.Until(retry.retryTime))
 			}
 		})
 	}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 var snapshotNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,254}$`)
@@ -213,7 +213,7 @@ func (m *Manager) requestCollectionPass(collectionID uint64) {
 	defer m.mutex.Unlock()
 	if collection := m.collections[collectionID]; collection != nil {
 		collection.garbage.listTime = time.Time{}
-		node.Notify(m.wake)
+		syncutil.Notify(m.wake)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const sweepPageSize = 1000
@@ -54,7 +54,7 @@ func (m *Manager) deleteCollection(ctx context.Context, collection *collectionSt
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.deletedCollectionIDs[collection.id] = true
-	node.Notify(m.sweepWake)
+	syncutil.Notify(m.sweepWake)
 	return nil
 }
 
@@ -79,7 +79,7 @@ func (m *Manager) runSweeper() {
 			return
 		case <-time.After(interval):
 		case <-m.sweepWake:
-			if interval = orphanListingDelay; !sleep(m.ctx, interval, nil) {
+			if interval = orphanListingDelay; !syncutil.Sleep(m.ctx, interval) {
 				return
 			}
 		}

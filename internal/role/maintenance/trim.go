@@ -9,7 +9,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/compaction"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -34,7 +34,7 @@ func (m *Manager) runTrimmer() {
 			m.logger.Warn("log trimming failed", "error", err)
 		}
 		cancel()
-		if !sleep(m.ctx, maxStepInterval, nil) || !sleep(m.ctx, trimInterval, m.trimWake) {
+		if !syncutil.Sleep(m.ctx, maxStepInterval) || !syncutil.SleepOrWake(m.ctx, trimInterval, m.trimWake) {
 			return
 		}
 	}
@@ -95,6 +95,6 @@ func (m *Manager) trimLog(ctx context.Context, log uint32, sequence uint64) erro
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.logs[log].trimPoint, m.logs[log].isTrimmed = trimPoint, trimError == nil
-	node.Notify(m.wake)
+	syncutil.Notify(m.wake)
 	return trimError
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const taskDuration = 100 * time.Millisecond
@@ -43,7 +44,7 @@ func (n testConnection) Invoke(ctx context.Context, _ string, request, response 
 	if isPaused {
 		<-ctx.Done()
 	}
-	if !sleep(ctx, taskDuration, nil) || !isTask {
+	if !syncutil.Sleep(ctx, taskDuration) || !isTask {
 		return status.FromContextError(ctx.Err()).Err()
 	}
 	result := response.(*seguepb.TaskResult)
@@ -199,7 +200,7 @@ func (c *testCluster) holdTasks(matches func(*seguepb.Task) bool) (release func(
 	c.change(func() {
 		c.interceptTask = func(ctx context.Context, task *seguepb.Task, _ *seguepb.TaskResult) error {
 			if matches(task) {
-				sleep(ctx, time.Hour, released)
+				syncutil.SleepOrWake(ctx, time.Hour, released)
 			}
 			return ctx.Err()
 		}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // call is the part of a read that one query node answers. Its response merges all of its shards, so it
@@ -47,7 +47,7 @@ const (
 func (c *call) finish(response *seguepb.ReadResponse) {
 	c.response.Store(response)
 	if c.read.awaitedCount.Add(-1) <= 0 || response.GetError() != seguepb.ReadError_READ_ERROR_NONE {
-		node.Notify(c.read.wake)
+		syncutil.Notify(c.read.wake)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/filecache"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/ivf"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -72,7 +73,7 @@ func (r *router) waitForCodebooks(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, codebookStartTimeout)
 	defer cancel()
 	for _, entry := range entries {
-		for entry.loaded.Load() == nil && sleepFor(ctx, 5*time.Millisecond) {
+		for entry.loaded.Load() == nil && syncutil.Sleep(ctx, 5*time.Millisecond) {
 		}
 	}
 }
@@ -95,7 +96,7 @@ func (c *codebookCache) loadWithRetries(ctx context.Context, entry *codebookEntr
 			return
 		}
 		c.logger.Warn("cannot load a codebook", "key", entry.reference.GetFile().GetKey(), "error", err)
-		if !sleepFor(ctx, delay) {
+		if !syncutil.Sleep(ctx, delay) {
 			return
 		}
 	}

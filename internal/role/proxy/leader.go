@@ -11,6 +11,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const leaderRetryDelay = 50 * time.Millisecond
@@ -41,7 +42,7 @@ func callLeader[Request, Response any](
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()
 		}
-		if time.Since(firstFailure) > client.retryTimeout || !sleepFor(ctx, leaderRetryDelay) {
+		if time.Since(firstFailure) > client.retryTimeout || !syncutil.Sleep(ctx, leaderRetryDelay) {
 			return nil, milvusapi.NewError(milvusapi.ErrUnavailable, "coordinator: %v", err)
 		}
 	}
@@ -60,16 +61,6 @@ func convertLeaderError(err error) error {
 		return milvusapi.NewError(milvusapi.ErrUnavailable, "coordinator: %s", message)
 	}
 	return errors.New("coordinator: " + message)
-}
-
-// sleepFor returns false if ctx ends before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }
 
 func (c *leaderClient) CreateCollection(ctx context.Context, request *seguepb.CreateCollectionRequest) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/framed"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -37,7 +38,7 @@ func newNodePool(dialer framed.Dialer, logger *slog.Logger) *nodePool {
 	ctx, cancel := context.WithCancel(context.Background())
 	pool := &nodePool{dialer: dialer, logger: logger, ctx: ctx, cancel: cancel, entries: map[string]*poolEntry{}}
 	go func() {
-		for sleepFor(ctx, sweepInterval) {
+		for syncutil.Sleep(ctx, sweepInterval) {
 			pool.sweepNodes()
 		}
 	}()

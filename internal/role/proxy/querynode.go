@@ -12,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/framed"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -124,7 +125,7 @@ func (n *queryNode) keepConnection(ctx context.Context, dialer framed.Dialer, lo
 			n.failCalls(err)
 		}
 		logger.Debug("no connection to a query node", "address", n.address, "error", err)
-		if !sleepFor(ctx, reconnectDelay) {
+		if !syncutil.Sleep(ctx, reconnectDelay) {
 			return
 		}
 	}

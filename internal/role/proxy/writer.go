@@ -13,6 +13,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/syncutil"
 	"github.com/segue-db/segue/internal/wal"
 )
 
@@ -166,7 +167,7 @@ func (w *writer) appendParts(ctx context.Context, parts []*logPart) error {
 		refused := slices.DeleteFunc(slices.Clone(parts), func(part *logPart) bool {
 			return !errors.Is(part.err, wal.ErrNotLogged) || errors.Is(part.err, wal.ErrCollectionDropped) || errors.Is(part.err, wal.ErrInvalidRecords)
 		})
-		if len(refused) == 0 || time.Now().After(deadline) || !sleepFor(ctx, appendRetryDelay) {
+		if len(refused) == 0 || time.Now().After(deadline) || !syncutil.Sleep(ctx, appendRetryDelay) {
 			break
 		}
 		w.appendInParallel(ctx, refused)

@@ -18,6 +18,7 @@ import (
 	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/schema"
 	"github.com/segue-db/segue/internal/shard"
+	"github.com/segue-db/segue/internal/syncutil"
 	"github.com/segue-db/segue/internal/wal"
 )
 
@@ -83,11 +84,11 @@ func (r *replica) offerTarget(collection *seguepb.CollectionRecord, manifest *se
 	defer r.mutex.Unlock()
 	if collection.GetHeader().GetRevision() > r.target.collection.GetHeader().GetRevision() {
 		r.target.collection = collection
-		node.Notify(r.targetChanges)
+		syncutil.Notify(r.targetChanges)
 	}
 	if manifest.GetHeader().GetRevision() > r.target.getRevision() {
 		r.target.manifest = manifest
-		node.Notify(r.targetChanges)
+		syncutil.Notify(r.targetChanges)
 	}
 }
 
