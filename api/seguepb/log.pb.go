@@ -644,10 +644,12 @@ func (x *ReadTailRequest) GetEndSequence() uint64 {
 // Every selected record of the chunks in [from_sequence, end_sequence), in position order.
 // from_sequence is above the requested sequence if the owner does not have that chunk in memory.
 type LogBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromSequence  uint64                 `protobuf:"varint,1,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
-	EndSequence   uint64                 `protobuf:"varint,2,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
-	Records       []*LogRecord           `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FromSequence uint64                 `protobuf:"varint,1,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	EndSequence  uint64                 `protobuf:"varint,2,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	Records      []*LogRecord           `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// ReadTail: the batch is empty because the owner is still loading the chunks of earlier owners.
+	Loading       bool `protobuf:"varint,4,opt,name=loading,proto3" json:"loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +703,13 @@ func (x *LogBatch) GetRecords() []*LogRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *LogBatch) GetLoading() bool {
+	if x != nil {
+		return x.Loading
+	}
+	return false
 }
 
 type LogAssignment struct {
@@ -1016,11 +1025,12 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12.\n" +
 	"\bselector\x18\x02 \x01(\v2\x12.segue.LogSelectorR\bselector\x12#\n" +
 	"\rfrom_sequence\x18\x03 \x01(\x04R\ffromSequence\x12!\n" +
-	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"~\n" +
+	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\x98\x01\n" +
 	"\bLogBatch\x12#\n" +
 	"\rfrom_sequence\x18\x01 \x01(\x04R\ffromSequence\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12*\n" +
-	"\arecords\x18\x03 \x03(\v2\x10.segue.LogRecordR\arecords\"\xea\x01\n" +
+	"\arecords\x18\x03 \x03(\v2\x10.segue.LogRecordR\arecords\x12\x18\n" +
+	"\aloading\x18\x04 \x01(\bR\aloading\"\xea\x01\n" +
 	"\rLogAssignment\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\tR\aownerId\x12#\n" +

@@ -18,7 +18,9 @@ import (
 const (
 	// minPartBytes is S3's minimum for every part but the last.
 	minPartBytes = 5 << 20
-	maxPartCount = 8
+	maxPartCount = 12
+	// Below minMultipartBytes, the two added round trips cost more than the parts gain.
+	minMultipartBytes = 16 << 20
 )
 
 // multipartSupport records whether the store enforces If-None-Match when it completes a multipart upload.

@@ -2,13 +2,16 @@ package objstore_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/emulator/emulatortest"
 	"github.com/segue-db/segue/internal/objstore"
 )
@@ -17,10 +20,10 @@ func TestMultipartCreateAndASmallPutHaveOneWinner(t *testing.T) {
 	store, err := objstore.NewS3(emulatortest.StartStore(t))
 	require.NoError(t, err)
 	ctx, parallel := t.Context(), objstore.PutOptions{Parallel: true}
-	large := bytes.Repeat([]byte("1234567"), 1_600_000)
-	// A PUT uses parts once the probe has finished, and then makes 4 requests.
+	large := bytes.Repeat([]byte("1234567"), 2_500_000)
+	// A PUT uses parts once the probe has finished, and then makes 5 requests.
 	var duration time.Duration
-	for attempt, requestCount := 0, uint64(0); requestCount != 4 || attempt < 3; attempt++ {
+	for attempt, requestCount := 0, uint64(0); requestCount != 5 || attempt < 3; attempt++ {
 		require.Less(t, attempt, 50)
 		before, _ := store.GetRequestCounts()
 		startTime := time.Now()
@@ -53,5 +56,25 @@ func TestMultipartCreateAndASmallPutHaveOneWinner(t *testing.T) {
 		stored, _, err := store.Get(ctx, key)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(contents[winner], stored))
+	}
+}
+
+// BenchmarkCreate writes one 64 MiB object at a time, with S3's latency and 90 MiB/s for each connection.
+func BenchmarkCreate(b *testing.B) {
+	config, conditions := emulatortest.StartStore(b), emulator.NewS3Conditions(0)
+	conditions.ConnectionMiBPerSecond = 90
+	require.NoError(b, emulator.CallControl(b.Context(), http.MethodPut, config.Endpoint+emulator.StoreControlPath, conditions, nil))
+	store, err := objstore.NewS3(config)
+	require.NoError(b, err)
+	data := make([]byte, 64<<20)
+	for _, parallel := range []bool{false, true} {
+		b.Run(fmt.Sprint("parallel=", parallel), func(b *testing.B) {
+			b.SetBytes(int64(len(data)))
+			for b.Loop() {
+				key := rand.Text()
+				_, err := store.Put(b.Context(), key, data, objstore.PutOptions{Parallel: parallel})
+				require.NoError(b, err)
+			}
+		})
 	}
 }

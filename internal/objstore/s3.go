@@ -11,6 +11,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -30,9 +32,12 @@ const (
 	// A transfer slower than this is abandoned and left to the caller's retry.
 	minBytesPerSecond = 512 << 10
 	wholeGetTimeout   = time.Minute
-	pacingBytes       = 1 << 20
 	maxListKeys       = 1000
 )
+
+// rejectionCodes are the error codes with status 400 or 404 that a retry cannot fix. The first two mean a
+// wrong region. Other codes with status 400, such as RequestTimeout and ExpiredToken, are transient.
+var rejectionCodes = []string{"AuthorizationHeaderMalformed", "IllegalLocationConstraintException", "InvalidBucketName", "NoSuchBucket", "EntityTooLarge"}
 
 // S3Config locates a bucket.
 type S3Config struct {
@@ -70,7 +75,7 @@ func NewS3(config S3Config) (*S3, error) {
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		// Expect: 100-continue would add a round trip to each large PUT.
 		ContinueHeaderThresholdBytes: -1,
-		HTTPClient: &http.Client{Transport: &http.Transport{
+		HTTPClient: &http.Client{CheckRedirect: refuseRedirect, Transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,
 			DialContext:           config.Dial,
 			TLSClientConfig:       config.TLS,
@@ -97,6 +102,10 @@ func NewS3(config S3Config) (*S3, error) {
 	return &S3{client: s3.New(options), bucket: aws.String(config.Bucket)}, nil
 }
 
+// refuseRedirect overrides net/http, which follows status 301, 302 or 303 with a GET. The status 200 of
+// that GET would acknowledge a PUT that stored nothing.
+func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
 // GetRequestCounts returns the requests so far, and those that failed in a way that suggests overload.
 func (s *S3) GetRequestCounts() (requestCount, errorCount uint64) {
 	return s.requestCount.Load(), s.errorCount.Load()
@@ -117,7 +126,7 @@ func (s *S3) finish(method, key string, err error) error {
 	switch {
 	case code == "RequestTimeTooSkewed":
 		// This host's clock has jumped. The SDK signs the next request with the time of the response.
-	case code == "NoSuchBucket" || status == http.StatusForbidden || status == http.StatusMovedPermanently || status == http.StatusNotImplemented:
+	case slices.Contains(rejectionCodes, code) || status == http.StatusForbidden || status == http.StatusMovedPermanently || status == http.StatusNotImplemented:
 		err = fmt.Errorf("%w: %w", ErrRejected, err)
 	case status == http.StatusPreconditionFailed, code == "NoSuchKey" && method == http.MethodPut:
 		err = ErrPreconditionFailed
@@ -172,7 +181,8 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 		return 0, s.finish(http.MethodGet, key, err)
 	}
 	defer output.Body.Close()
-	if output.ContentLength == nil || *output.ContentLength > int64(len(buffer)) {
+	startsAtOffset := offset == 0 || strings.HasPrefix(aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-", offset))
+	if !startsAtOffset || output.ContentLength == nil || *output.ContentLength > int64(len(buffer)) {
 		return 0, s.finish(http.MethodGet, key, fmt.Errorf("the response does not match the range %s", byteRange))
 	}
 	byteCount, err := io.ReadFull(output.Body, buffer[:*output.ContentLength])
@@ -181,7 +191,7 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 
 // Put implements Store. The service verifies a CRC-32C, which costs far less than a signed SHA-256.
 func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOptions) (string, error) {
-	if options.Parallel && options.IfMatch == "" && options.Pacer == nil && len(data) >= 2*minPartBytes && s.canUseMultipart(ctx) {
+	if options.Parallel && options.IfMatch == "" && options.Pacer == nil && len(data) >= minMultipartBytes && s.canUseMultipart(ctx) {
 		return s.createInParts(ctx, key, data)
 	}
 	checksum := formatChecksum(data)
@@ -193,14 +203,17 @@ func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOption
 	} else {
 		input.IfNoneMatch = aws.String("*")
 	}
+	var cancel context.CancelFunc
 	if options.Pacer != nil {
-		input.Body = &pacedReader{ctx: ctx, pacer: options.Pacer, remaining: data}
+		ctx, input.Body, cancel = newPacedBody(ctx, options.Pacer, data)
 	} else {
-		var cancel context.CancelFunc
 		ctx, cancel = withTransferTimeout(ctx, len(data))
-		defer cancel()
 	}
+	defer cancel()
 	output, err := s.client.PutObject(ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	if err == nil && aws.ToString(output.ETag) == "" {
+		err = errors.New("the response has no ETag, so it is not from the object store")
+	}
 	if err != nil {
 		return "", s.finish(http.MethodPut, key, err)
 	}
@@ -236,6 +249,9 @@ func (s *S3) List(ctx context.Context, prefix, startAfter string, limit int) ([]
 		pageContext, cancel := withTransferTimeout(ctx, 1<<20)
 		page, err := paginator.NextPage(pageContext)
 		cancel()
+		if err == nil && aws.ToBool(page.IsTruncated) && !paginator.HasMorePages() {
+			err = fmt.Errorf("%w: a truncated page has no NextContinuationToken", ErrRejected)
+		}
 		if err = s.finish("LIST", prefix, err); err != nil {
 			return nil, err
 		}
@@ -247,27 +263,4 @@ func (s *S3) List(ctx context.Context, prefix, startAfter string, limit int) ([]
 		}
 	}
 	return objects, nil
-}
-
-// pacedReader asks its pacer before each pacingBytes of a request body.
-type pacedReader struct {
-	ctx          context.Context
-	pacer        Pacer
-	remaining    []byte
-	grantedBytes int
-}
-
-func (r *pacedReader) Read(buffer []byte) (int, error) {
-	if len(r.remaining) == 0 {
-		return 0, io.EOF
-	}
-	if r.grantedBytes == 0 {
-		r.grantedBytes = min(pacingBytes, len(r.remaining))
-		if err := r.pacer(r.ctx, r.grantedBytes); err != nil {
-			return 0, err
-		}
-	}
-	byteCount := copy(buffer, r.remaining[:r.grantedBytes])
-	r.remaining, r.grantedBytes = r.remaining[byteCount:], r.grantedBytes-byteCount
-	return byteCount, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -68,7 +69,7 @@ func (l *logClient) waitForStatus(ctx context.Context) (*appendStatus, error) {
 		if err == nil {
 			return status, nil
 		}
-		if !sleepFor(ctx, delay, replaced) {
+		if !syncutil.SleepOrWake(ctx, delay, replaced) {
 			return nil, errors.Join(ctx.Err(), err)
 		}
 	}
@@ -158,7 +159,7 @@ func (l *logClient) sendAttempts(ctx context.Context, request *seguepb.AppendReq
 			// gRPC sets the peer once it has opened a stream, and sends nothing before that.
 			request.Retry = request.Retry || err == nil || receiver.Addr != nil
 		}
-		if !sleepFor(ctx, delay, route.replaced) {
+		if !syncutil.SleepOrWake(ctx, delay, route.replaced) {
 			return 0, fmt.Errorf("%w: %w", ErrNoOwner, errors.Join(ctx.Err(), err))
 		}
 	}

@@ -11,18 +11,21 @@ import (
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
 	maxBackfillChunkCount = 8192
 	backfillConcurrency   = 64
-	backfillTimeout       = 20 * time.Second
+	backfillTimeout       = 30 * time.Second
+	// backfillWaitTimeout is how long a read waits before it is told to ask again.
+	backfillWaitTimeout = time.Second
 )
 
-// waitForBackfill returns when the unflushed chunks of earlier terms are in memory, as far as they fit.
+// waitForBackfill reports whether the unflushed chunks of earlier terms are in memory, as far as they fit.
 // The first call starts to load them. Otherwise each restarted replica would read each of those chunks
 // from the bucket; see journal/log-backfill.md.
-func (t *term) waitForBackfill(ctx context.Context) {
+func (t *term) waitForBackfill(ctx context.Context) bool {
 	t.backfillOnce.Do(func() {
 		go func() {
 			defer close(t.backfilled)
@@ -31,10 +34,8 @@ func (t *term) waitForBackfill(ctx context.Context) {
 			}
 		}()
 	})
-	select {
-	case <-t.backfilled:
-	case <-ctx.Done():
-	}
+	syncutil.SleepOrWake(ctx, backfillWaitTimeout, t.backfilled)
+	return syncutil.IsClosed(t.backfilled)
 }
 
 // getInheritedStart returns the lowest flush sequence, or the fence if every shard is flushed up to it.

@@ -11,6 +11,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -174,7 +175,7 @@ func (b bucketLog) createChunk(ctx context.Context, sequence uint64, data []byte
 			return nil
 		case err == nil:
 			return errFenced
-		case errors.Is(err, objstore.ErrRejected) || !sleepFor(ctx, delay, nil):
+		case errors.Is(err, objstore.ErrRejected) || !syncutil.Sleep(ctx, delay):
 			return fmt.Errorf("create chunk %d of log %d: %w", sequence, b.log, errors.Join(err, ctx.Err()))
 		}
 	}

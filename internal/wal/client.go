@@ -14,6 +14,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -90,7 +91,7 @@ func (c *Client) RefreshDirectory(ctx context.Context, log uint32) error {
 		if err == nil {
 			return nil
 		}
-		if !sleepFor(ctx, delay, route.replaced) {
+		if !syncutil.SleepOrWake(ctx, delay, route.replaced) {
 			return fmt.Errorf("refresh the directory of log %d: %w", log, errors.Join(ctx.Err(), err))
 		}
 	}
@@ -125,6 +126,9 @@ type logClient struct {
 	// readIndexSamples is immutable, in request order, and written only by readIndexRequests.
 	readIndexSamples atomic.Pointer[[]readIndexSample]
 
+	// waitingReadCount counts the running ReadIndex calls.
+	waitingReadCount atomic.Int64
+	readArrived      chan struct{}
 	// backlogRetryTime is the clock value from which a long read waits for the owner again.
 	backlogRetryTime atomic.Int64
 
@@ -135,7 +139,7 @@ type logClient struct {
 func (c *Client) getLog(log uint32) *logClient {
 	state, exists := c.logs.Load(log)
 	if !exists {
-		created := &logClient{Client: c, bucket: bucketLog{c.config.Store, c.config.Catalog, log}}
+		created := &logClient{Client: c, bucket: bucketLog{c.config.Store, c.config.Catalog, log}, readArrived: make(chan struct{}, 1)}
 		created.route.Store(newRoute(c.ctx, ""))
 		created.readIndexSamples.Store(new([]readIndexSample))
 		created.statusRequests.execute = created.fetchStatus

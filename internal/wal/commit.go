@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -88,7 +89,7 @@ func (t *term) admitRequest(request *seguepb.AppendRequest, byteCount int, colle
 		t.queue = append(t.queue, admitted)
 		t.pending[id] = admitted
 		t.pendingBytes += byteCount
-		sendSignal(t.queued)
+		syncutil.Notify(t.queued)
 		return admitted, nil
 	}
 	return nil, response
@@ -151,7 +152,7 @@ func (t *term) commitAppends() error {
 		isSmall := t.pendingBytes < smallChunkBytes
 		t.mutex.Unlock()
 		if delay := t.config.Limits.CommitInterval - time.Since(previousStart); isSmall && delay > 0 {
-			sleepFor(t.owned.ctx, delay, nil)
+			syncutil.Sleep(t.owned.ctx, delay)
 		}
 		if t.ctx.Err() != nil || t.owned.ctx.Err() != nil {
 			return t.ctx.Err()
@@ -181,7 +182,7 @@ func (t *term) takeAppends() (appends []*pendingAppend, sequence uint64, started
 	}
 	appends = slices.Clone(t.queue[:count])
 	if t.queue = slices.Delete(t.queue, 0, count); len(t.queue) > 0 {
-		sendSignal(t.queued)
+		syncutil.Notify(t.queued)
 	}
 	t.writing, t.writingSince = count > 0, t.config.Clock()
 	return appends, t.tail.getEnd(), t.writingSince

@@ -107,32 +107,3 @@ func runParallel(ctx context.Context, count int, function func(ctx context.Conte
 func runAll(ctx context.Context, functions ...func(context.Context) error) error {
 	return runParallel(ctx, len(functions), func(ctx context.Context, i int) error { return functions[i](ctx) })
 }
-
-// sleepFor returns after duration or when wake is ready, and reports whether ctx is still active.
-func sleepFor(ctx context.Context, duration time.Duration, wake <-chan struct{}) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-wake:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-// sendSignal makes a channel of capacity 1 ready.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
-}

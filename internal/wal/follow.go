@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -148,7 +149,7 @@ func (f *feed) announceEnd(end uint64) {
 	if end > f.knownEnd {
 		f.knownEnd = end
 		for _, consumer := range f.subscribers {
-			sendSignal(consumer.signal)
+			syncutil.Notify(consumer.signal)
 		}
 	}
 }
@@ -176,13 +177,13 @@ func (f *feed) runStreams(ctx context.Context) {
 			from, delay = end, minStreamInterval
 		} else if streamCtx.Err() == nil {
 			f.log.config.Logger.Debug("log stream failed", "log", f.log.bucket.log, "owner", route.address, "error", err)
-			sleepFor(streamCtx, delay, route.replaced)
-			if delay = min(2*delay, maxStreamDelay); isClosed(route.replaced) {
+			syncutil.SleepOrWake(streamCtx, delay, route.replaced)
+			if delay = min(2*delay, maxStreamDelay); syncutil.IsClosed(route.replaced) {
 				delay = minStreamInterval
 			}
 		}
 		cancel()
-		sleepFor(ctx, minStreamInterval-time.Since(startedAt), nil)
+		syncutil.Sleep(ctx, minStreamInterval-time.Since(startedAt))
 	}
 }
 
@@ -229,7 +230,7 @@ func (f *feed) distributeBatch(consumers []*subscriber, batch *seguepb.LogBatch)
 		}
 		pending.EndSequence = batch.EndSequence
 		consumer.streaming = true
-		sendSignal(consumer.signal)
+		syncutil.Notify(consumer.signal)
 	}
 }
 
@@ -238,6 +239,6 @@ func (f *feed) markStreamClosed(consumers []*subscriber) {
 	defer f.mutex.Unlock()
 	for _, consumer := range consumers {
 		consumer.streaming = false
-		sendSignal(consumer.signal)
+		syncutil.Notify(consumer.signal)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -137,7 +139,7 @@ func (t *term) extendLeaseLocked(firstAttemptAt time.Duration) {
 
 // renewLease keeps the lease valid until the term ends, so that a read index waits for no request.
 func (t *term) renewLease() {
-	for delay := time.Duration(0); sleepFor(t.ctx, max(delay, minRetryDelay), nil); {
+	for delay := time.Duration(0); syncutil.Sleep(t.ctx, max(delay, minRetryDelay)); {
 		t.mutex.Lock()
 		delay = t.leaseEnd - renewalLead - t.config.Clock()
 		t.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -27,7 +28,10 @@ const (
 	backlogRetryInterval = time.Minute
 )
 
-var errNotInMemory = errors.New("the chunk is not in the owner's memory")
+var (
+	errNotInMemory  = errors.New("the chunk is not in the owner's memory")
+	errOwnerLoading = errors.New("the owner is loading the chunk")
+)
 
 // ReadRange calls deliver with the selected records of the chunks in [from, end), in order. end is
 // at most a read index. It reads the owner's memory where possible, and otherwise the bucket. It
@@ -55,6 +59,9 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 		batch, err := callOwner(ctx, l, l.route.Load(), readTailTimeout, seguepb.LogClient.ReadTail, request)
 		if err != nil {
 			return nil, err
+		}
+		if batch.Loading {
+			return nil, errOwnerLoading
 		}
 		if batch.FromSequence != from || batch.EndSequence <= from || batch.EndSequence > end {
 			return nil, errNotInMemory
@@ -84,19 +91,19 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 	return batch, nil
 }
 
-// retryOwnerRead repeats read until the owner answers or backlogHedgeDelay has passed.
+// retryOwnerRead repeats read until it is conclusive, or the owner has not answered for backlogHedgeDelay.
 func (l *logClient) retryOwnerRead(ctx context.Context, read func(context.Context) (*seguepb.LogBatch, error)) (*seguepb.LogBatch, error) {
-	readContext, cancel := context.WithTimeout(ctx, backlogHedgeDelay)
-	defer cancel()
-	for {
+	for deadline := time.Now().Add(backlogHedgeDelay); ; {
+		readContext, cancel := context.WithDeadline(ctx, deadline)
 		batch, err := read(readContext)
-		if err == nil || errors.Is(err, errNotInMemory) {
+		cancel()
+		switch {
+		case errors.Is(err, errOwnerLoading):
+			deadline = time.Now().Add(backlogHedgeDelay)
+		case err == nil || errors.Is(err, errNotInMemory) || !syncutil.Sleep(ctx, maxRetryDelay):
 			return batch, err
-		}
-		if !sleepFor(readContext, maxRetryDelay, nil) {
-			if ctx.Err() == nil {
-				l.backlogRetryTime.Store(int64(l.config.Clock() + backlogRetryInterval))
-			}
+		case !time.Now().Before(deadline):
+			l.backlogRetryTime.Store(int64(l.config.Clock() + backlogRetryInterval))
 			return nil, err
 		}
 	}

@@ -7,12 +7,16 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/syncutil"
 	"github.com/segue-db/segue/internal/tick"
 )
 
 const (
 	// ownerHedgeDelay is how long a read index waits for the owner alone.
 	ownerHedgeDelay = 50 * time.Millisecond
+	// backgroundHedgeDelay applies instead while no read waits. Otherwise a busy owner would send all of its
+	// followers to the bucket at once.
+	backgroundHedgeDelay = 700 * time.Millisecond
 	// readIndexTimeout bounds one round; it is short, because the next round waits for it.
 	readIndexTimeout = 2 * time.Second
 	// pollInterval is the period at which a followed log requests a read index.
@@ -33,7 +37,11 @@ type readIndexSample struct {
 // ReadIndex returns a sequence that is above every write acknowledged before the call. Concurrent
 // callers share one request to the owner; if it is slow or fails, the bucket answers.
 func (c *Client) ReadIndex(ctx context.Context, log uint32) (end uint64, err error) {
-	return c.getLog(log).readIndexRequests.getResult(ctx)
+	state := c.getLog(log)
+	state.waitingReadCount.Add(1)
+	defer state.waitingReadCount.Add(-1)
+	syncutil.Notify(state.readArrived)
+	return state.readIndexRequests.getResult(ctx)
 }
 
 // IsFresh reports whether a replica that has applied the log up to appliedEnd has applied a read
@@ -72,6 +80,12 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 		return answer{end: response.GetEndSequence()}, err
 	}
 	askBucket := func(ctx context.Context) (answer, error) {
+		// Without a known end the bucket must be listed, and the caller is loading, not answering a read.
+		for (l.waitingReadCount.Load() == 0 || l.feed.getKnownEnd() == 0) && l.config.Clock()-requestedAt < backgroundHedgeDelay {
+			if !syncutil.SleepOrWake(ctx, requestedAt+backgroundHedgeDelay-l.config.Clock(), l.readArrived) {
+				return answer{}, ctx.Err()
+			}
+		}
 		end, err := l.bucket.findEnd(ctx, l.feed.getKnownEnd())
 		return answer{end: end, fromBucket: true}, err
 	}
@@ -79,7 +93,7 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 	askOwnerOrBucket := func(ctx context.Context) (answer, error) {
 		return runHedged(ctx, maxRetryDelay, askBucket, func(ctx context.Context) (answer, error) {
 			for {
-				if result, err := askOwner(ctx); err == nil || !sleepFor(ctx, maxRetryDelay, nil) {
+				if result, err := askOwner(ctx); err == nil || !syncutil.Sleep(ctx, maxRetryDelay) {
 					return result, err
 				}
 			}
@@ -115,7 +129,7 @@ func (l *logClient) recordSample(sample readIndexSample) {
 // ctx ends. While the log is not written, it skips every second request.
 func (l *logClient) pollReadIndex(ctx context.Context) {
 	failing := false
-	for delay := time.Duration(0); sleepFor(ctx, delay, nil); {
+	for delay := time.Duration(0); syncutil.Sleep(ctx, delay); {
 		if samples := *l.readIndexSamples.Load(); len(samples) > 0 {
 			last, minAge := samples[len(samples)-1], pollInterval/4
 			if len(samples) > 1 && samples[0].end == l.feed.getKnownEnd() && !l.route.Load().unresponsive.Load() {

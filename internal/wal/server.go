@@ -16,6 +16,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -39,7 +40,7 @@ type Limits struct {
 	QueueBytes int
 	// TailBytes bounds the committed records in memory. Default: 128 MiB.
 	TailBytes int
-	// ChunkBytes bounds a chunk that has more than one request. Default: 32 MiB.
+	// ChunkBytes bounds a chunk that has more than one request. Default: 64 MiB.
 	ChunkBytes int
 	// RequestCount bounds the deduplication table. Default: 65,536.
 	RequestCount int
@@ -55,7 +56,7 @@ func (l Limits) applyDefaults() (Limits, error) {
 		UnflushedBytes: cmp.Or(l.UnflushedBytes, 1<<30),
 		QueueBytes:     cmp.Or(l.QueueBytes, 128<<20),
 		TailBytes:      cmp.Or(l.TailBytes, 128<<20),
-		ChunkBytes:     cmp.Or(l.ChunkBytes, 32<<20),
+		ChunkBytes:     cmp.Or(l.ChunkBytes, 64<<20),
 		RequestCount:   cmp.Or(l.RequestCount, 1<<16),
 		CommitInterval: cmp.Or(l.CommitInterval, 10*time.Millisecond),
 	}, nil
@@ -188,7 +189,7 @@ func (s *Server) CollectReports() (reports []*seguepb.LogReport) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, owned := range s.ownerships {
-		if term := owned.term.Load(); term != nil && isClosed(term.established) {
+		if term := owned.term.Load(); term != nil && syncutil.IsClosed(term.established) {
 			reports = append(reports, term.collectReport())
 		}
 	}
@@ -224,7 +225,7 @@ func (s *Server) runOwnership(log uint32, owned, previous *ownership) {
 			delay = minReacquireDelay
 		}
 		// The delay lets a changed assignment arrive first.
-		for sleepFor(owned.ctx, delay, nil) && !s.config.IsAssignmentFresh() {
+		for syncutil.Sleep(owned.ctx, delay) && !s.config.IsAssignmentFresh() {
 			delay = minReacquireDelay
 		}
 		if owned.ctx.Err() != nil {

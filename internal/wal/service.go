@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 func newUnavailableError(log uint32, cause any) error {
@@ -49,7 +50,7 @@ func (s *Server) Append(ctx context.Context, request *seguepb.AppendRequest) (*s
 		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_INVALID}, nil
 	}
 	term := s.findTerm(request.GetLog())
-	if term == nil || !isClosed(term.active) {
+	if term == nil || !syncutil.IsClosed(term.active) {
 		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER}, nil
 	}
 	response, err := term.appendRecords(ctx, request, byteCount)
@@ -97,7 +98,7 @@ func (s *Server) Follow(request *seguepb.FollowRequest, stream grpc.ServerStream
 		next = end
 	}
 	for isFirst := true; ; isFirst = false {
-		ended := isClosed(term.ended)
+		ended := syncutil.IsClosed(term.ended)
 		batch, appended := term.readTail(selectors, next, ^uint64(0))
 		if isFirst || batch.EndSequence > next {
 			if err := stream.Send(batch); err != nil {
@@ -148,8 +149,8 @@ func (s *Server) WaitForRelease(ctx context.Context, request *seguepb.LogRequest
 	if owned == nil {
 		return &seguepb.LogEnd{}, nil
 	}
-	for sleepFor(ctx, releaseProgressDelay, owned.done) {
-		if isClosed(owned.done) {
+	for syncutil.SleepOrWake(ctx, releaseProgressDelay, owned.done) {
+		if syncutil.IsClosed(owned.done) {
 			return &seguepb.LogEnd{EndSequence: owned.lastEnd}, nil
 		}
 		if term := owned.term.Load(); owned.ctx.Err() != nil && term != nil && term.ctx.Err() == nil {

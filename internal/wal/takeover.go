@@ -9,6 +9,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -131,11 +132,11 @@ func (t *term) waitForPreviousLease() error {
 		if failureCount == 0 && t.ctx.Err() == nil {
 			t.logger.Warn("the takeover waits for etcd", "error", err)
 		}
-		if !sleepFor(t.ctx, maxRetryDelay, nil) {
+		if !syncutil.Sleep(t.ctx, maxRetryDelay) {
 			return err
 		}
 	}
-	sleepFor(t.ctx, leaseDuration+leaseMargin, nil)
+	syncutil.Sleep(t.ctx, leaseDuration+leaseMargin)
 	return t.ctx.Err()
 }
 

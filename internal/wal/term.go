@@ -9,6 +9,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
@@ -97,8 +98,8 @@ func (t *term) run() (err error) {
 		select {
 		case <-t.owned.ctx.Done():
 			// A term that is not active has no write to finish, and must not write a release.
-			if isClosed(t.active) {
-				sleepFor(t.ctx, releaseTimeout, nil)
+			if syncutil.IsClosed(t.active) {
+				syncutil.Sleep(t.ctx, releaseTimeout)
 			}
 			t.cancel(nil)
 		case <-t.ctx.Done():
@@ -167,8 +168,8 @@ func (t *term) readTail(selectors selectorSet, from, end uint64) (*seguepb.LogBa
 
 // readSelected returns a bounded prefix of [from, end), which is empty if chunk from is not in memory.
 func (t *term) readSelected(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) *seguepb.LogBatch {
-	if from < t.fenceSequence {
-		t.waitForBackfill(ctx)
+	if from < t.fenceSequence && !t.waitForBackfill(ctx) {
+		return &seguepb.LogBatch{FromSequence: t.fenceSequence, EndSequence: t.fenceSequence, Loading: true}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -183,7 +184,7 @@ func (t *term) readSelected(ctx context.Context, selector *seguepb.LogSelector, 
 
 // runHousekeeping keeps a confirmed ownership key and frees memory, until the term ends.
 func (t *term) runHousekeeping(mustWriteKey bool) {
-	for delay := time.Duration(0); sleepFor(t.ctx, delay, nil); {
+	for delay := time.Duration(0); syncutil.Sleep(t.ctx, delay); {
 		delay = housekeepingInterval
 		if err := t.confirmKey(mustWriteKey); err != nil {
 			t.logger.Debug("could not confirm the ownership key", "error", err)
@@ -201,7 +202,7 @@ func (t *term) runHousekeeping(mustWriteKey bool) {
 
 // pruneMemory forgets the records that are flushed, or that belong to a dropped collection.
 func (t *term) pruneMemory() {
-	if !isClosed(t.established) {
+	if !syncutil.IsClosed(t.established) {
 		return
 	}
 	t.mutex.Lock()
@@ -218,7 +219,7 @@ func (t *term) collectReport() *seguepb.LogReport {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	report := &seguepb.LogReport{
-		Log: t.bucket.log, Active: isClosed(t.active) && t.isAdmittingLocked(), EndSequence: t.tail.getEnd(),
+		Log: t.bucket.log, Active: syncutil.IsClosed(t.active) && t.isAdmittingLocked(), EndSequence: t.tail.getEnd(),
 		FirstKnownSequence: t.usage.firstKnown, PutLatenciesUs: t.putLatencies, Backpressure: t.refusedForUnflushed,
 	}
 	t.putLatencies, t.refusedForUnflushed = nil, false

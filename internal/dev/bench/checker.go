@@ -133,9 +133,25 @@ func (c *checker) checkSearch(a *answer, filter rankRange) {
 	}
 	// Recall covers a filter that may match fewer than topK rows.
 	manyMatches := filter.high == 0 || (filter.high-filter.low)*a.model.loadedCount/rankCount >= 10*topK
-	if len(a.keys) > topK || len(a.keys) < topK && manyMatches {
+	if len(a.keys) > topK || len(a.keys) < topK && manyMatches && hasOmittedLiveRow(a, filter) {
 		c.addViolation(a.read.start, "%s: a search with filter [%d, %d) returned %d rows, expected %d", a.model.name, filter.low, filter.high, len(a.keys), topK)
 	}
+}
+
+// hasOmittedLiveRow reports whether an answer lacks a row that matches filter and cannot be absent. The
+// deletes can leave a small collection with fewer than topK matches.
+func hasOmittedLiveRow(a *answer, filter rankRange) bool {
+	a.model.mutex.RLock()
+	defer a.model.mutex.RUnlock()
+	for key := range int64(a.model.keys.length) {
+		if filter.contains(a.model.getRank(key)) && !slices.Contains(a.keys, key) {
+			staleness, explained := a.model.explainLocked(key, absentVersion, a.read)
+			if !explained || staleness > stalenessBound || a.strong && staleness > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkBucket verifies a search that must return every live row of a bucket.

@@ -21,7 +21,7 @@ import (
 const startTimeout = 30 * time.Second
 
 // reserveAddresses returns two loopback addresses that no other test uses until this one ends.
-func reserveAddresses(t *testing.T) (first, second string) {
+func reserveAddresses(t testing.TB) (first, second string) {
 	port, release, err := localcluster.ReservePorts(0)
 	require.NoError(t, err)
 	t.Cleanup(release)
@@ -29,7 +29,7 @@ func reserveAddresses(t *testing.T) (first, second string) {
 }
 
 // startService returns when probeURL answers. The service also stops at the end of the test.
-func startService(t *testing.T, probeURL string, run func(context.Context) error) (stop func()) {
+func startService(t testing.TB, probeURL string, run func(context.Context) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(t, run(ctx)) })
@@ -66,7 +66,7 @@ func (e *Etcd) RestartEmpty(t *testing.T) {
 }
 
 // StartStore returns the location of an empty bucket. A process can run one store at a time.
-func StartStore(t *testing.T) objstore.S3Config {
+func StartStore(t testing.TB) objstore.S3Config {
 	config := emulator.StoreConfig{Directory: t.TempDir(), Bucket: "segue", AccessKey: "segue", SecretKey: "store-secret-0123456789"}
 	config.ListenAddress, _ = reserveAddresses(t)
 	endpoint := "http://" + config.ListenAddress
