@@ -27,6 +27,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/internal/dev/milvusrequest"
 	"github.com/segue-db/segue/internal/rawsocket"
 	"github.com/segue-db/segue/internal/syncutil"
 )
@@ -38,8 +39,6 @@ const (
 	keyField, rankField, bucketField, versionField, vectorField = "id", "rank", "bucket", "version", "vector"
 
 	rateLimitCode = 8
-	// boundedTimestamp is the guarantee_timestamp that the SDKs send with the Bounded level.
-	boundedTimestamp = 2
 )
 
 var errMalformedResponse = errors.New("malformed response")
@@ -125,12 +124,6 @@ func callWithRetry[Request, Response any](ctx context.Context, c *client, timeou
 	}
 }
 
-func newInt64Column(name string, values []int64) *schemapb.FieldData {
-	return &schemapb.FieldData{FieldName: name, Type: schemapb.DataType_Int64, Field: &schemapb.FieldData_Scalars{
-		Scalars: &schemapb.ScalarField{Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: values}}},
-	}}
-}
-
 func findInt64Column(columns []*schemapb.FieldData, name string) []int64 {
 	for _, column := range columns {
 		if column.GetFieldName() == name {
@@ -161,7 +154,8 @@ func buildColumns(m *model, batch writeBatch) []*schemapb.FieldData {
 		m.fillVector(versions[i], vectors[i*dimension:][:dimension])
 	}
 	return []*schemapb.FieldData{
-		newInt64Column(keyField, batch.keys), newInt64Column(rankField, ranks), newInt64Column(bucketField, buckets), newInt64Column(versionField, versions),
+		milvusrequest.NewInt64Column(keyField, batch.keys), milvusrequest.NewInt64Column(rankField, ranks),
+		milvusrequest.NewInt64Column(bucketField, buckets), milvusrequest.NewInt64Column(versionField, versions),
 		{FieldName: vectorField, Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
 			Dim: int64(dimension), Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
 		}}},
@@ -184,13 +178,6 @@ func (c *client) write(ctx context.Context, timeout time.Duration, m *model, bat
 	return retried, err
 }
 
-func getConsistency(strong bool) (level commonpb.ConsistencyLevel, guaranteeTimestamp uint64) {
-	if strong {
-		return commonpb.ConsistencyLevel_Strong, 0
-	}
-	return commonpb.ConsistencyLevel_Bounded, boundedTimestamp
-}
-
 // search fills the keys, scores and, if withVersions is set, the versions of a.
 func (c *client) search(ctx context.Context, a *answer, filter string, limit int, withVersions bool) error {
 	vector := make([]byte, 0, 4*len(a.query))
@@ -208,7 +195,7 @@ func (c *client) search(ctx context.Context, a *answer, filter string, limit int
 		SearchInput:  &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: placeholders},
 		SearchParams: []*commonpb.KeyValuePair{{Key: "anns_field", Value: vectorField}, {Key: "topk", Value: strconv.Itoa(limit)}, {Key: "params", Value: cmp.Or(c.searchParameters, "{}")}},
 	}
-	if request.ConsistencyLevel, request.GuaranteeTimestamp = getConsistency(a.strong); withVersions {
+	if request.ConsistencyLevel, request.GuaranteeTimestamp = milvusrequest.GetConsistency(a.strong); withVersions {
 		request.OutputFields = []string{versionField}
 	}
 	response, _, err := callWithRetry(ctx, c, requestTimeout, milvuspb.MilvusServiceClient.Search, request)
@@ -227,7 +214,7 @@ func (c *client) search(ctx context.Context, a *answer, filter string, limit int
 
 func (c *client) query(ctx context.Context, collectionName, filter string, strong bool, outputFields ...string) ([]*schemapb.FieldData, error) {
 	request := &milvuspb.QueryRequest{CollectionName: collectionName, Expr: filter, OutputFields: outputFields}
-	request.ConsistencyLevel, request.GuaranteeTimestamp = getConsistency(strong)
+	request.ConsistencyLevel, request.GuaranteeTimestamp = milvusrequest.GetConsistency(strong)
 	response, _, err := callWithRetry(ctx, c, requestTimeout, milvuspb.MilvusServiceClient.Query, request)
 	return response.GetFieldsData(), err
 }

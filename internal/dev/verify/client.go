@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/internal/dev/milvusrequest"
 	"github.com/segue-db/segue/internal/dev/verify/history"
 )
 
@@ -30,8 +31,6 @@ const (
 	requestTimeout = 6 * time.Second
 	// Half of the writes wait until the proxy itself states their outcome.
 	longWriteTimeout = 40 * time.Second
-	// boundedTimestamp is the guarantee_timestamp that the SDKs send with the Bounded level.
-	boundedTimestamp = 2
 )
 
 var outputFields = []string{keyField, slotField, versionField, payloadField, vectorField}
@@ -191,17 +190,10 @@ func (c *client) deleteRows(ctx context.Context, t table, operation *history.Ope
 	return err
 }
 
-func getConsistency(strong bool) (level commonpb.ConsistencyLevel, guaranteeTimestamp uint64) {
-	if strong {
-		return commonpb.ConsistencyLevel_Strong, 0
-	}
-	return commonpb.ConsistencyLevel_Bounded, boundedTimestamp
-}
-
 // queryRows stores the result of a scan or a count in operation.
 func (c *client) queryRows(ctx context.Context, t table, operation *history.Operation, filter string) error {
 	request := &milvuspb.QueryRequest{CollectionName: t.name, Expr: filter, OutputFields: outputFields}
-	if request.ConsistencyLevel, request.GuaranteeTimestamp = getConsistency(operation.Strong); operation.Kind == history.KindCount {
+	if request.ConsistencyLevel, request.GuaranteeTimestamp = milvusrequest.GetConsistency(operation.Strong); operation.Kind == history.KindCount {
 		request.OutputFields = []string{"count(*)"}
 	}
 	response, err := callMethod(ctx, c, operation, milvuspb.MilvusServiceClient.Query, request)
@@ -240,7 +232,7 @@ func (c *client) searchRows(ctx context.Context, t table, operation *history.Ope
 			{Key: "anns_field", Value: vectorField}, {Key: "topk", Value: strconv.FormatInt(operation.Limit, 10)}, {Key: "params", Value: "{}"},
 		},
 	}
-	request.ConsistencyLevel, request.GuaranteeTimestamp = getConsistency(operation.Strong)
+	request.ConsistencyLevel, request.GuaranteeTimestamp = milvusrequest.GetConsistency(operation.Strong)
 	response, err := callMethod(ctx, c, operation, milvuspb.MilvusServiceClient.Search, request)
 	if err != nil {
 		return err

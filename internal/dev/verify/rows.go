@@ -11,6 +11,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/segue-db/segue/internal/dev/milvusrequest"
 	"github.com/segue-db/segue/internal/dev/verify/history"
 )
 
@@ -71,12 +72,6 @@ func (t table) buildSchema() *schemapb.CollectionSchema {
 	}}
 }
 
-func newInt64Column(name string, values []int64) *schemapb.FieldData {
-	return &schemapb.FieldData{FieldName: name, Type: schemapb.DataType_Int64, Field: &schemapb.FieldData_Scalars{
-		Scalars: &schemapb.ScalarField{Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: values}}},
-	}}
-}
-
 func newStringColumn(name string, values []string) *schemapb.FieldData {
 	return &schemapb.FieldData{FieldName: name, Type: schemapb.DataType_VarChar, Field: &schemapb.FieldData_Scalars{
 		Scalars: &schemapb.ScalarField{Data: &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: values}}},
@@ -93,14 +88,14 @@ func (t table) encodeRows(rows []history.Row) []*schemapb.FieldData {
 		vectors = append(vectors, getVector(row.Version)...)
 	}
 	columns := []*schemapb.FieldData{
-		newInt64Column(slotField, slots), newInt64Column(versionField, versions), newStringColumn(payloadField, payloads),
+		milvusrequest.NewInt64Column(slotField, slots), milvusrequest.NewInt64Column(versionField, versions), newStringColumn(payloadField, payloads),
 		{FieldName: vectorField, Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
 			Dim: dimension, Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
 		}}},
 	}
 	switch t.keyType {
 	case int64Key:
-		return append(columns, newInt64Column(keyField, slots))
+		return append(columns, milvusrequest.NewInt64Column(keyField, slots))
 	case stringKey:
 		return append(columns, newStringColumn(keyField, stringKeys))
 	}
