@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -140,7 +139,7 @@ func checkDimension(field *seguepb.Field, dimension int) error {
 func isInteger(dataType seguepb.DataType) bool { return typeInt8 <= dataType && dataType <= typeInt64 }
 
 func checkIntegerRange(dataType seguepb.DataType, value int64) error {
-	if maximum := int64(math.MaxInt64) >> (64 - 8<<(dataType-typeInt8)); value > maximum || value < -maximum-1 {
+	if !schema.IsIntegerInRange(dataType, value) {
 		return fmt.Errorf("the value %d is outside the range of %s", value, formatType(dataType))
 	}
 	return nil

@@ -232,7 +232,7 @@ func checkFinite[Float float32 | float64](value Float) error {
 }
 
 func checkIntegerRange(dataType seguepb.DataType, value int32) error {
-	if dataType == typeInt8 && int32(int8(value)) != value || dataType == typeInt16 && int32(int16(value)) != value {
+	if !schema.IsIntegerInRange(dataType, int64(value)) {
 		return newInvalidError("the value %d is outside the range of %s", value, milvusTypes[dataType])
 	}
 	return nil

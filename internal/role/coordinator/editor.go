@@ -13,6 +13,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/role/maintenance"
 	"github.com/segue-db/segue/internal/schema"
 )
 
@@ -100,17 +101,6 @@ func (e *catalogEditor) waitForServing(ctx context.Context, collectionID uint64,
 	return waitAtMost(ctx, timeout, func(ctx context.Context) error { return e.scheduler.waitForServing(ctx, collectionID) })
 }
 
-// checkNameIsFree fails if name is an alias, or names a collection other than collectionID.
-func checkNameIsFree(directory *seguepb.Directory, name string, collectionID uint64) error {
-	if id, found := directory.GetCollections()[name]; found && id != collectionID {
-		return status.Errorf(codes.AlreadyExists, "collection %q already exists", name)
-	}
-	if _, found := directory.GetAliases()[name]; found {
-		return status.Errorf(codes.AlreadyExists, "%q is already an alias", name)
-	}
-	return nil
-}
-
 func checkCollectionIsListed(directory *seguepb.Directory, collectionID uint64) error {
 	for _, id := range directory.GetCollections() {
 		if id == collectionID {
@@ -122,7 +112,7 @@ func checkCollectionIsListed(directory *seguepb.Directory, collectionID uint64) 
 
 // setCollectionName makes name the only name of a collection.
 func setCollectionName(directory *seguepb.Directory, name string, collectionID uint64) error {
-	if err := checkNameIsFree(directory, name, collectionID); err != nil {
+	if err := maintenance.CheckNameIsFree(directory, name, collectionID); err != nil {
 		return err
 	}
 	if directory.Collections == nil {
@@ -142,7 +132,7 @@ func (e *catalogEditor) createCollection(ctx context.Context, request *seguepb.C
 		if collectionID = directory.GetCollections()[request.GetName()]; collectionID != 0 {
 			return checkSameDefinition(request, e.mirror.GetCollection(collectionID))
 		}
-		if err := checkNameIsFree(directory, request.GetName(), 0); err != nil {
+		if err := maintenance.CheckNameIsFree(directory, request.GetName(), 0); err != nil {
 			return err
 		}
 		if err := e.finishDrops(ctx); err != nil {
@@ -252,7 +242,7 @@ func (e *catalogEditor) alterCollection(ctx context.Context, request *seguepb.Al
 			return err
 		}
 		if request.GetNewName() != "" {
-			if err := checkNameIsFree(e.mirror.GetDirectory(), request.GetNewName(), collectionID); err != nil {
+			if err := maintenance.CheckNameIsFree(e.mirror.GetDirectory(), request.GetNewName(), collectionID); err != nil {
 				return err
 			}
 		}

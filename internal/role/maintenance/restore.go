@@ -41,7 +41,7 @@ func (m *Manager) RestoreSnapshot(ctx context.Context, request *seguepb.Snapshot
 			return status.Errorf(codes.NotFound, "snapshot %q does not exist", name)
 		}
 		directory.LastCollectionId++
-		return checkNameIsFree(directory, target, 0)
+		return CheckNameIsFree(directory, target, 0)
 	})
 	if err != nil {
 		return nil, m.convertOperationError(err)
@@ -61,9 +61,13 @@ func (m *Manager) RestoreSnapshot(ctx context.Context, request *seguepb.Snapshot
 	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(name, snapshot)}}, nil
 }
 
-func checkNameIsFree(directory *seguepb.Directory, name string, collectionID uint64) error {
-	if otherID := directory.GetCollections()[name]; otherID != 0 && otherID != collectionID || directory.GetAliases()[name] != 0 {
-		return status.Errorf(codes.AlreadyExists, "collection or alias %q exists", name)
+// CheckNameIsFree fails if name is an alias, or names a collection other than collectionID.
+func CheckNameIsFree(directory *seguepb.Directory, name string, collectionID uint64) error {
+	if id, found := directory.GetCollections()[name]; found && id != collectionID {
+		return status.Errorf(codes.AlreadyExists, "collection %q already exists", name)
+	}
+	if _, found := directory.GetAliases()[name]; found {
+		return status.Errorf(codes.AlreadyExists, "%q is already an alias", name)
 	}
 	return nil
 }
@@ -119,7 +123,7 @@ func (m *Manager) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 		return err
 	}
 	_, err = m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-		if err := checkNameIsFree(directory, name, collectionID); err != nil {
+		if err := CheckNameIsFree(directory, name, collectionID); err != nil {
 			return err
 		}
 		if directory.Collections == nil {
