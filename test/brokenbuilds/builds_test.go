@@ -11,7 +11,6 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +21,6 @@ import (
 )
 
 const (
-	moduleRoot = "../.."
 	// A defect that needs a rare interleaving may survive a seed.
 	maxSeedCount = 4
 	seedDuration = 40 * time.Second
@@ -37,17 +35,13 @@ func buildBinaries(t *testing.T, directory string, arguments ...string) {
 
 // buildServers returns the directory of the servers with the defect.
 func buildServers(t *testing.T, d defect) string {
-	path, err := filepath.Abs(filepath.Join(moduleRoot, d.path))
-	require.NoError(t, err)
-	source, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), d.original), "occurrences of %q in %s", d.original, d.path)
+	path, changedSource := applyDefect(t, d)
 	directory := t.TempDir()
 	changedPath, overlayPath := filepath.Join(directory, "changed.go"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: changedPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	require.NoError(t, os.WriteFile(changedPath, []byte(strings.Replace(string(source), d.original, d.replacement, 1)), 0o600))
+	require.NoError(t, os.WriteFile(changedPath, changedSource, 0o600))
 	buildBinaries(t, directory, "-overlay", overlayPath, "./cmd/segue", "./cmd/segue-gen1")
 	return directory
 }

@@ -1,16 +1,24 @@
-//go:build brokenbuilds
-
 package brokenbuilds
 
-import "github.com/segue-db/segue/internal/dev/verify/history"
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/verify/history"
+)
+
+const moduleRoot = "../.."
 
 // defect is a textual change to one source file of the servers.
 type defect struct {
 	name, path string
 	// original must occur exactly once in the file.
 	original, replacement string
-	// expectedRules are the rules of which the checker must report at least one.
-	expectedRules []history.Rule
+	expectedRules         []history.Rule
 	// faults and faultRoles shorten the search. Without faults, the nodes are only restarted out of order.
 	faults, faultRoles []string
 }
@@ -125,4 +133,21 @@ var defects = []defect{
 		expectedRules: []history.Rule{history.RuleStaleRow, history.RuleWriteOrder, history.RuleMissingRow},
 		faults:        []string{"isolation"}, faultRoles: []string{"proxy"},
 	},
+}
+
+// applyDefect returns the absolute path of the defect's file, and its source with the defect.
+func applyDefect(t *testing.T, d defect) (path string, changedSource []byte) {
+	path, err := filepath.Abs(filepath.Join(moduleRoot, d.path))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), d.original), "occurrences of %q in %s", d.original, d.path)
+	return path, []byte(strings.Replace(string(source), d.original, d.replacement, 1))
+}
+
+// This test needs no build tag, so that `make test` reports an edit that invalidates a defect.
+func TestEachDefectMatchesTheSourceOnce(t *testing.T) {
+	for _, d := range defects {
+		t.Run(d.name, func(t *testing.T) { applyDefect(t, d) })
+	}
 }
