@@ -19,6 +19,8 @@ const (
 	// A backend that does not answer a probe within probeTimeout loses its connections.
 	probeTimeout = 2 * time.Second
 	dialTimeout  = time.Second
+	// lingerTimeout lets a slow client read a draining proxy's last response. It exceeds the proxy's own wait.
+	lingerTimeout = 10 * time.Second
 )
 
 // Backend is a proxy behind the balancer. Addresses are HOST:PORT.
@@ -133,7 +135,7 @@ func (b *balancer) forwardConnection(client net.Conn) {
 		server, err := net.DialTimeout("tcp", backend.Address, dialTimeout)
 		if err == nil {
 			// For small messages, splice(2) costs more than a copy (journal/read-transport.md).
-			joinConnections(client, server, func(destination, source net.Conn) {
+			joinConnections(client, server, lingerTimeout, func(destination, source net.Conn) {
 				_, _ = io.Copy(rawsocket.Wrap(destination), rawsocket.Wrap(source))
 			})
 		}
@@ -147,15 +149,15 @@ func (b *balancer) forwardConnection(client net.Conn) {
 	}
 }
 
-// joinConnections copies in both directions. When one direction ends, the other has dialTimeout to finish.
-func joinConnections(client, server net.Conn, copyData func(destination, source net.Conn)) {
+// joinConnections copies in both directions. When one direction ends, the other has halfCloseTimeout to finish.
+func joinConnections(client, server net.Conn, halfCloseTimeout time.Duration, copyData func(destination, source net.Conn)) {
 	defer server.Close()
 	copyDirection := func(destination, source net.Conn) {
 		copyData(destination, source)
 		if connection, isTCP := destination.(*net.TCPConn); isTCP {
 			_ = connection.CloseWrite()
 		}
-		_ = destination.SetReadDeadline(time.Now().Add(dialTimeout))
+		_ = destination.SetReadDeadline(time.Now().Add(halfCloseTimeout))
 	}
 	var upstream sync.WaitGroup
 	upstream.Go(func() { copyDirection(server, client) })

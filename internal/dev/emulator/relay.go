@@ -161,7 +161,7 @@ func (r *relay) forwardConnection(client net.Conn, source, target, response stri
 	r.sources.Store(server.LocalAddr().String(), source)
 	defer r.sources.CompareAndDelete(server.LocalAddr().String(), source)
 	_, _ = io.WriteString(client, response)
-	joinConnections(client, server, func(destination, origin net.Conn) {
+	joinConnections(client, server, dialTimeout, func(destination, origin net.Conn) {
 		buffer := make([]byte, 32<<10)
 		for {
 			count, readErr := origin.Read(buffer)

@@ -41,6 +41,7 @@ type publicServer struct {
 	grpcServer *grpc.Server
 	restServer *http.Server
 	isDraining atomic.Bool
+	linger     lingerPeriod
 	serving    sync.WaitGroup
 }
 
@@ -78,7 +79,7 @@ func (c *component) startPublicServer(listener net.Listener) *publicServer {
 	grpcQueue, restQueue := newConnectionQueue(listener.Addr()), newConnectionQueue(listener.Addr())
 	server.serving.Go(func() { _ = server.grpcServer.Serve(grpcQueue) })
 	server.serving.Go(func() { _ = server.restServer.Serve(restQueue) })
-	server.serving.Go(func() { splitConnections(listener, grpcQueue, restQueue) })
+	server.serving.Go(func() { splitConnections(listener, grpcQueue, restQueue, &server.linger) })
 	return server
 }
 
@@ -90,6 +91,7 @@ func (s *publicServer) drainConnections(delay time.Duration) {
 	s.listener.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), finishTimeout)
 	defer cancel()
+	s.linger.startUntil(ctx.Done())
 	context.AfterFunc(ctx, s.grpcServer.Stop)
 	s.serving.Go(s.grpcServer.GracefulStop)
 	time.Sleep(lastRequestDelay)

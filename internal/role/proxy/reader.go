@@ -20,6 +20,10 @@ const (
 	maxLightRowCount = 256
 	// variableWidthBytes is the assumed size of a string, JSON or array value.
 	variableWidthBytes = 64
+	// A filter query whose limit permits a large result first runs with a limit of firstResultBytes, which
+	// grows by resultGrowthFactor while the result reaches it.
+	firstResultBytes   = 1 << 20
+	resultGrowthFactor = 8
 )
 
 var errQueueDelay = milvusapi.NewError(milvusapi.ErrUnavailable, "overload: the collection's reads are queueing; retry after a backoff")
@@ -59,16 +63,27 @@ func (r *reader) Search(ctx context.Context, collection *milvusapi.Collection, r
 	return mergeAnswers(&plan, answers), nil
 }
 
+// Query is charged for about the size of its result. Most filters match far fewer rows than the limit, and
+// an absent limit is the largest one.
 func (r *reader) Query(ctx context.Context, collection *milvusapi.Collection, options milvusapi.ReadOptions) (column.Batch, error) {
 	plan := planRead(collection, options, 1)
 	if !plan.hasKeys {
 		plan.class = heavyRead
 	}
-	answers, err := r.executeRead(ctx, collection, &plan, &r.metrics.query)
-	if err != nil {
-		return nil, err
+	for limit := 1 + firstResultBytes/plan.getRowBytes(); ; limit *= resultGrowthFactor {
+		attempt := plan
+		isLastAttempt := plan.hasKeys || options.Filter == nil || limit*resultGrowthFactor/2 > options.Limit
+		if !isLastAttempt {
+			attempt.options.Limit = limit
+		}
+		answers, err := r.executeRead(ctx, collection, &attempt, &r.metrics.query)
+		if err != nil {
+			return nil, err
+		}
+		if rows := mergeAnswers(&attempt, answers).Rows; isLastAttempt || rows.Len() < limit {
+			return rows, nil
+		}
 	}
-	return mergeAnswers(&plan, answers).Rows, nil
 }
 
 func (r *reader) Count(ctx context.Context, collection *milvusapi.Collection, options milvusapi.ReadOptions) (uint64, error) {
@@ -109,8 +124,8 @@ func planRead(collection *milvusapi.Collection, options milvusapi.ReadOptions, q
 // getMaxRowCount returns the number of rows that one node can return.
 func (p *readPlan) getMaxRowCount() int { return p.queryCount * (p.options.Offset + p.options.Limit) }
 
-// getWeight returns the read's share of Config.MaxConcurrentReads.
-func (p *readPlan) getWeight() int {
+// getRowBytes returns the estimated size of a row of the result.
+func (p *readPlan) getRowBytes() int {
 	rowBytes := 0
 	for index := range p.layout {
 		rowBytes += p.layout[index].Width
@@ -118,7 +133,12 @@ func (p *readPlan) getWeight() int {
 			rowBytes += variableWidthBytes
 		}
 	}
-	return 1 + (p.requestBytes+min(rowBytes*p.getMaxRowCount(), milvusapi.MaxResultBytes))>>20
+	return rowBytes
+}
+
+// getWeight returns the read's share of Config.MaxConcurrentReads.
+func (p *readPlan) getWeight() int {
+	return 1 + (p.requestBytes+min(p.getRowBytes()*p.getMaxRowCount(), milvusapi.MaxResultBytes))>>20
 }
 
 // executeRead admits a read and returns its answers, which cover every needed hash range exactly once.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -202,4 +203,29 @@ func TestHedgeDelayTracksTheTailAndTheBudgetBoundsHedges(t *testing.T) {
 		}
 	}
 	assert.InDelta(t, maxSavedHedges+10000/hedgeCost, hedgeCount, 2)
+}
+
+func TestFilterQueryIsChargedForItsResultInsteadOfItsLimit(t *testing.T) {
+	nodes := startNodes(t, 1)
+	collection := makeCollection(nodes)
+	r := newTestReader(t, Config{}, collection)
+	expression, err := filter.Parse(makeSchema(), "id >= 0", nil)
+	require.NoError(t, err)
+	const limit = 1<<20 + 1
+	for matchCount, expectedMaxWeight := range map[int]int64{1: 2, 200_000: 9} {
+		var maxWeight atomic.Int64
+		nodes[0].setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
+			maxWeight.Store(r.inFlight.used.Load())
+			keys := make([]int64, min(matchCount, int(nodes[0].lastRequest.Load().GetLimit())))
+			for index := range keys {
+				keys[index] = int64(index)
+			}
+			response.Columns[0].Data = column.Cast[byte](keys)
+			return response
+		})
+		rows, err := r.Query(t.Context(), collection, milvusapi.ReadOptions{Filter: expression, Limit: limit})
+		require.NoError(t, err)
+		assert.Equal(t, matchCount, rows.Len())
+		assert.Equal(t, expectedMaxWeight, maxWeight.Load())
+	}
 }

@@ -58,7 +58,7 @@ func (q *connectionQueue) addConnection(connection net.Conn) {
 
 // splitConnections passes each connection of listener to the queue of its protocol, until listener is closed.
 // A connection that has sent nothing is closed with the HTTP/1 queue, which closes last.
-func splitConnections(listener net.Listener, http2, http1 *connectionQueue) {
+func splitConnections(listener net.Listener, http2, http1 *connectionQueue, linger *lingerPeriod) {
 	for {
 		connection, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -79,7 +79,7 @@ func splitConnections(listener net.Listener, http2, http1 *connectionQueue) {
 			case !cancelClose() || err != nil:
 				connection.Close()
 			case string(prefix) == http2Prefix:
-				http2.addConnection(rawsocket.Wrap(unread))
+				http2.addConnection(linger.wrapConnection(rawsocket.Wrap(unread), connection))
 			default:
 				http1.addConnection(unread)
 			}
