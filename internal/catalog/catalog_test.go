@@ -66,7 +66,7 @@ func TestLaterEpochFencesEveryRecordOfAnEarlierMirror(t *testing.T) {
 	require.ErrorIs(t, err, ErrFenced)
 	_, err = earlier.UpdateDirectory(t.Context(), func(*seguepb.Directory) error { return nil })
 	require.ErrorIs(t, err, ErrFenced)
-	<-earlier.Fenced()
+	<-earlier.GetFencedSignal()
 	require.EqualValues(t, 1, later.GetManifest(7, 0).GetContents().GetFlushSequence())
 }
 
@@ -90,7 +90,7 @@ func TestSettleResolvesAnAmbiguousSwap(t *testing.T) {
 			expected = 9
 			require.NoError(t, applyLate())
 		}
-		require.NoError(t, mirror.Settle(t.Context(), 7))
+		require.NoError(t, mirror.ResolvePendingSwaps(t.Context(), 7))
 		require.ErrorIs(t, applyLate(), objstore.ErrPreconditionFailed)
 		require.EqualValues(t, expected, mirror.GetManifest(7, 0).GetContents().GetFlushSequence())
 	}

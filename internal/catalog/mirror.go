@@ -83,8 +83,8 @@ func rewriteIfPresent(record Record) error {
 // Epoch returns the coordinator epoch of the mirror.
 func (m *Mirror) Epoch() uint64 { return m.epoch }
 
-// Fenced is closed when an update meets a later epoch. The coordinator must then stop leading.
-func (m *Mirror) Fenced() <-chan struct{} { return m.fenced }
+// GetFencedSignal returns a channel that is closed when an update meets a later epoch. The coordinator must then stop leading.
+func (m *Mirror) GetFencedSignal() <-chan struct{} { return m.fenced }
 
 // VerifyEpoch reads the cluster record, and returns ErrFenced if a later coordinator has been elected.
 func (m *Mirror) VerifyEpoch(ctx context.Context) error {
@@ -153,10 +153,10 @@ func (m *Mirror) UpdateManifest(ctx context.Context, collectionID uint64, shardI
 	return updateMirrored(ctx, m, collectionID, locateManifest(collectionID, shardID), mutate)
 }
 
-// Settle resolves each swap with an unknown outcome on the records of a collection (0: the directory).
+// ResolvePendingSwaps resolves each swap with an unknown outcome on the records of a collection (0: the directory).
 // Afterwards the mirror shows whether that swap was applied, and it cannot be applied later. Garbage
 // collection calls it before it reads references.
-func (m *Mirror) Settle(ctx context.Context, collectionID uint64) error {
+func (m *Mirror) ResolvePendingSwaps(ctx context.Context, collectionID uint64) error {
 	m.mutex.RLock()
 	locations := slices.Collect(maps.Keys(m.entries[collectionID]))
 	m.mutex.RUnlock()

@@ -142,9 +142,9 @@ func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string) er
 	})
 }
 
-// review rejects a claim on this node's bucket, and binds again if the latest cluster record gives a
+// reviewClaim rejects a claim on this node's bucket, and binds again if the latest cluster record gives a
 // reason to. The rejection needs no etcd, so an etcd outage does not expose the bucket.
-func (b *binding) review(ctx context.Context) error {
+func (b *binding) reviewClaim(ctx context.Context) error {
 	hasOpenClaim := func(cluster *seguepb.ClusterRecord) bool {
 		return cluster.GetEtcdClaim() != nil && cluster.GetEtcdClaim().GetRejectedBy() == ""
 	}

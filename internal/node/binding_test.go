@@ -63,7 +63,7 @@ func newRunningNode(t *testing.T, bucket *catalog.Catalog, etcd valueStore) *bin
 // pollOnce does what pollCluster does at each interval.
 func pollOnce(t *testing.T, running *binding) error {
 	require.NoError(t, running.keeper.Check(t.Context()))
-	return running.review(t.Context())
+	return running.reviewClaim(t.Context())
 }
 
 // startBind returns when the node has stored its claim and waits.

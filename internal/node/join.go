@@ -124,7 +124,7 @@ func (p *process) pollCluster(ctx context.Context) error {
 		}
 		err := env.Gate.Check(ctx)
 		if err == nil {
-			err = p.binding.review(ctx)
+			err = p.binding.reviewClaim(ctx)
 		}
 		if isPermanent(err) {
 			return err

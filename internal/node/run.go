@@ -189,8 +189,8 @@ func (p *process) requestDrain() {
 	p.env.NotifyChange()
 }
 
-// join returns when the node is registered and has passed the gate check.
-func (p *process) join(ctx context.Context, background *sync.WaitGroup) error {
+// joinCluster returns when the node is registered and has passed the gate check.
+func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return checkStore(groupContext, p.env) })
 	group.Go(func() error { return p.openCluster(groupContext) })
@@ -230,7 +230,7 @@ func (p *process) setLeader(address string) {
 }
 
 func (p *process) serve(ctx context.Context, listener net.Listener, background *sync.WaitGroup) error {
-	if err := p.join(ctx, background); err != nil {
+	if err := p.joinCluster(ctx, background); err != nil {
 		return err
 	}
 	components, err := p.config.NewComponents(p.env)

@@ -62,7 +62,7 @@ func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag s
 	upload, err := s.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
 		Bucket: s.bucket, Key: &key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c,
 	})
-	if err = s.finish(http.MethodPost, key, err); err != nil {
+	if err = s.finishRequest(http.MethodPost, key, err); err != nil {
 		return "", err
 	}
 	defer func() {
@@ -83,7 +83,7 @@ func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag s
 			if err == nil {
 				parts[index] = types.CompletedPart{PartNumber: number, ETag: output.ETag, ChecksumCRC32C: &checksum}
 			}
-			return s.finish(http.MethodPut, key, err)
+			return s.finishRequest(http.MethodPut, key, err)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -93,7 +93,7 @@ func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag s
 		Bucket: s.bucket, Key: &key, UploadId: upload.UploadId, IfNoneMatch: aws.String("*"),
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})
-	if err = s.finish(http.MethodPost, key, err); err != nil {
+	if err = s.finishRequest(http.MethodPost, key, err); err != nil {
 		return "", err
 	}
 	return aws.ToString(output.ETag), nil

@@ -111,8 +111,8 @@ func (s *S3) GetRequestCounts() (requestCount, errorCount uint64) {
 	return s.requestCount.Load(), s.errorCount.Load()
 }
 
-// finish counts a request and classifies its error.
-func (s *S3) finish(method, key string, err error) error {
+// finishRequest counts a request and classifies its error.
+func (s *S3) finishRequest(method, key string, err error) error {
 	s.requestCount.Add(1)
 	if err == nil {
 		return nil
@@ -157,12 +157,12 @@ func (s *S3) Get(ctx context.Context, key string) ([]byte, string, error) {
 	defer cancel()
 	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: s.bucket, Key: &key})
 	if err != nil {
-		return nil, "", s.finish(http.MethodGet, key, err)
+		return nil, "", s.finishRequest(http.MethodGet, key, err)
 	}
 	defer output.Body.Close()
 	body := bytes.NewBuffer(make([]byte, 0, min(aws.ToInt64(output.ContentLength), 1<<28)+bytes.MinRead))
 	_, err = body.ReadFrom(output.Body)
-	return body.Bytes(), aws.ToString(output.ETag), s.finish(http.MethodGet, key, err)
+	return body.Bytes(), aws.ToString(output.ETag), s.finishRequest(http.MethodGet, key, err)
 }
 
 // GetRange implements Store.
@@ -175,18 +175,18 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1)
 	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: s.bucket, Key: &key, Range: &byteRange})
 	if getHTTPStatus(err) == http.StatusRequestedRangeNotSatisfiable {
-		return 0, s.finish(http.MethodGet, key, nil)
+		return 0, s.finishRequest(http.MethodGet, key, nil)
 	}
 	if err != nil {
-		return 0, s.finish(http.MethodGet, key, err)
+		return 0, s.finishRequest(http.MethodGet, key, err)
 	}
 	defer output.Body.Close()
 	startsAtOffset := offset == 0 || strings.HasPrefix(aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-", offset))
 	if !startsAtOffset || output.ContentLength == nil || *output.ContentLength > int64(len(buffer)) {
-		return 0, s.finish(http.MethodGet, key, fmt.Errorf("the response does not match the range %s", byteRange))
+		return 0, s.finishRequest(http.MethodGet, key, fmt.Errorf("the response does not match the range %s", byteRange))
 	}
 	byteCount, err := io.ReadFull(output.Body, buffer[:*output.ContentLength])
-	return byteCount, s.finish(http.MethodGet, key, err)
+	return byteCount, s.finishRequest(http.MethodGet, key, err)
 }
 
 // Put implements Store. The service verifies a CRC-32C, which costs far less than a signed SHA-256.
@@ -215,9 +215,9 @@ func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOption
 		err = errors.New("the response has no ETag, so it is not from the object store")
 	}
 	if err != nil {
-		return "", s.finish(http.MethodPut, key, err)
+		return "", s.finishRequest(http.MethodPut, key, err)
 	}
-	return aws.ToString(output.ETag), s.finish(http.MethodPut, key, nil)
+	return aws.ToString(output.ETag), s.finishRequest(http.MethodPut, key, nil)
 }
 
 func formatChecksum(data []byte) string {
@@ -229,7 +229,7 @@ func (s *S3) Delete(ctx context.Context, key string) error {
 	ctx, cancel := withTransferTimeout(ctx, 0)
 	defer cancel()
 	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: &key})
-	if err = s.finish(http.MethodDelete, key, err); errors.Is(err, ErrNotFound) {
+	if err = s.finishRequest(http.MethodDelete, key, err); errors.Is(err, ErrNotFound) {
 		return nil
 	}
 	return err
@@ -252,7 +252,7 @@ func (s *S3) List(ctx context.Context, prefix, startAfter string, limit int) ([]
 		if err == nil && aws.ToBool(page.IsTruncated) && !paginator.HasMorePages() {
 			err = fmt.Errorf("%w: a truncated page has no NextContinuationToken", ErrRejected)
 		}
-		if err = s.finish("LIST", prefix, err); err != nil {
+		if err = s.finishRequest("LIST", prefix, err); err != nil {
 			return nil, err
 		}
 		for _, object := range page.Contents {

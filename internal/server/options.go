@@ -55,8 +55,8 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	o.addComponentFlags(flags)
 }
 
-// complete applies the environment and the computed defaults, and validates the result.
-func (o *options) complete(flags *pflag.FlagSet) (err error) {
+// resolveOptions applies the environment and the computed defaults, and validates the result.
+func (o *options) resolveOptions(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := "SEGUE_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		if value, isSet := os.LookupEnv(name); isSet && !flag.Changed {

@@ -25,7 +25,7 @@ func parseOptions(capability string, arguments ...string) (*options, error) {
 	if err := flags.Parse(append([]string{"--id=test", "--s3-bucket=test", "--cache-dir=unused"}, arguments...)); err != nil {
 		return nil, err
 	}
-	return parsed, parsed.complete(flags)
+	return parsed, parsed.resolveOptions(flags)
 }
 
 func setTokens(t *testing.T, kinds ...string) {

@@ -75,7 +75,7 @@ func newRoleCommand(binary Binary, role string, capabilities []string) *cobra.Co
 		Long:  "Each flag also has a variable: --s3-bucket is SEGUE_S3_BUCKET.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := options.complete(command.Flags()); err != nil {
+			if err := options.resolveOptions(command.Flags()); err != nil {
 				return err
 			}
 			return runUntilSignal(options)

@@ -68,7 +68,7 @@ type usage struct {
 	maxServerRSSBytes int64
 }
 
-func (m *usageMeter) measure() usage {
+func (m *usageMeter) measureUsage() usage {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	result := usage{takenAt: time.Now(), cpuByRole: map[string]time.Duration{}, rssBytesByRole: map[string]int64{}}
@@ -150,10 +150,10 @@ func (r *run) getStoreTotals(ctx context.Context) (byteCount, requestCount uint6
 // monitorCluster returns a sample for each second until ctx ends, and prints the progress.
 func (r *run) monitorCluster(ctx context.Context) (timeline []Sample) {
 	var status *seguepb.ClusterStatus
-	previous := r.meter.measure()
+	previous := r.meter.measureUsage()
 	previousBytes, previousRequests := r.getStoreTotals(ctx)
 	for second := 0; syncutil.SleepOrError(ctx, time.Duration(second+1)*time.Second-r.traffic.getTime()) == nil; second++ {
-		current := r.meter.measure()
+		current := r.meter.measureUsage()
 		sample := Sample{Second: second, Stage: r.getStageName(), CoresByRole: map[string]float64{}, RSSBytesByRole: current.rssBytesByRole}
 		for role, total := range current.cpuByRole {
 			sample.CoresByRole[role] = float64(int(100*(total-previous.cpuByRole[role]).Seconds()/current.takenAt.Sub(previous.takenAt).Seconds())) / 100

@@ -25,7 +25,7 @@ type reservoir struct {
 	samples      []*recallSample
 }
 
-func (r *reservoir) offer(sample *recallSample) {
+func (r *reservoir) offerSample(sample *recallSample) {
 	if r.offeredCount++; len(r.samples) < recallSamplesPerStage {
 		r.samples = append(r.samples, sample)
 	} else if index := rand.IntN(r.offeredCount); index < len(r.samples) {

@@ -135,8 +135,8 @@ func (r *run) summarizeStage(current, next *stage) StageResult {
 	return result
 }
 
-// summarize completes r.result after the traffic has stopped. runErr is what ended the run early, if anything.
-func (r *run) summarize(ctx context.Context, runErr error) {
+// summarizeResult completes r.result after the traffic has stopped. runErr is what ended the run early, if anything.
+func (r *run) summarizeResult(ctx context.Context, runErr error) {
 	result, t := r.result, r.traffic
 	// The first stage is the warm-up, and the last only marks the end.
 	measured, end := r.stages[1:len(r.stages)-1], r.stages[len(r.stages)-1].start

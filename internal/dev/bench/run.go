@@ -84,7 +84,7 @@ func (r *run) addEvent(description string) {
 }
 
 func (r *run) beginStage(name string) {
-	next := &stage{name: name, start: r.traffic.getTime(), serverCPU: r.meter.measure().serverCPU}
+	next := &stage{name: name, start: r.traffic.getTime(), serverCPU: r.meter.measureUsage().serverCPU}
 	r.traffic.mutex.Lock()
 	r.traffic.reservoir = &next.reservoir
 	r.traffic.mutex.Unlock()
@@ -134,7 +134,7 @@ func Run(ctx context.Context, scenario Scenario, target Target, progress io.Writ
 	}
 	err = r.runTraffic(ctx, target.WatchUpgrade)
 	r.printf("computing recall by exact search")
-	r.summarize(ctx, err)
+	r.summarizeResult(ctx, err)
 	return r.result, err
 }
 
@@ -163,7 +163,7 @@ func (r *run) prepareCluster(ctx context.Context) error {
 	if err := syncutil.SleepOrError(ctx, r.scenario.IdleDuration); err != nil {
 		return err
 	}
-	before := r.meter.measure()
+	before := r.meter.measureUsage()
 	if r.result.ProcessCount = before.serverCount; r.cluster == nil {
 		r.result.ProcessCount = len(r.getStatus(ctx).GetNodes())
 	}
@@ -171,7 +171,7 @@ func (r *run) prepareCluster(ctx context.Context) error {
 		if err := syncutil.SleepOrError(ctx, r.scenario.IdleDuration); err != nil {
 			return err
 		}
-		after := r.meter.measure()
+		after := r.meter.measureUsage()
 		r.result.IdleCores = (after.serverCPU - before.serverCPU).Seconds() / after.takenAt.Sub(before.takenAt).Seconds()
 		r.result.IdleMaxRSSMiB = float64(after.maxServerRSSBytes) / (1 << 20)
 	}

@@ -117,7 +117,7 @@ func (t *traffic) sendSearch(scheduledAt time.Duration, random *rand.Rand) {
 	if t.checker.checkSearch(a, filter); sampled {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.reservoir.offer(&recallSample{answer: a, filter: filter})
+		t.reservoir.offerSample(&recallSample{answer: a, filter: filter})
 	}
 }
 

@@ -42,8 +42,8 @@ func (l *link) getQuantum() int64 {
 	return maxQuantumBytes
 }
 
-// transfer returns when byteCount bytes have passed the link.
-func (l *link) transfer(byteCount int64) {
+// transferBytes returns when byteCount bytes have passed the link.
+func (l *link) transferBytes(byteCount int64) {
 	rate := l.bytesPerSecond.Load()
 	if rate == 0 {
 		return
@@ -83,15 +83,15 @@ type linkConnection struct {
 
 func (c *linkConnection) addTraffic(byteCount int) {
 	if c.unchargedBytes += int64(byteCount); c.unchargedBytes >= c.link.getQuantum() {
-		c.charge(0)
+		c.queueBytes(0)
 	}
 }
 
-// charge queues the uncharged bytes and the first quantum of a response of responseBytes.
-func (c *linkConnection) charge(responseBytes int64) {
+// queueBytes queues the uncharged bytes and the first quantum of a response of responseBytes.
+func (c *linkConnection) queueBytes(responseBytes int64) {
 	advance := min(responseBytes, c.link.getQuantum())
 	byteCount, startTime := max(c.unchargedBytes+advance, 0), time.Now()
-	c.link.transfer(byteCount)
+	c.link.transferBytes(byteCount)
 	c.unchargedBytes = -advance
 	if rate := c.link.connectionBytesPerSecond.Load(); rate > 0 {
 		// The credit covers the time that the bytes took to arrive, and late wake-ups.

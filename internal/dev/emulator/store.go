@@ -166,6 +166,6 @@ func (s *store) applyConditions(request fiber.Ctx) error {
 	if request.Method() != http.MethodHead {
 		responseBytes = int64(max(request.Response().Header.ContentLength(), 0))
 	}
-	connection.charge(responseBytes)
+	connection.queueBytes(responseBytes)
 	return err
 }

@@ -133,12 +133,12 @@ func TestSaturatedLinkDelaysSmallTransfers(t *testing.T) {
 		for range 16 {
 			transfers.Go(func() {
 				for range 32 {
-					shared.transfer(shared.getQuantum())
+					shared.transferBytes(shared.getQuantum())
 				}
 			})
 		}
 		synctest.Wait()
-		shared.transfer(1000)
+		shared.transferBytes(1000)
 		require.InDelta(t, 16.0/256, time.Since(start).Seconds(), 0.001)
 		transfers.Wait()
 		require.InDelta(t, 2, time.Since(start).Seconds(), 0.001)

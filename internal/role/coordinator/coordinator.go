@@ -155,7 +155,7 @@ func (c *coordinator) Run(ctx context.Context) error {
 	for {
 		termContext, resign, err := c.registry.Campaign(ctx, c.registration.GetAddress())
 		if err == nil {
-			err = c.lead(termContext, resign)
+			err = c.runTerm(termContext, resign)
 		}
 		if errors.Is(err, gate.ErrRefused) {
 			return err
@@ -169,8 +169,8 @@ func (c *coordinator) Run(ctx context.Context) error {
 	}
 }
 
-// lead runs one term, and returns why it ended.
-func (c *coordinator) lead(ctx context.Context, resign func()) error {
+// runTerm runs one term, and returns why it ended.
+func (c *coordinator) runTerm(ctx context.Context, resign func()) error {
 	defer resign()
 	loading := make(chan struct{})
 	c.setTerm(nil, loading)

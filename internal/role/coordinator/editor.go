@@ -60,7 +60,7 @@ func (e *catalogEditor) runExclusively(ctx context.Context, change func(context.
 		return err
 	}
 	// An earlier change may have ended with an unknown outcome.
-	if err := e.mirror.Settle(ctx, 0); err != nil {
+	if err := e.mirror.ResolvePendingSwaps(ctx, 0); err != nil {
 		return err
 	}
 	return change(ctx)

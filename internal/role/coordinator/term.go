@@ -128,7 +128,7 @@ func (t *term) waitForSuccessor() error {
 		t.scheduler.setCluster(cluster)
 		select {
 		case <-t.clusterChanges:
-		case <-t.mirror.Fenced():
+		case <-t.mirror.GetFencedSignal():
 			return catalog.ErrFenced
 		case <-t.scheduler.handoverRequested:
 			return errLeadershipHandover

@@ -204,7 +204,7 @@ func (m *Manager) readCollectionState(ctx context.Context, collection *collectio
 		input.Tasks = append(input.Tasks, attempt.task)
 	}
 	m.mutex.Unlock()
-	if err := m.mirror.Settle(ctx, collection.id); err != nil {
+	if err := m.mirror.ResolvePendingSwaps(ctx, collection.id); err != nil {
 		return input, err
 	}
 	snapshotIDs := map[string]bool{}

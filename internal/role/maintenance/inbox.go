@@ -27,7 +27,7 @@ type inbox struct {
 	events events
 }
 
-func (i *inbox) take() events {
+func (i *inbox) takeEvents() events {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	taken := i.events

@@ -100,7 +100,7 @@ func newManager(env *node.Env, mirror *catalog.Mirror, host Host, config Config,
 		deletedCollectionIDs:  map[uint64]bool{}, snapshotUseCounts: map[string]int{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.inbox.take()
+	m.inbox.takeEvents()
 	m.inbox.addChange(directoryID)
 	mirror.Subscribe(func(collectionID uint64) {
 		m.inbox.addChange(collectionID)
@@ -124,7 +124,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-m.mirror.Fenced():
+		case <-m.mirror.GetFencedSignal():
 			return catalog.ErrFenced
 		default:
 		}
@@ -138,7 +138,7 @@ func (m *Manager) step(now time.Time) {
 	m.cluster = m.env.Gate.GetCluster()
 	m.budget.setLimit(m.cluster.GetConversionLimitBytesPerSecond())
 	m.pool.refresh(m.host.ListNodes(), m.getTaskGenerationLocked(), now)
-	m.applyInboxLocked(m.inbox.take(), now)
+	m.applyInboxLocked(m.inbox.takeEvents(), now)
 	for _, collection := range m.collections {
 		m.replanLocked(collection, now)
 	}

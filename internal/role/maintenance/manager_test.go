@@ -100,7 +100,7 @@ func TestDeposedLeaderCannotCommit(t *testing.T) {
 		c.startLeader()
 		c.stopLeader()
 		release()
-		<-deposed.Fenced()
+		<-deposed.GetFencedSignal()
 		require.Empty(t, c.getContents(collectionID, 1).GetSegments())
 	})
 }

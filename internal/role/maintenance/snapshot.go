@@ -124,7 +124,7 @@ func (m *Manager) createSnapshot(ctx context.Context, request *seguepb.SnapshotR
 // addSnapshotReferences stores each manifest's contents under the snapshot's ID, and fills in the
 // snapshot's collection and size. It requires the collection's operationSlot.
 func (m *Manager) addSnapshotReferences(ctx context.Context, collectionID uint64, snapshot *seguepb.Snapshot) error {
-	if err := m.mirror.Settle(ctx, collectionID); err != nil {
+	if err := m.mirror.ResolvePendingSwaps(ctx, collectionID); err != nil {
 		return err
 	}
 	sizes, usedCodebooks := map[string]uint64{}, map[uint64]bool{}

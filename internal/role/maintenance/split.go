@@ -37,7 +37,7 @@ func (m *Manager) splitShard(collection *collectionState, shardID uint32) error 
 	defer release()
 	ctx, cancel := context.WithTimeout(m.ctx, recordTimeout)
 	defer cancel()
-	if err := m.mirror.Settle(ctx, collection.id); err != nil {
+	if err := m.mirror.ResolvePendingSwaps(ctx, collection.id); err != nil {
 		return err
 	}
 	record := m.mirror.GetCollection(collection.id)

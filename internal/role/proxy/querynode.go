@@ -19,7 +19,7 @@ const (
 	maxCallsPerNode = 4096
 	// maxBacklogBytes bounds the requests that a node has not read; a single request may be larger.
 	maxBacklogBytes = 64 << 20
-	// A node that has restarted can be routed, and its twin stopped, soon after it listens.
+	// A node that has restarted can be routed, and the other replica stopped, soon after it listens.
 	reconnectDelay = 25 * time.Millisecond
 
 	// baseLatency keeps small differences between fast nodes from deciding the choice.

@@ -43,14 +43,14 @@ func NewVersioned(capacity int) Index {
 	return index
 }
 
-func (x *Index) locate(hash Hash) (slot int, tag uint32) {
+func (x *Index) locateSlot(hash Hash) (slot int, tag uint32) {
 	return int(uint64(uint32(hash)) * uint64(len(x.slots)) >> 32), bits.Reverse32(uint32(hash>>32)) &^ x.rowMask
 }
 
 // Insert adds row of keys, which must exceed every row inserted before. It returns the row that
 // the key had until now, or -1.
 func (x *Index) Insert(keys *column.Column, row int, hash Hash) int {
-	slot, tag := x.locate(hash)
+	slot, tag := x.locateSlot(hash)
 	replaced := -1
 	for entry := x.slots[slot]; entry != 0; entry = x.slots[slot] {
 		if other := int(entry&x.rowMask) - 1; entry&^x.rowMask == tag && bytes.Equal(keys.Bytes(other), keys.Bytes(row)) {
@@ -75,7 +75,7 @@ func (x *Index) Find(keys *column.Column, key []byte, hash Hash) int {
 	if len(x.slots) == 0 {
 		return -1
 	}
-	slot, tag := x.locate(hash)
+	slot, tag := x.locateSlot(hash)
 	for {
 		entry := atomic.LoadUint32(&x.slots[slot])
 		if entry == 0 {
