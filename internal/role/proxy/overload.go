@@ -7,26 +7,27 @@ import (
 )
 
 const (
-	// Shedding starts after enterWindowCount congested windows in a row. In such a window nearly every request
-	// has queued for longer than the standing delay, or a fixed limit has refused requests while others were
-	// slow. A stall completes no request, and its backlog drains sooner or is a real overload.
+	overloadWindow = 100 * time.Millisecond
+	// Shedding starts after enterWindowCount congested windows in a row. In such a window nearly every read
+	// has queued for longer than standingDelay, or the proxy's fixed limit has refused reads while others
+	// were slow. A stall completes no read, and its backlog drains sooner or is a real overload.
 	enterWindowCount = 5
+	standingDelay    = 100 * time.Millisecond
 	// Shedding ends after exitWindowCount windows without a refusal.
 	exitWindowCount = 10
-	// minRequestLimit keeps the nodes busy when the delay has another cause, such as a busy host.
-	minRequestLimit = 32
-	maxRequestLimit = 4096
+	// targetDelay is the median queue delay while shedding.
+	targetDelay = 5 * time.Millisecond
+	// minReadLimit keeps the nodes busy when the delay has another cause, such as a busy host.
+	minReadLimit = 32
 	// strongLimitFactor times the limit applies to strong reads, so that other reads cannot starve them.
 	strongLimitFactor = 2
 )
 
-// overloadController bounds the requests in progress while they queue persistently, and otherwise admits
-// all (journal/overload.md).
+// overloadController bounds the concurrent reads of one collection while they queue persistently, and
+// otherwise admits all (journal/overload.md).
 type overloadController struct {
-	// targetDelay is the median queue delay while shedding.
-	windowDuration, standingDelay, targetDelay time.Duration
-	// requestLimit is 0 unless the controller is shedding. It is written under mutex.
-	requestLimit atomic.Int64
+	// readLimit is 0 unless the controller is shedding. It is written under mutex.
+	readLimit atomic.Int64
 
 	mutex       sync.Mutex
 	windowStart time.Duration
@@ -38,30 +39,22 @@ type overloadController struct {
 	baseDelay time.Duration
 }
 
-func newReadController() *overloadController {
-	return &overloadController{windowDuration: 100 * time.Millisecond, standingDelay: 100 * time.Millisecond, targetDelay: 5 * time.Millisecond}
-}
-
-func newWriteController() *overloadController {
-	return &overloadController{windowDuration: 200 * time.Millisecond, standingDelay: time.Second, targetDelay: 250 * time.Millisecond}
-}
-
 type overloadCounts struct {
-	// slowCount and standingCount are the completed requests above targetDelay and above standingDelay.
+	// slowCount and standingCount are the completed reads above targetDelay and above standingDelay.
 	completedCount, slowCount, standingCount int
 	refusedCount                             int
 	minDelay                                 time.Duration
 }
 
-func (o *overloadController) isShedding() bool { return o.requestLimit.Load() > 0 }
+func (o *overloadController) isShedding() bool { return o.readLimit.Load() > 0 }
 
-// canAdmit reports whether a request may start while requestCount others are in progress.
-func (o *overloadController) canAdmit(requestCount int64, isStrong bool) bool {
-	limit := o.requestLimit.Load()
+// canAdmit reports whether a read may start while readCount others are in progress.
+func (o *overloadController) canAdmit(readCount int64, isStrong bool) bool {
+	limit := o.readLimit.Load()
 	if isStrong {
 		limit *= strongLimitFactor
 	}
-	return limit == 0 || requestCount < limit
+	return limit == 0 || readCount < limit
 }
 
 func (o *overloadController) recordRefusal(now time.Duration) {
@@ -71,7 +64,7 @@ func (o *overloadController) recordRefusal(now time.Duration) {
 	o.window.refusedCount++
 }
 
-// recordDelay adds a completed request. delay is its duration without any known service time.
+// recordDelay adds a completed read. delay is its duration without the query nodes' service time.
 func (o *overloadController) recordDelay(now, delay time.Duration) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -81,17 +74,17 @@ func (o *overloadController) recordDelay(now, delay time.Duration) {
 	}
 	o.baseDelay = max(min(o.baseDelay, delay), 0)
 	delay -= o.baseDelay
-	if delay > o.targetDelay {
+	if delay > targetDelay {
 		o.window.slowCount++
 	}
-	if delay > o.standingDelay {
+	if delay > standingDelay {
 		o.window.standingCount++
 	}
 }
 
 func (o *overloadController) advanceWindow(now time.Duration) {
-	elapsed, counts, limit := now-o.windowStart, o.window, o.requestLimit.Load()
-	if elapsed < o.windowDuration {
+	elapsed, counts, limit := now-o.windowStart, o.window, o.readLimit.Load()
+	if elapsed < overloadWindow {
 		return
 	}
 	o.windowStart, o.window = now, overloadCounts{}
@@ -107,16 +100,16 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 		o.baseDelay += (counts.minDelay - o.baseDelay) / 64
 	}
 	switch {
-	case elapsed > exitWindowCount*o.windowDuration || limit > 0 && o.streakCount >= exitWindowCount:
+	case elapsed > exitWindowCount*overloadWindow || limit > 0 && o.streakCount >= exitWindowCount:
 		limit, o.streakCount = 0, 0
 	case limit == 0 && o.streakCount >= enterWindowCount:
 		// By Little's law, this limit keeps the throughput at a latency of twice the target.
-		limit, o.streakCount = max(int64(time.Duration(counts.completedCount)*2*o.targetDelay/elapsed), minRequestLimit), 0
+		limit, o.streakCount = max(int64(time.Duration(counts.completedCount)*2*targetDelay/elapsed), minReadLimit), 0
 	case limit == 0 || counts.refusedCount == 0:
 	case isSlow:
-		limit = max(limit-limit/8, minRequestLimit)
-	case counts.completedCount > 0:
+		limit = max(limit-limit/8, minReadLimit)
+	default:
 		limit += limit / 8
 	}
-	o.requestLimit.Store(min(limit, maxRequestLimit))
+	o.readLimit.Store(min(limit, maxCallsPerNode))
 }

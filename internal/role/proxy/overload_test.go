@@ -9,7 +9,7 @@ import (
 
 // queueSimulation is a server with one FIFO queue behind an overloadController, in steps of 1 ms.
 type queueSimulation struct {
-	controller *overloadController
+	controller overloadController
 	now        time.Duration
 	roundTrip  time.Duration
 	// queue holds the arrival times.
@@ -48,11 +48,11 @@ func (s *queueSimulation) runFor(duration time.Duration, arrivalCount, serviceCo
 }
 
 func TestOverloadIsShedAtFullThroughputAndLowDelayAndEndsByItself(t *testing.T) {
-	simulation := queueSimulation{controller: newReadController()}
+	var simulation queueSimulation
 	simulation.runFor(4*time.Second, 60, 20)
 	overloaded := simulation.runFor(5*time.Second, 60, 20)
 	assert.Equal(t, 5000*20, overloaded.completedCount)
-	assert.LessOrEqual(t, overloaded.maxDelay, 10*time.Millisecond)
+	assert.LessOrEqual(t, overloaded.maxDelay, 2*targetDelay)
 	assert.Zero(t, overloaded.refusedStrongCount)
 
 	simulation.runFor(2*time.Second, 10, 20)
@@ -60,7 +60,7 @@ func TestOverloadIsShedAtFullThroughputAndLowDelayAndEndsByItself(t *testing.T) 
 }
 
 func TestStallOrBurstAtNormalLoadRefusesNoRead(t *testing.T) {
-	simulation := queueSimulation{controller: newReadController()}
+	var simulation queueSimulation
 	for range 5 {
 		assert.Zero(t, simulation.runFor(time.Second, 10, 20).refusedCount)
 		assert.Zero(t, simulation.runFor(400*time.Millisecond, 10, 0).refusedCount)
@@ -70,20 +70,19 @@ func TestStallOrBurstAtNormalLoadRefusesNoRead(t *testing.T) {
 }
 
 func TestSheddingEndsAlthoughTheRoundTripExceedsTheTargetDelay(t *testing.T) {
-	simulation := queueSimulation{controller: newReadController(), roundTrip: 20 * time.Millisecond}
+	simulation := queueSimulation{roundTrip: 4 * targetDelay}
 	simulation.runFor(time.Minute, 10, 20)
 	assert.Positive(t, simulation.runFor(5*time.Second, 60, 20).refusedCount)
 	simulation.runFor(3*time.Second, 10, 20)
 	assert.False(t, simulation.controller.isShedding())
 }
 
-func TestWritesAreShedOnlyUnderSustainedOverload(t *testing.T) {
-	simulation := queueSimulation{controller: newWriteController(), roundTrip: 50 * time.Millisecond}
-	assert.Zero(t, simulation.runFor(10*time.Second, 1, 2).refusedCount)
-	assert.Zero(t, simulation.runFor(4*time.Second, 1, 0).refusedCount, "a log's failover")
-	assert.Zero(t, simulation.runFor(10*time.Second, 1, 10).refusedCount)
-	simulation.runFor(15*time.Second, 6, 2)
-	overloaded := simulation.runFor(10*time.Second, 6, 2)
-	assert.Equal(t, 10_000*2, overloaded.completedCount)
-	assert.Less(t, overloaded.maxDelay, time.Second)
+func TestWriteIsRefusedOnlyBehindALargeAndOldQueue(t *testing.T) {
+	var queue writeQueue
+	oldest := queue.tryAddWrite(0, 0)
+	assert.NotNil(t, queue.tryAddWrite(maxWriteAge, 10*minQueuedWriteBytes), "a burst")
+	assert.NotNil(t, queue.tryAddWrite(2*maxWriteAge, minQueuedWriteBytes), "a stall")
+	assert.Nil(t, queue.tryAddWrite(2*maxWriteAge, 2*minQueuedWriteBytes))
+	queue.removeWrite(oldest)
+	assert.NotNil(t, queue.tryAddWrite(2*maxWriteAge, 2*minQueuedWriteBytes))
 }

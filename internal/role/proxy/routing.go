@@ -105,7 +105,7 @@ func (r *router) buildRoute(collection *milvusapi.Collection, previous *route) *
 	if previous != nil {
 		built.latencies, built.readWeight, built.overload = previous.latencies, previous.readWeight, previous.overload
 	} else {
-		built.latencies, built.readWeight, built.overload = new([readClassCount]latencyQuantile), new(atomic.Int64), newReadController()
+		built.latencies, built.readWeight, built.overload = new([readClassCount]latencyQuantile), new(atomic.Int64), &overloadController{}
 	}
 	for index, shard := range record.GetShards() {
 		var addresses *seguepb.ShardRoute

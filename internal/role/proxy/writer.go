@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -40,8 +39,7 @@ type writer struct {
 	metrics           *metrics
 	config            Config
 	inFlight          limiter
-	overload          *overloadController
-	writeCount        atomic.Int64
+	queue             writeQueue
 }
 
 // logPart is the share of a write that goes to one log.
@@ -57,7 +55,7 @@ func newWriter(
 ) *writer {
 	return &writer{
 		logs: logs, acquireGeneration: acquireGeneration, codecs: codecs, metrics: metrics, config: config,
-		inFlight: limiter{capacity: int64(config.MaxWriteBytes)}, overload: newWriteController(),
+		inFlight: limiter{capacity: int64(config.MaxWriteBytes)},
 	}
 }
 
@@ -66,27 +64,24 @@ func (w *writer) Write(ctx context.Context, collection *milvusapi.Collection, mu
 	for index := range mutation.Rows {
 		weight += len(mutation.Rows[index].Data)
 	}
-	startTime, earlierCount := readClock(), w.writeCount.Add(1)-1
-	defer w.writeCount.Add(-1)
-	if !w.overload.canAdmit(earlierCount, false) {
-		w.overload.recordRefusal(startTime)
+	queued := w.queue.tryAddWrite(readClock(), w.inFlight.used.Load())
+	if queued == nil {
 		w.metrics.write.overloaded.Inc()
-		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: no row was written, because %d writes are queueing", earlierCount)
+		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: no row was written, because earlier writes have waited for over %v", maxWriteAge)
 	}
+	defer w.queue.removeWrite(queued)
 	if !w.inFlight.tryAcquire(weight) {
-		w.overload.recordRefusal(startTime)
 		w.metrics.write.overloaded.Inc()
 		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: the proxy is at its limit of %d bytes of concurrent writes", w.config.MaxWriteBytes)
 	}
 	defer w.inFlight.release(weight)
+	startTime := time.Now()
 	parts, err := w.prepareParts(ctx, collection, mutation)
 	if err == nil {
 		err = w.appendParts(ctx, parts)
 	}
-	now := readClock()
-	w.metrics.write.recordResult(now-startTime, err)
+	w.metrics.write.recordResult(time.Since(startTime), err)
 	if err == nil {
-		w.overload.recordDelay(now, now-startTime)
 		w.metrics.writtenRows.Add(float64(mutation.Rows.Len()))
 	}
 	return err
