@@ -5,6 +5,8 @@
 9,000 searches/s over 6 to 15 shards is up to 135,000 calls/s to query nodes. A paused or killed node must fail no
 search, and every hash range must be counted exactly once.
 
+The transport and the ballast below were replaced: see [read-transport.md](read-transport.md) and [heap-headroom.md](heap-headroom.md).
+
 ## Design
 
 - One stream per query node. A sender goroutine sends whatever has queued, without a timer. A read uses the goroutine
