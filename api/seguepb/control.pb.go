@@ -211,8 +211,6 @@ type NodeReport struct {
 	// Bucket requests, and those that failed with a 5xx status or a timeout, since the previous report.
 	StoreRequestCount uint64 `protobuf:"varint,10,opt,name=store_request_count,json=storeRequestCount,proto3" json:"store_request_count,omitempty"`
 	StoreErrorCount   uint64 `protobuf:"varint,11,opt,name=store_error_count,json=storeErrorCount,proto3" json:"store_error_count,omitempty"`
-	// The share of the node's cores that it used since the previous report.
-	CpuUtilization float32 `protobuf:"fixed32,12,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
 	// The node holds a drain permit, possibly of an earlier coordinator.
 	DrainPermitted bool `protobuf:"varint,13,opt,name=drain_permitted,json=drainPermitted,proto3" json:"drain_permitted,omitempty"`
 	// The node decodes directives that refer to the previous one.
@@ -324,13 +322,6 @@ func (x *NodeReport) GetStoreRequestCount() uint64 {
 func (x *NodeReport) GetStoreErrorCount() uint64 {
 	if x != nil {
 		return x.StoreErrorCount
-	}
-	return 0
-}
-
-func (x *NodeReport) GetCpuUtilization() float32 {
-	if x != nil {
-		return x.CpuUtilization
 	}
 	return 0
 }
@@ -1571,7 +1562,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xe2\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xbf\x04\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -1586,9 +1577,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x13store_request_count\x18\n" +
 	" \x01(\x04R\x11storeRequestCount\x12*\n" +
 	"\x11store_error_count\x18\v \x01(\x04R\x0fstoreErrorCount\x12'\n" +
-	"\x0fcpu_utilization\x18\f \x01(\x02R\x0ecpuUtilization\x12'\n" +
 	"\x0fdrain_permitted\x18\r \x01(\bR\x0edrainPermitted\x12%\n" +
-	"\x0eaccepts_deltas\x18\x0e \x01(\bR\racceptsDeltas\"\xdd\x03\n" +
+	"\x0eaccepts_deltas\x18\x0e \x01(\bR\racceptsDeltasJ\x04\b\f\x10\r\"\xdd\x03\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +

@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -39,7 +37,6 @@ type session struct {
 
 	// The values at the previous report.
 	requestCount, errorCount uint64
-	cpuTime                  time.Duration
 	reportTime               time.Time
 }
 
@@ -164,7 +161,6 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 	registration := proto.CloneOf(s.env.Registration)
 	registration.GateChecked = s.gateChecked.Load()
 	requestCount, errorCount := s.getRequestCounts()
-	cpuTime, now := getCPUTime(), time.Now()
 	report := &seguepb.NodeReport{
 		Registration:      registration,
 		DirectiveRevision: directiveRevision,
@@ -175,9 +171,8 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 		WriteGeneration:   s.env.Gate.GetCluster().GetGate().GetGeneration(),
 		StoreRequestCount: requestCount - s.requestCount,
 		StoreErrorCount:   errorCount - s.errorCount,
-		CpuUtilization:    float32(float64(cpuTime-s.cpuTime) / float64(now.Sub(s.reportTime)+1) / float64(runtime.GOMAXPROCS(0))),
 	}
-	s.requestCount, s.errorCount, s.cpuTime, s.reportTime = requestCount, errorCount, cpuTime, now
+	s.requestCount, s.errorCount, s.reportTime = requestCount, errorCount, time.Now()
 	for _, component := range s.components {
 		component.FillReport(report)
 	}
@@ -191,10 +186,4 @@ func areReady(components []Component) bool {
 		}
 	}
 	return true
-}
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail with these arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 )
 
 // Request describes a call of a Memory store.
@@ -35,9 +34,8 @@ type memoryBucket struct {
 }
 
 type memoryObject struct {
-	data     []byte
-	etag     string
-	modified time.Time
+	data []byte
+	etag string
 }
 
 // NewMemory returns an empty store.
@@ -107,7 +105,7 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, options PutOp
 			return "", err
 		}
 	}
-	object := memoryObject{slices.Clone(data), fmt.Sprintf("%x", sha256.Sum256(data)), time.Now()}
+	object := memoryObject{slices.Clone(data), fmt.Sprintf("%x", sha256.Sum256(data))}
 	return object.etag, m.run(ctx, Request{"PUT", key}, func(objects map[string]memoryObject) error {
 		if objects[key].etag != options.IfMatch {
 			return fmt.Errorf("PUT %s: %w", key, ErrPreconditionFailed)
@@ -131,7 +129,7 @@ func (m *Memory) List(ctx context.Context, prefix, startAfter string, limit int)
 	err := m.run(ctx, Request{"LIST", prefix}, func(objects map[string]memoryObject) error {
 		for key, object := range objects {
 			if strings.HasPrefix(key, prefix) && key > startAfter {
-				listed = append(listed, ObjectInfo{key, int64(len(object.data)), object.modified})
+				listed = append(listed, ObjectInfo{key, int64(len(object.data))})
 			}
 		}
 		return nil

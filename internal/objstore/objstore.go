@@ -4,7 +4,6 @@ package objstore
 import (
 	"context"
 	"errors"
-	"time"
 )
 
 var (
@@ -33,7 +32,6 @@ type PutOptions struct {
 type ObjectInfo struct {
 	Key       string
 	SizeBytes int64
-	Modified  time.Time
 }
 
 // Store makes one attempt per call. A Put that fails with an error other than ErrPreconditionFailed

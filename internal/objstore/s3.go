@@ -256,7 +256,7 @@ func (s *S3) List(ctx context.Context, prefix, startAfter string, limit int) ([]
 			return nil, err
 		}
 		for _, object := range page.Contents {
-			objects = append(objects, ObjectInfo{aws.ToString(object.Key), aws.ToInt64(object.Size), aws.ToTime(object.LastModified)})
+			objects = append(objects, ObjectInfo{aws.ToString(object.Key), aws.ToInt64(object.Size)})
 		}
 		if limit > 0 && len(objects) >= limit {
 			return objects[:limit], nil
