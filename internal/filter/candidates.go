@@ -30,7 +30,7 @@ type intervalSearch struct {
 // advanceSearch returns a range with an index after its last step.
 func (i *intervalSearch) advanceSearch() rankRange {
 	if !i.isStarted {
-		i.isStarted, i.lower.key, i.upper.key = true, getSortKey(i.bounds.lower.value), getSortKey(i.bounds.upper.value)
+		i.isStarted, i.lower.key, i.upper.key = true, i.index.getSortKey(i.bounds.lower.value), i.index.getSortKey(i.bounds.upper.value)
 		i.index.prefetchTopKeys()
 		return rankRange{}
 	}
@@ -114,12 +114,15 @@ func (s *Selection) prepareSketch() {
 func (s *Selection) PrefetchRow(row uint32) {
 	if int(row) < len(s.sketch.values) {
 		simd.PrefetchValue(&s.sketch.values[row])
-	} else if index := s.hull.index; index != nil && int(row) < index.rowCount {
-		if index.values.Width > 0 {
-			simd.PrefetchValue(&index.values.Data[int(row)*index.values.Width])
-		} else {
-			simd.PrefetchValue(&index.values.Offsets[row])
-		}
+		return
+	}
+	if s.firstReference == nil {
+		return
+	}
+	if values := &s.table.Columns[s.firstReference.columnIndex]; values.Width > 0 {
+		simd.PrefetchValue(&values.Data[int(row)*values.Width])
+	} else {
+		simd.PrefetchValue(&values.Offsets[row])
 	}
 }
 

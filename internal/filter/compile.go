@@ -1,8 +1,10 @@
 package filter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -16,6 +18,8 @@ var ErrInvalidExpression = errors.New("invalid filter expression")
 // Program is a compiled filter. It is immutable, and aliases its Expression.
 type Program struct {
 	root predicate
+	// firstReference is the first field that the filter reads, or nil.
+	firstReference *reference
 }
 
 // Compile prepares expression for evaluation. It returns nil if expression is always true.
@@ -28,12 +32,13 @@ func Compile(collection *seguepb.Schema, expression *seguepb.Expression) (*Progr
 	if c.err != nil {
 		return nil, c.err
 	}
-	return &Program{root: root}, nil
+	return &Program{root: root, firstReference: c.firstReference}, nil
 }
 
 type compiler struct {
-	schema *seguepb.Schema
-	err    error
+	schema         *seguepb.Schema
+	err            error
+	firstReference *reference
 }
 
 func (c *compiler) fail(format string, arguments ...any) {
@@ -75,7 +80,9 @@ func (c *compiler) compileTerm(expression *seguepb.Expression, depth int) term {
 	case operatorLiteral:
 		return c.decodeLiteral(expression)
 	case operatorField:
-		return c.compileReference(expression.GetFieldId(), expression.GetPath())
+		source := c.compileReference(expression.GetFieldId(), expression.GetPath())
+		c.firstReference = cmp.Or(c.firstReference, source)
+		return source
 	case operatorArrayLength:
 		return &arrayLength{c.compileOperand(expression, 0, 1, depth)}
 	case operatorAdd, operatorSubtract, operatorMultiply, operatorDivide, operatorModulo, operatorPower:
@@ -148,7 +155,7 @@ func (c *compiler) compilePredicate(expression *seguepb.Expression, negated bool
 	case operatorIn:
 		return makeMembership(c.compileOperand(expression, 0, 1, depth), decodeValues(expression.GetValues()), negated)
 	case operatorLike:
-		return &patternMatch{c.compileOperand(expression, 0, 1, depth), c.decodeLiteral(expression).text, negated}
+		return makePatternMatch(c.compileOperand(expression, 0, 1, depth), c.decodeLiteral(expression).text, negated)
 	case operatorIsNull:
 		return &nullTest{c.compileOperand(expression, 0, 1, depth), negated}
 	case operatorContainsAny, operatorContainsAll:
@@ -163,6 +170,17 @@ func (c *compiler) compilePredicate(expression *seguepb.Expression, negated bool
 	}
 	c.fail("operator %v with %d operands is not a known condition", expression.GetOperator(), len(expression.GetOperands()))
 	return disjunction{}
+}
+
+// makePatternMatch returns an interval for "prefix%".
+func makePatternMatch(subject term, pattern string, negated bool) predicate {
+	prefix := getPatternPrefix(pattern)
+	if negated || prefix == "" || pattern[len(prefix):] != "%" || prefix[len(prefix)-1] == math.MaxUint8 {
+		return &patternMatch{subject, pattern, negated}
+	}
+	successor := []byte(prefix)
+	successor[len(successor)-1]++
+	return &interval{subject, kindString, bound{makeString(prefix), true}, bound{makeString(viewString(successor)), false}}
 }
 
 func makeMembership(subject term, values []value, negated bool) predicate {

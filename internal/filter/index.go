@@ -131,6 +131,8 @@ type scalarIndex struct {
 	fences []value
 	// fenceKeys holds getSortKey of each fence, and topKeys every topStride-th of those.
 	fenceKeys, topKeys []uint64
+	// commonPrefix starts every string in fences. The keys omit it.
+	commonPrefix string
 	// sketch holds, for each row, which 256th of rows it is in.
 	sketch []byte
 	// An element index has no fences. The rows that contain elements[i] are rows[starts[i]:starts[i+1]].

@@ -20,7 +20,7 @@ const (
 )
 
 // getSortKey never decreases in the order of compareValues, but different values can share a key.
-func getSortKey(v value) uint64 {
+func (x *scalarIndex) getSortKey(v value) uint64 {
 	var key uint64
 	switch v.kind {
 	case kindBoolean, kindNumber:
@@ -28,18 +28,30 @@ func getSortKey(v value) uint64 {
 		bits := math.Float64bits(v.toFloat() + 0)
 		key = bits ^ (uint64(int64(bits)>>63) | 1<<63)
 	case kindString:
-		var prefix [8]byte
-		copy(prefix[:], v.text)
-		key = binary.BigEndian.Uint64(prefix[:])
+		if rest, hasPrefix := strings.CutPrefix(v.text, x.commonPrefix); hasPrefix {
+			var head [8]byte
+			copy(head[:], rest)
+			key = binary.BigEndian.Uint64(head[:])
+		} else if v.text > x.commonPrefix {
+			key = math.MaxUint64
+		}
 	default:
 	}
 	return uint64(v.kind)<<61 | key>>3
 }
 
 func (x *scalarIndex) indexFences() {
+	if first := slices.IndexFunc(x.fences, func(fence value) bool { return fence.kind == kindString }); first >= 0 {
+		x.commonPrefix = x.fences[first].text
+		for _, fence := range x.fences[first:] {
+			for fence.kind == kindString && !strings.HasPrefix(fence.text, x.commonPrefix) {
+				x.commonPrefix = x.commonPrefix[:len(x.commonPrefix)-1]
+			}
+		}
+	}
 	x.fenceKeys = make([]uint64, len(x.fences))
 	for index, fence := range x.fences {
-		if x.fenceKeys[index] = getSortKey(fence); index%topStride == 0 {
+		if x.fenceKeys[index] = x.getSortKey(fence); index%topStride == 0 {
 			x.topKeys = append(x.topKeys, x.fenceKeys[index])
 		}
 	}
@@ -122,7 +134,7 @@ func (r *rankSearch) advanceSearch(x *scalarIndex, isReached func(value) bool) {
 // search returns the first rank whose value satisfies isReached, which changes at boundary. A null
 // boundary means that it is unknown.
 func (x *scalarIndex) search(boundary value, isReached func(value) bool) int {
-	r := rankSearch{key: getSortKey(boundary)}
+	r := rankSearch{key: x.getSortKey(boundary)}
 	for r.step != searchDone {
 		r.advanceSearch(x, isReached)
 	}

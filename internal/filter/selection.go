@@ -15,9 +15,10 @@ const (
 // Selection is a Program bound to a Table. Binding does no work; the first call that needs the
 // scalar indexes searches them. A Selection can be bound again, and is not safe for concurrent use.
 type Selection struct {
-	root     predicate
-	table    *Table
-	rowCount int
+	root           predicate
+	firstReference *reference
+	table          *Table
+	rowCount       int
 
 	isPlanned bool
 	// Every matching row below indexedRowCount is in one of spans. If isExact, each row in them matches.
@@ -40,7 +41,7 @@ func (s *Selection) Bind(program *Program, table *Table) {
 	s.Reset()
 	s.table, s.rowCount = table, table.Columns.Len()
 	if program != nil {
-		s.root = program.root
+		s.root, s.firstReference = program.root, program.firstReference
 	}
 }
 

@@ -49,7 +49,7 @@ func (t *trainer) calibrate(ctx context.Context, queries [][]float32) (Calibrati
 	}); err != nil {
 		return Calibration{}, err
 	}
-	rowsPerSampleRow := float32(rowCount) / float32(len(t.lists))
+	rowsPerSampleRow := max(t.distinctShare*float32(rowCount)/float32(len(t.lists)), 1)
 	firstDepth := max(3, int(math.Round(float64(referenceNeighborCount/rowsPerSampleRow))))
 	if err := t.fitRankBiases(ctx, traces, 4*firstDepth); err != nil {
 		return Calibration{}, err

@@ -20,6 +20,13 @@ const (
 	// rankingTolerance is the factor by which the received probes may fall short before the node
 	// ranks the centroids itself.
 	rankingTolerance = 1.15
+	// A search is widened if the worse half of its lists has given this share of the candidates, plus
+	// lateDeviations times the square root of their count.
+	maxLateShare   = 0.35
+	lateDeviations = 0.6
+	// From this difficulty on, the calibration is less reliable and the share is lower.
+	highDifficulty        = 3
+	maxDifficultLateShare = 0.23
 	// candidatesPerResult is about how many matching rows pass the bound for each result.
 	candidatesPerResult = 12
 )
@@ -52,12 +59,16 @@ type plan struct {
 	targetCount, probedCount int
 	probedLists              []uint64
 	// The next round starts at probes[nextProbe], and for scanListed at nextLevel.
-	nextProbe, nextLevel      int
+	nextProbe, nextLevel int
+	// The first sortedCount probes are in rank order.
+	sortedCount               int
 	tableVariance, deviations float32
 	// candidateShare is the share of the rows that a sparse search sees, and otherwise 1.
 	candidateShare float32
 	// testsSketches is set if the scan of whole slices applies the filters' sketches.
 	testsSketches bool
+	// accepted holds the matching candidates that were reranked.
+	accepted []acceptedRow
 	// listDistances is valid for the lists in measuredLists.
 	listDistances []float32
 	measuredLists []uint64
@@ -134,7 +145,7 @@ func (s *Searcher) findPlan(source *Source) *plan {
 	}
 	p := &s.plans[len(s.plans)-1]
 	p.codebook, p.isPrepared, p.sources, p.difficulty, p.targetCount, p.probedCount = codebook, false, p.sources[:0], 1, 0, 0
-	p.nextProbe, p.nextLevel, p.candidateShare, p.testsSketches = 0, 0, 1, false
+	p.nextProbe, p.nextLevel, p.candidateShare, p.testsSketches, p.accepted = 0, 0, 1, false, p.accepted[:0]
 	return p
 }
 
@@ -221,11 +232,12 @@ func (s *Searcher) planSearch() (isProbing bool) {
 		if len(p.probes) < p.targetCount && float32(p.targetCount) <= rankingTolerance*float32(len(p.probes)) && s.query.ProbeCount <= 0 {
 			p.targetCount = len(p.probes)
 		}
+		p.sortedCount = len(p.probes)
 		for _, probe := range p.probes {
 			p.setListDistance(probe.list, probe.distance)
 		}
 		p.table.Build(p.query)
-		p.deviations = getCodeDeviations(s.query.K, s.query.HashFraction)
+		p.deviations = getCodeDeviations(s.query.K, s.query.HashFraction, p.difficulty)
 		p.tableVariance, p.probedLists = p.table.GetErrorVariance(), resetBitmap(p.probedLists, p.codebook.ListCount())
 		isProbing = isProbing || len(p.sources) > 0
 	}
@@ -369,6 +381,37 @@ func keepAtMost(values []float32, limit float32) []float32 {
 	return values[:count]
 }
 
+type acceptedRow struct {
+	bound float32
+	list  uint32
+}
+
+// hasLateCandidates reports whether the worse half of the probed lists has given so many candidates
+// that the next lists probably hold results. It detects the queries that the calibration misjudges.
+func (p *plan) hasLateCandidates(threshold float32) bool {
+	if earlyCount := (p.probedCount + 1) / 2; earlyCount <= p.sortedCount {
+		p.masks = resetBitmap(p.masks, p.codebook.ListCount())
+		for _, probe := range p.probes[:earlyCount] {
+			setBit(p.masks, probe.list)
+		}
+	} else {
+		p.findLevel(earlyCount)
+	}
+	var count, lateCount float32
+	for _, row := range p.accepted {
+		if row.bound <= threshold {
+			if count++; !testBit(p.masks, row.list) {
+				lateCount++
+			}
+		}
+	}
+	share := float32(maxLateShare)
+	if p.difficulty >= highDifficulty {
+		share = maxDifficultLateShare
+	}
+	return lateCount > share*count+lateDeviations*computeSqrt(count)
+}
+
 // widenPlans raises the target counts that the results so far show to be too low, and reports
 // whether it raised any.
 func (s *Searcher) widenPlans() (isWidened bool) {
@@ -378,7 +421,13 @@ func (s *Searcher) widenPlans() (isWidened bool) {
 	depth := s.observeDepth() * (1 + boundaryDepthFactor*float32(s.belowRangeCount)/(s.query.HashFraction*float32(s.query.K)))
 	for index := range s.plans {
 		p := &s.plans[index]
-		if len(p.sources) == 0 || !isShort && depth/p.candidateShare <= wideningTolerance*p.depth {
+		if len(p.sources) == 0 {
+			continue
+		}
+		if !isShort && depth/p.candidateShare <= wideningTolerance*p.depth {
+			if s.query.ProbeCount <= 0 && p.probedCount < p.codebook.ListCount() && p.hasLateCandidates(s.threshold) {
+				p.targetCount, isWidened = p.limitCount(2*float32(p.probedCount)), true
+			}
 			continue
 		}
 		count := float32(maxWideningFactor * p.probedCount)

@@ -10,8 +10,9 @@ import (
 const (
 	// A row is a candidate if its estimate, less this many standard deviations, passes the threshold.
 	codeDeviations = 2
-	// minCodeDeviations limits getCodeDeviations.
-	minCodeDeviations = 1.4
+	// These shape getCodeDeviations.
+	minCodeDeviations, maxCodeDeviations = 1.4, 2.4
+	difficultyDeviations                 = 0.4
 	// codeErrorVariance is the variance of RaBitQ's error in <signs, query - centroid> for a unit
 	// query - centroid: 1 - 2/pi.
 	codeErrorVariance = 1 - 2/math.Pi
@@ -99,10 +100,11 @@ func (s *Searcher) finishSlices(p *plan) {
 }
 
 // getCodeDeviations lowers codeDeviations for a share of a collection. The threshold of a share is
-// that of more than k global neighbors, so the results have a margin already.
-func getCodeDeviations(k int, hashFraction float32) float32 {
+// that of more than k global neighbors, so the results have a margin already. It raises them
+// for a difficult query, whose results are all about as near as the threshold.
+func getCodeDeviations(k int, hashFraction, difficulty float32) float32 {
 	depthRatio := float64(getPruneCount(k, hashFraction)) / (float64(k) * float64(hashFraction))
-	return max(codeDeviations-0.4*float32(math.Log(depthRatio)), minCodeDeviations)
+	return min(max(codeDeviations-0.4*float32(math.Log(depthRatio)), minCodeDeviations)+difficultyDeviations*float32(math.Log(float64(max(difficulty/highDifficulty, 1)))), maxCodeDeviations)
 }
 
 func (p *plan) getListError(distance float32) float32 {
@@ -328,6 +330,7 @@ func (s *Searcher) rerankCandidates(p *plan, isFinal bool) {
 		if state.isObserved {
 			s.acceptedBounds = append(s.acceptedBounds, entry.bound)
 		}
+		p.accepted = append(p.accepted, acceptedRow{entry.bound, slice.list})
 		if tail-head == rerankPrefetchRows {
 			s.rerankRow(p, &queue[head%rerankPrefetchRows])
 			head++

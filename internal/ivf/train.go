@@ -11,7 +11,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/simd"
 )
 
@@ -60,6 +63,8 @@ type trainer struct {
 	rows      []float32
 	normTerms []float32
 	lists     []uint32
+	// distinctShare is the share of the sample that remains without repeated vectors.
+	distinctShare float32
 }
 
 // Train returns a calibrated codebook for contiguous sample rows (at least one), in any order. It
@@ -79,6 +84,7 @@ func Train(ctx context.Context, sample []float32, config TrainConfig) (*Codebook
 	}
 	t := &trainer{config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
 	rows := t.shuffleRows(sample)
+	t.distinctShare = float32(len(rows)) / float32(len(sample)/config.Dimension)
 	queryCount := min(calibrationQueryCount, len(rows)/4)
 	queries, rows := rows[:queryCount], rows[queryCount:]
 
@@ -104,7 +110,8 @@ func Train(ctx context.Context, sample []float32, config TrainConfig) (*Codebook
 	return NewCodebook(parameters)
 }
 
-// shuffleRows replaces each row whose arithmetic would overflow with the zero vector.
+// shuffleRows replaces each row whose arithmetic would overflow with the zero vector. It drops
+// repeated vectors, whose copies would become identical centroids that fill the best ranks.
 func (t *trainer) shuffleRows(sample []float32) [][]float32 {
 	rows, zero := slices.Collect(slices.Chunk(sample, t.config.Dimension)), make([]float32, t.config.Dimension)
 	for index, row := range rows {
@@ -112,6 +119,13 @@ func (t *trainer) shuffleRows(sample []float32) [][]float32 {
 			rows[index] = zero
 		}
 	}
+	seen := make(map[uint64]bool, len(rows))
+	rows = slices.DeleteFunc(rows, func(row []float32) bool {
+		hash := xxhash.Sum64(column.Cast[byte](row))
+		isRepeated := seen[hash]
+		seen[hash] = true
+		return isRepeated
+	})
 	t.random.Shuffle(len(rows), func(left, right int) { rows[left], rows[right] = rows[right], rows[left] })
 	return rows
 }

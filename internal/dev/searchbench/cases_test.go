@@ -51,11 +51,11 @@ func scaleRows(source dataset.Source) dataset.Source {
 	}}
 }
 
-// repeatRows makes every fifth row a copy of one of 10 vectors.
+// repeatRows makes a fifth of the rows copies of 10 vectors.
 func repeatRows(source dataset.Source) dataset.Source {
 	return modifiedSource{source, func(index uint64, vector []float32) {
-		if index%5 == 0 {
-			index %= 50
+		if hash := dataset.Hash(index + 7); hash%5 == 0 {
+			index = hash / 5 % 10
 		}
 		source.FillRow(index, vector)
 	}}
@@ -219,8 +219,9 @@ func BenchmarkCase(b *testing.B) {
 		source := newSynthetic(128)
 		run(collectionConfig{name: "cluster-order-trained=" + formatShare(trainedShare), source: orderRows(source), trainedRowCount: int(trainedShare * caseRowCount)}, runDefault)
 	}
-	run(collectionConfig{name: "identical", source: repeatRows(newSynthetic(128))}, func(c *collection) {
-		c.runCases([]searchCase{{name: "default"}, {name: "at-copies", fillQuery: func(query int, vector []float32) { c.source.FillRow(uint64(5*query), vector) }}})
+	original := newSynthetic(128)
+	run(collectionConfig{name: "identical", source: repeatRows(original)}, func(c *collection) {
+		c.runCases([]searchCase{{name: "default"}, {name: "at-copies", fillQuery: func(query int, vector []float32) { original.FillRow(uint64(query%10), vector) }}})
 	})
 	for _, rowCount := range []int{100, 4000, 10_000, 100_000, 1_000_000, 3_000_000, 10_000_000} {
 		run(collectionConfig{name: fmt.Sprint("rows=", rowCount), rowCount: rowCount, isCompacted: true}, runDefault)
