@@ -79,7 +79,10 @@ type planner struct {
 	garbageSince map[garbageID]time.Time
 	// referenced has the files that stay, and retained those that something needs for now.
 	referenced, retained map[string]bool
-	usedCodebooks        map[uint64]bool
+	// expiring has the files of the manifests that only the grace period keeps. Their own grace period
+	// runs meanwhile: consecutive periods would need a leader's term of several times GracePeriod.
+	expiring      map[string]bool
+	usedCodebooks map[uint64]bool
 }
 
 // Plan returns what may be removed at now.
@@ -87,7 +90,7 @@ func (c *Collector) Plan(input Input, now time.Time) Plan {
 	p := planner{
 		Input: input, collector: c, now: now, garbageSince: map[garbageID]time.Time{},
 		plan:       Plan{ReleasedKeys: map[uint32][]string{}, Remaining: map[string]uint64{}},
-		referenced: map[string]bool{}, retained: map[string]bool{}, usedCodebooks: map[uint64]bool{},
+		referenced: map[string]bool{}, retained: map[string]bool{}, expiring: map[string]bool{}, usedCodebooks: map[uint64]bool{},
 	}
 	p.markTasks()
 	p.markManifests()
@@ -156,7 +159,11 @@ func (p *planner) markManifests() {
 		// An unsealed manifest that the record does not list yet is a child of the current split.
 		isChild := isSplitting && !manifest.GetSealed()
 		if hasReader || isChild || !p.hasExpired(garbageID{shardID: shardID}) {
-			p.markContents(p.retained, manifest.GetContents())
+			if hasReader || isChild {
+				p.markContents(p.retained, manifest.GetContents())
+			} else {
+				p.markContents(p.expiring, manifest.GetContents())
+			}
 			for _, file := range catalog.ListFiles(manifest.GetContents()) {
 				p.plan.Remaining[file.GetKey()] = file.GetSizeBytes()
 			}
@@ -167,7 +174,14 @@ func (p *planner) markManifests() {
 	}
 }
 
+// hasCodebookExpired is hasExpired for a codebook. The grace period of its file runs at the same time.
+func (p *planner) hasCodebookExpired(codebook *seguepb.CodebookReference) bool {
+	p.hasExpired(garbageID{key: codebook.GetFile().GetKey()})
+	return p.hasExpired(garbageID{codebookID: codebook.GetId()})
+}
+
 func (p *planner) planCodebooks() {
+	isAbandoned := p.Dropped && len(p.Snapshots)+len(p.Pins)+len(p.Tasks) == 0
 	for _, snapshot := range p.Snapshots {
 		for _, codebook := range snapshot.GetCollection().GetCodebooks() {
 			p.referenced[codebook.GetFile().GetKey()], p.usedCodebooks[codebook.GetId()] = true, true
@@ -177,6 +191,9 @@ func (p *planner) planCodebooks() {
 	for _, codebook := range p.Collection.GetCodebooks() {
 		codebookID := codebook.GetId()
 		p.referenced[codebook.GetFile().GetKey()] = true
+		if isAbandoned {
+			p.hasCodebookExpired(codebook) // Its grace period runs with those of the manifests.
+		}
 		if p.usedCodebooks[codebookID] || codebook.GetActive() && !p.Dropped {
 			continue
 		}
@@ -194,7 +211,7 @@ func (p *planner) planCodebooks() {
 		for shardID, revision := range revisions[codebookID] {
 			isPinned = p.isPinned(shardID, revision) || isPinned
 		}
-		if !isPinned && p.hasExpired(garbageID{codebookID: codebookID}) {
+		if !isPinned && p.hasCodebookExpired(codebook) {
 			p.plan.RemovedCodebookIDs = append(p.plan.RemovedCodebookIDs, codebookID)
 		}
 	}
@@ -213,7 +230,7 @@ func (p *planner) planFiles() {
 	}
 	for shardID, manifest := range p.Manifests {
 		for _, file := range manifest.GetRetiredFiles() {
-			if key := file.GetKey(); p.retained[key] {
+			if key := file.GetKey(); p.retained[key] || p.expiring[key] {
 				p.plan.Pending = true
 			} else {
 				// Whatever still references the file retires it again later.
@@ -232,7 +249,7 @@ func (p *planner) planFiles() {
 		if epoch > p.Epoch || isRunning || p.retained[key] {
 			p.plan.Pending = true
 		} else {
-			deleted[key] = p.hasExpired(garbageID{key: key})
+			deleted[key] = p.hasExpired(garbageID{key: key}) && !p.expiring[key]
 		}
 	}
 	maps.DeleteFunc(deleted, func(_ string, isDeleted bool) bool { return !isDeleted })

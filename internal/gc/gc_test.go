@@ -90,3 +90,34 @@ func TestCodebookIsRemovedWhenNoManifestTaskOrReaderUsesIt(t *testing.T) {
 	input.Pins[2] = 9
 	require.Equal(t, []uint64{2}, planRemovals())
 }
+
+func TestDroppedCollectionNeedsOneGracePeriodAfterItsLastReader(t *testing.T) {
+	const codebookKey = "data/5-c-codebook"
+	collector, input, start := Collector{GracePeriod: 10 * time.Second}, newInput(), time.Now()
+	planAt := func(seconds time.Duration) Plan { return collector.Plan(input, start.Add(seconds*time.Second)) }
+	input.Dropped, input.Listing, input.Manifests[2].RetiredFiles = true, map[string]uint64{liveKey: 1, codebookKey: 1}, nil
+	input.Collection.Codebooks = []*seguepb.CodebookReference{{Id: 1, Active: true, File: &seguepb.FileReference{Key: codebookKey}}}
+	require.Empty(t, planAt(0).DeletedKeys)
+	input.Pins = nil
+	require.Empty(t, planAt(20).DeletedKeys)
+	require.Empty(t, planAt(29).DeletedKeys)
+
+	plan := planAt(30)
+	require.Equal(t, []string{liveKey}, plan.DeletedKeys)
+	require.Equal(t, []uint32{2}, plan.RemovedShardIDs)
+	input.Manifests, input.Listing = nil, map[string]uint64{codebookKey: 1}
+	plan = planAt(31)
+	require.Equal(t, []uint64{1}, plan.RemovedCodebookIDs)
+	require.Empty(t, plan.DeletedKeys, "the record still references the codebook")
+	input.Collection.Codebooks = nil
+	require.Equal(t, []string{codebookKey}, planAt(32).DeletedKeys)
+}
+
+func TestExpiredOrphanIsKeptWhileAnUnexpiredManifestListsIt(t *testing.T) {
+	collector, input, start := Collector{GracePeriod: 10 * time.Second}, newInput(), time.Now()
+	input.Listing, input.Manifests[2].RetiredFiles = map[string]uint64{orphanKey: 1}, nil
+	collector.Plan(input, start)
+	input.Manifests[1] = &seguepb.Manifest{Sealed: true, Contents: newContents(orphanKey, 1)}
+	require.Empty(t, collector.Plan(input, start.Add(15*time.Second)).DeletedKeys)
+	require.Equal(t, []string{orphanKey}, collector.Plan(input, start.Add(25*time.Second)).DeletedKeys)
+}
