@@ -1,4 +1,6 @@
 PREFIX ?= /usr/local
+# zsh and dash do not expand the tilde in the argument PREFIX=~/DIR.
+INSTALL_DIRECTORY := $(if $(filter ~ ~/%,$(firstword $(PREFIX))),$(HOME)$(patsubst ~%,%,$(PREFIX)),$(PREFIX))/bin
 BINARIES := segue segue-gen1 seguectl segue-dev
 PLATFORM := $(shell go env GOOS)-$(shell go env GOARCH)
 ARCHIVE := segue-$(PLATFORM)
@@ -57,8 +59,9 @@ generate: $(TOOLS)/buf ## Regenerate the protobuf code and the SIMD kernels.
 	go generate ./...
 
 install: build ## Install the binaries in PREFIX/bin.
-	install -d "$(PREFIX)/bin"
-	install $(addprefix bin/,$(BINARIES)) "$(PREFIX)/bin"
+	install -d "$(INSTALL_DIRECTORY)"
+	install $(addprefix bin/,$(BINARIES)) "$(INSTALL_DIRECTORY)"
+	@case ":$$PATH:" in *":$(INSTALL_DIRECTORY):"*) ;; *) echo "Add $(INSTALL_DIRECTORY) to PATH." ;; esac
 
 dist: build ## Build a release archive in dist/.
 	rm -rf dist/$(ARCHIVE)

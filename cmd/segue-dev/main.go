@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/segue-db/segue/internal/buildinfo"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 )
 
@@ -19,6 +20,7 @@ func main() {
 	root := &cobra.Command{
 		Use:           "segue-dev",
 		Short:         "Run, upgrade, benchmark and verify a Segue cluster on one host",
+		Version:       buildinfo.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -39,6 +39,9 @@ func newNodeCommand() *cobra.Command {
 		})
 	}
 	addAction("add ROLE", "Start a new node and print its ID", func(cluster *localcluster.Cluster, ctx context.Context, role string) error {
+		if err := cluster.CheckUp(); err != nil {
+			return err
+		}
 		id, err := cluster.AddNode(ctx, role, options)
 		if err == nil {
 			fmt.Println(id)
@@ -46,6 +49,11 @@ func newNodeCommand() *cobra.Command {
 		return err
 	})
 	addAction("restart ID", "Drain the node if it runs, and start it", func(cluster *localcluster.Cluster, ctx context.Context, id string) error {
+		if node, err := cluster.GetNode(id); err == nil && !node.IsService() {
+			if err := cluster.CheckUp(); err != nil {
+				return err
+			}
+		}
 		return cluster.RestartNode(ctx, id, options)
 	})
 	addStopAction("stop ID", "Drain the node and stop it", (*localcluster.Cluster).StopNode)

@@ -64,6 +64,9 @@ func newStoreCommand() *cobra.Command {
 	bindFlags(command.Flags(), &emulator.Conditions{})
 	reset := command.Flags().Bool("reset", false, "start from an unthrottled store without faults")
 	return setClusterAction(command, time.Minute, func(ctx context.Context, cluster *localcluster.Cluster, _ []string) error {
+		if err := cluster.CheckUp(); err != nil {
+			return err
+		}
 		status, err := cluster.GetStoreStatus(ctx)
 		if err != nil {
 			return err

@@ -78,6 +78,9 @@ func newUpCommand() *cobra.Command {
 	addClusterFlags(command.Flags(), &config)
 	timeout := command.Flags().Duration("timeout", 5*time.Minute, "fail after this time")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := checkBinDirectory(config.BinDirectory); err != nil {
+			return err
+		}
 		cluster, err := localcluster.Open(getDirectory(command))
 		if errors.Is(err, localcluster.ErrNoCluster) {
 			cluster, err = localcluster.Create(getDirectory(command), config)
@@ -96,6 +99,17 @@ func newUpCommand() *cobra.Command {
 		return startCluster(ctx, cluster)
 	}
 	return command
+}
+
+// checkBinDirectory keeps a mistyped --bin-dir out of cluster.json, where later commands would reuse it.
+func checkBinDirectory(directory string) error {
+	if directory == "" {
+		return nil
+	}
+	if _, err := os.ReadDir(directory); err != nil {
+		return fmt.Errorf("--bin-dir: %w", err)
+	}
+	return nil
 }
 
 func overrideStoredConfig(stored *localcluster.Config, given localcluster.Config) {

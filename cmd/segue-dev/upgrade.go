@@ -29,6 +29,9 @@ func setRolloutAction(command *cobra.Command, run func(*localcluster.Cluster, co
 	addRolloutFlags(command.Flags(), options)
 	binDirectory := command.Flags().String("bin-dir", "", "take the server binaries from this directory from now on")
 	setClusterAction(command, 2*time.Hour, func(ctx context.Context, cluster *localcluster.Cluster, _ []string) error {
+		if err := checkBinDirectory(*binDirectory); err != nil {
+			return err
+		}
 		if *binDirectory != "" {
 			if err := cluster.UpdateConfig(func(config *localcluster.Config) { config.BinDirectory = *binDirectory }); err != nil {
 				return err

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,6 +45,19 @@ type clusterFile struct {
 		SecretKey string `json:"secret_key"`
 		CAFile    string `json:"ca_file"`
 	} `json:"object_store"`
+	Services []clusterService `json:"services"`
+}
+
+type clusterService struct {
+	PID int `json:"pid"`
+}
+
+// checkUp returns an error after `segue-dev down`, which sets the PID of every service to 0.
+func (f *connectionFlags) checkUp(file clusterFile) error {
+	if len(file.Services) == 0 || slices.ContainsFunc(file.Services, func(service clusterService) bool { return service.PID != 0 }) {
+		return nil
+	}
+	return fmt.Errorf("the cluster in %s is down; run `segue-dev up --dir %[1]s` first", f.directory)
 }
 
 func (f *connectionFlags) addTo(root *cobra.Command) {
@@ -89,6 +102,9 @@ func (f *connectionFlags) loadProxyConfig() (config admin.Config, err error) {
 	if err != nil {
 		return config, err
 	}
+	if err := f.checkUp(file); err != nil && f.endpoint == "" {
+		return config, err
+	}
 	config.Endpoint = cmp.Or(f.endpoint, file.Endpoint, os.Getenv("SEGUE_ENDPOINT"), defaultEndpoint)
 	config.Token = cmp.Or(f.token, file.Token, os.Getenv("SEGUE_TOKEN"))
 	if f.token == "" && f.tokenFile != "" {
@@ -122,6 +138,7 @@ func (f *connectionFlags) runWithClient(action clientAction) func(*cobra.Command
 		if err != nil {
 			return err
 		}
+		config.OnRetry = func(message string) { fmt.Fprintln(command.ErrOrStderr(), message) }
 		client, err := admin.Dial(config)
 		if err != nil {
 			return err
@@ -148,9 +165,6 @@ func (f *connectionFlags) openStore(ctx context.Context) (objstore.Store, error)
 	if config.Bucket == "" {
 		return nil, errors.New("no bucket is selected; pass --dir or --s3-bucket")
 	}
-	if config.Endpoint != "" && !strings.Contains(config.Endpoint, "://") {
-		return nil, fmt.Errorf("the object store endpoint is %q, expected a URL such as https://HOST:PORT", config.Endpoint)
-	}
 	authorities := security.TLSFiles{CAFile: cmp.Or(f.s3CAFile, file.ObjectStore.CAFile, os.Getenv("SEGUE_S3_TLS_CA"))}
 	if config.TLS, err = authorities.LoadClientConfig(); err != nil {
 		return nil, err
@@ -161,7 +175,7 @@ func (f *connectionFlags) openStore(ctx context.Context) (objstore.Store, error)
 	}
 	// Later requests are retried without a limit, so an unreachable store must be reported here.
 	if _, err := store.List(ctx, catalog.ClusterKey, "", 1); err != nil {
-		return nil, fmt.Errorf("bucket %s: %w", config.Bucket, err)
+		return nil, errors.Join(fmt.Errorf("bucket %s: %w", config.Bucket, err), f.checkUp(file))
 	}
 	return store, nil
 }

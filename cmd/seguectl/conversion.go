@@ -20,7 +20,7 @@ func newConversionCommand(connection *connectionFlags) *cobra.Command {
 			RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
 				cluster, err := change(ctx, client)
 				if err == nil {
-					fmt.Fprintln(command.OutOrStdout(), "conversion:", formatConversion(admin.NewReport(cluster).Conversion))
+					fmt.Fprintln(command.OutOrStdout(), "conversion:", formatConversion(admin.NewReport(cluster)))
 				}
 				return err
 			}),

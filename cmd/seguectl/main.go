@@ -9,10 +9,14 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/buildinfo"
 )
 
 func main() {
@@ -25,8 +29,12 @@ func main() {
 	}
 }
 
-// formatError omits the "rpc error: code = ... desc =" prefix of an error that the cluster returned.
+// formatError omits the "rpc error: code = ... desc =" prefix of an error that the cluster returned, and
+// puts each blocker of a refusal on its own line.
 func formatError(err error) string {
+	if errors.Is(err, admin.ErrRefused) {
+		return strings.ReplaceAll(err.Error(), "; ", ";\n  ")
+	}
 	var remote interface{ GRPCStatus() *status.Status }
 	if errors.As(err, &remote) && errors.Unwrap(err) == nil {
 		return fmt.Sprintf("%s (%s)", remote.GRPCStatus().Message(), remote.GRPCStatus().Code())
@@ -35,7 +43,7 @@ func formatError(err error) string {
 }
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "seguectl", Short: "Operate a Segue cluster", SilenceUsage: true, SilenceErrors: true}
+	root := &cobra.Command{Use: "seguectl", Short: "Operate a Segue cluster", Version: buildinfo.GetVersion(), SilenceUsage: true, SilenceErrors: true}
 	connection := &connectionFlags{}
 	connection.addTo(root)
 	root.AddCommand(

@@ -110,3 +110,12 @@ func TestCommands(t *testing.T) {
 		})
 	}
 }
+
+func TestStoppedLocalClusterFailsWithoutRetries(t *testing.T) {
+	directory := t.TempDir()
+	clusterJSON := `{"endpoint": "127.0.0.1:0", "services": [{"pid": 0}, {"pid": 0}]}`
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.json"), []byte(clusterJSON), 0o600))
+	command := newRootCommand()
+	command.SetArgs([]string{"status", "--dir", directory})
+	require.ErrorContains(t, command.ExecuteContext(t.Context()), "is down; run `segue-dev up")
+}

@@ -65,7 +65,7 @@ func printStatus(output io.Writer, report admin.Report) error {
 	for _, version := range slices.Sorted(maps.Keys(report.Segments)) {
 		fmt.Fprintf(table, "format v%d\t%d segments, %s\n", version, report.Segments[version], formatMiB(report.BytesByVersion[version]))
 	}
-	fmt.Fprintf(table, "conversion\t%s\n", formatConversion(report.Conversion))
+	fmt.Fprintf(table, "conversion\t%s\n", formatConversion(report))
 	for _, blocker := range report.Conversion.Blockers {
 		fmt.Fprintf(table, "\tblocked: %s\n", blocker)
 	}
@@ -78,13 +78,16 @@ func printStatus(output io.Writer, report admin.Report) error {
 	return table.Flush()
 }
 
-func formatConversion(conversion admin.ConversionReport) string {
+func formatConversion(report admin.Report) string {
+	conversion := report.Conversion
 	text := formatMiB(conversion.RemainingBytes) + " left"
 	switch timeLeft, isKnown := conversion.EstimateTimeLeft(); {
 	case conversion.Paused:
 		text += ", paused"
 	case conversion.Converted:
-		text = "no old-format file remains"
+		text = fmt.Sprintf("no file is older than generation %d", report.WriteGeneration)
+	case conversion.RemainingBytes == 0:
+		text += ", waiting for log trimming and garbage collection"
 	case isKnown:
 		text += fmt.Sprintf(", %s/s, about %s", formatMiB(conversion.BytesPerSecond), timeLeft)
 	}

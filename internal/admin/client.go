@@ -25,6 +25,7 @@ import (
 const (
 	defaultRetryTimeout = 30 * time.Second
 	retryInterval       = 100 * time.Millisecond
+	retryReportDelay    = time.Second
 	pollInterval        = 50 * time.Millisecond
 	// quickCallTimeout bounds one attempt of a call that a working leader answers at once.
 	quickCallTimeout = 4 * time.Second
@@ -44,6 +45,8 @@ type Config struct {
 	TLS *tls.Config
 	// RetryTimeout bounds how long a call is retried while no coordinator answers. The default is 30 s.
 	RetryTimeout time.Duration
+	// OnRetry, if it is not nil, receives one message for each call that has been retried for a second.
+	OnRetry func(message string)
 }
 
 // Client is safe for concurrent use.
@@ -87,7 +90,8 @@ func (c *Client) Close() error { return c.connection.Close() }
 func callWithRetry[Request, Response any](ctx context.Context, c *Client,
 	method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
-	var deadline time.Time
+	var firstFailure time.Time
+	onRetry := c.config.OnRetry
 	for {
 		response, err := method(ctx, request)
 		if status.Code(err) == codes.FailedPrecondition {
@@ -96,10 +100,14 @@ func callWithRetry[Request, Response any](ctx context.Context, c *Client,
 		if status.Code(err) != codes.Unavailable {
 			return response, err
 		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(c.config.RetryTimeout)
+		if firstFailure.IsZero() {
+			firstFailure = time.Now()
 		}
-		if time.Now().After(deadline) || syncutil.SleepOrError(ctx, retryInterval) != nil {
+		if onRetry != nil && time.Since(firstFailure) >= retryReportDelay {
+			onRetry(fmt.Sprintf("retrying %s for up to %s: %s", c.config.Endpoint, c.config.RetryTimeout, status.Convert(err).Message()))
+			onRetry = nil
+		}
+		if time.Since(firstFailure) > c.config.RetryTimeout || syncutil.SleepOrError(ctx, retryInterval) != nil {
 			return response, fmt.Errorf("no coordinator answered through %s: %w", c.config.Endpoint, err)
 		}
 	}

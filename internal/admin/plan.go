@@ -48,7 +48,8 @@ func planRestart(cluster *seguepb.ClusterStatus, target format.Generation) Step 
 		}
 	}
 	step.Done = len(oldNodeIDs) == 0
-	step.Action = fmt.Sprintf("send SIGTERM to each old node and start it on generation %d when it exits", target)
+	step.Action = fmt.Sprintf("start the nodes of each new role (docs/upgrade.md), then send SIGTERM to each old node and, "+
+		"unless its role is retired, start it on generation %d when it exits", target)
 	if !step.Done {
 		step.Action += ": " + strings.Join(oldNodeIDs, " ")
 	}

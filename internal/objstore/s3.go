@@ -66,6 +66,9 @@ func NewS3(config S3Config) (*S3, error) {
 	if config.Bucket == "" {
 		return nil, errors.New("the bucket name is empty")
 	}
+	if config.Endpoint != "" && !strings.Contains(config.Endpoint, "://") {
+		return nil, fmt.Errorf("the object store endpoint is %q, expected a URL such as https://HOST:PORT", config.Endpoint)
+	}
 	options := s3.Options{
 		Region:      config.Region,
 		Credentials: credentials.NewStaticCredentialsProvider(config.AccessKey, config.SecretKey, ""),

@@ -148,3 +148,8 @@ func TestPacedPutEndsIfTheConnectionStalls(t *testing.T) {
 		assert.Error(t, err)
 	})
 }
+
+func TestNewS3RejectsEndpointWithoutScheme(t *testing.T) {
+	_, err := NewS3(S3Config{Endpoint: "127.0.0.1:0", Bucket: "bucket", AccessKey: "access", SecretKey: "secret"})
+	require.ErrorContains(t, err, "expected a URL")
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/segue-db/segue/internal/buildinfo"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codec"
 	"github.com/segue-db/segue/internal/gate"
@@ -45,6 +46,7 @@ func Main(binary Binary) {
 	root := &cobra.Command{
 		Use:           binary.Name,
 		Short:         fmt.Sprintf("Segue vector database server, generation %d", binary.Generation),
+		Version:       fmt.Sprintf("%s, generation %d", buildinfo.GetVersion(), binary.Generation),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

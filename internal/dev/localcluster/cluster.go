@@ -176,6 +176,15 @@ func (c *Cluster) Down() error {
 	})
 }
 
+// CheckUp returns an error if no service is running, as after Down.
+func (c *Cluster) CheckUp() error {
+	state, err := c.ReadState()
+	if err == nil && !slices.ContainsFunc(state.Services, (*Node).IsRunning) {
+		return fmt.Errorf("the cluster in %s is down; run `segue-dev up` first", c.directory)
+	}
+	return err
+}
+
 // DialAdmin returns an operator client for the stable endpoint. The caller closes it.
 func (c *Cluster) DialAdmin() (*admin.Client, error) {
 	state, err := c.ReadState()

@@ -62,8 +62,8 @@ func (c *Cluster) newRollout(previousGeneration, generation uint32, options Upgr
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(state.Services, (*Node).IsRunning) {
-		return nil, fmt.Errorf("the cluster in %s is down; run `segue-dev up` first", c.directory)
+	if err := c.CheckUp(); err != nil {
+		return nil, err
 	}
 	if err := state.Config.checkRole(RoleQuery, generation); err != nil {
 		return nil, err

@@ -103,7 +103,7 @@ func (s *State) FindNode(id string) (*Node, error) {
 			return node, nil
 		}
 	}
-	return nil, fmt.Errorf("%w %q", ErrUnknownNode, id)
+	return nil, fmt.Errorf("%w %q; `segue-dev node list` prints the IDs", ErrUnknownNode, id)
 }
 
 // addNode appends a node with the lowest free number and ports.

@@ -127,5 +127,8 @@ func (r *rollout) checkConverted(_ context.Context, _ *State, status *seguepb.Cl
 		return "conversion is paused", nil
 	}
 	progress := fmt.Sprintf("conversion: %d MiB left at %d MiB/s", storage.GetConversionRemainingBytes()>>20, storage.GetConversionBytesPerSecond()>>20)
+	if storage.GetConversionRemainingBytes() == 0 {
+		progress = "log trimming and garbage collection of the old files"
+	}
 	return strings.Join(append([]string{progress}, storage.GetBlockers()...), "; "), nil
 }
