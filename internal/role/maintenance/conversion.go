@@ -109,7 +109,8 @@ func (m *Manager) scheduleConversionLocked(now time.Time) {
 			state.proxiesTime = time.Time{}
 		} else if state.proxiesTime.IsZero() {
 			state.proxiesTime = now
-		} else if now.Sub(state.proxiesTime) >= appendSettleDelay && state.remainingBytes == 0 {
+		} else if now.Sub(state.proxiesTime) >= appendSettleDelay && state.remainingBytes == 0 && !m.cluster.GetConversionPaused() {
+			// The end sequences force a flush of every shard, which a paused conversion must not start.
 			m.startConversionJobLocked(func(ctx context.Context) error { return m.readEndSequences(ctx, generation) })
 		}
 		return

@@ -186,15 +186,16 @@ func TestConvertedWaitsForProxiesPinsAndOrphans(t *testing.T) {
 	})
 }
 
+func (c *testCluster) setConversionPaused(paused bool) {
+	_, err := c.keeper.Update(c.t.Context(), func(cluster *seguepb.ClusterRecord) error { cluster.ConversionPaused = paused; return nil })
+	require.NoError(c.t, err)
+}
+
 func TestPausedConversionLeavesTheGateArmedAndResumes(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
-		setPaused := func(paused bool) {
-			_, err := c.keeper.Update(t.Context(), func(cluster *seguepb.ClusterRecord) error { cluster.ConversionPaused = paused; return nil })
-			require.NoError(t, err)
-		}
 		collectionID := c.createCollection("c", 1, noMetric)
 		c.insertAndFlush(collectionID, 0, 300)
-		setPaused(true)
+		c.setConversionPaused(true)
 		c.armGate()
 		time.Sleep(time.Minute)
 		require.Equal(t, gate.Armed, c.keeper.GetCluster().GetGate().GetState())
@@ -202,7 +203,24 @@ func TestPausedConversionLeavesTheGateArmedAndResumes(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, gate.Committed, c.keeper.GetCluster().GetGate().GetState())
 		require.Equal(t, map[uint32]uint64{1: 3, 2: 1}, c.manager.GetStorageStatus().GetSegmentCounts())
-		setPaused(false)
+		c.setConversionPaused(false)
+		c.waitUntil(10*time.Second, "conversion", c.isConverted)
+	})
+}
+
+func TestPausedConversionDoesNotFlushOldLogRecords(t *testing.T) {
+	config := newTestConfig()
+	config.FlushInterval = time.Hour
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		c.write(c.createCollection("c", 1, noMetric), makeKeys(0, 5), false)
+		c.setConversionPaused(true)
+		c.armGate()
+		_, err := c.keeper.AcquireWriteGeneration(t.Context())
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.Empty(t, c.manager.GetStorageStatus().GetSegmentCounts())
+		require.Len(t, c.manager.GetStorageStatus().GetBlockers(), 1)
+		c.setConversionPaused(false)
 		c.waitUntil(10*time.Second, "conversion", c.isConverted)
 	})
 }

@@ -133,7 +133,7 @@ func (m *Manager) listBlockersLocked() []string {
 	if m.pool.readerError != nil {
 		blockers = append(blockers, m.pool.readerError.Error())
 	}
-	if m.cluster.GetConversionPaused() && m.conversion.remainingBytes > 0 {
+	if m.cluster.GetConversionPaused() && (m.conversion.remainingBytes > 0 || m.cluster.GetConvertedGeneration() < m.conversion.generation) {
 		blockers = append(blockers, "conversion is paused")
 	}
 	if nodeID := m.findOldProxyLocked(); nodeID != "" && m.cluster.GetConvertedGeneration() < m.conversion.generation {
