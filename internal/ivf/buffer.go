@@ -1,7 +1,9 @@
 package ivf
 
 import (
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/segue-db/segue/internal/column"
@@ -31,6 +33,13 @@ type bufferList struct {
 // initialListCapacity is small because most lists of a buffer hold a few rows.
 const initialListCapacity = 4
 
+// An append uses several goroutines if each gets minValuesPerWorker vector components. One core indexes
+// fewer 768-d rows than a log accepts (journal/log-throughput.md).
+const (
+	minValuesPerWorker = 1 << 19
+	maxAppendWorkers   = 8
+)
+
 // NewBuffer returns an empty buffer.
 func NewBuffer(codebook *Codebook) *Buffer {
 	b := &Buffer{codebook: codebook, lists: make([]atomic.Pointer[bufferList], codebook.ListCount()), encoder: newRowEncoder(codebook)}
@@ -59,19 +68,48 @@ func (b *Buffer) Append(vectors column.Vectors, rowCount int) {
 		return
 	}
 	rowLists := slices.Grow(*b.rowLists.Load(), rowCount-firstRow)[:rowCount]
-	b.codebook.Assign(vectors, firstRow, rowLists[firstRow:])
-	for index, listNumber := range rowLists[firstRow:] {
+	added := rowLists[firstRow:]
+	// Searches keep at least half of the processors.
+	workerCount := min(len(added)*vectors.Dimension/minValuesPerWorker, runtime.GOMAXPROCS(0)/2, maxAppendWorkers)
+	if workerCount <= 1 {
+		b.codebook.Assign(vectors, firstRow, added)
+		b.encodeRows(b.encoder, vectors, firstRow, added, 0, 1)
+	} else {
+		runWorkers(workerCount, func(worker int) {
+			start := worker * len(added) / workerCount
+			b.codebook.Assign(vectors, firstRow+start, added[start:(worker+1)*len(added)/workerCount])
+		})
+		runWorkers(workerCount, func(worker int) {
+			b.encodeRows(newRowEncoder(b.codebook), vectors, firstRow, added, worker, workerCount)
+		})
+	}
+	b.rowLists.Store(&rowLists)
+}
+
+func runWorkers(workerCount int, run func(worker int)) {
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() { run(worker) })
+	}
+	workers.Wait()
+}
+
+// encodeRows adds the rows of every workerCount-th list, so that each list has one writer.
+func (b *Buffer) encodeRows(encoder *rowEncoder, vectors column.Vectors, firstRow int, lists []uint32, worker, workerCount int) {
+	for index, listNumber := range lists {
+		if int(listNumber)%workerCount != worker {
+			continue
+		}
 		list := b.lists[listNumber].Load()
 		if list == nil || int(list.rowCount.Load()) == len(list.rows) {
 			list = b.growList(list)
 			b.lists[listNumber].Store(list)
 		}
 		count := list.rowCount.Load()
-		b.encoder.encodeRow(vectors.Row(firstRow+index), listNumber, list.codes, int(count), len(list.rows))
+		encoder.encodeRow(vectors.Row(firstRow+index), listNumber, list.codes, int(count), len(list.rows))
 		list.rows[count] = uint32(firstRow + index)
 		list.rowCount.Store(count + 1)
 	}
-	b.rowLists.Store(&rowLists)
 }
 
 // growList returns a larger copy of full, which may be nil.

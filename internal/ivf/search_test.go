@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -333,6 +334,23 @@ func TestBufferReadersSeeExactlyTheirVisibleRows(t *testing.T) {
 	group.Wait()
 }
 
+func TestLargeAppendGivesTheSameResultsAsSmallOnes(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	c := getCollection(t, metricL2)
+	// The rows are repeated until several goroutines share the append.
+	rows := slices.Repeat(c.rows, 1+(2<<20)/len(c.rows))
+	whole := buildBuffer(c.codebook, rows)
+	parts := ivf.Source{Buffer: ivf.NewBuffer(c.codebook), Vectors: whole.Vectors, RowCount: whole.RowCount}
+	for count := 0; count < whole.RowCount; {
+		count = min(count+100, whole.RowCount)
+		parts.Buffer.Append(parts.Vectors, count)
+	}
+	for row := 0; row < whole.RowCount; row += whole.RowCount / 50 {
+		query := ivf.Query{Vector: whole.Vectors.Row(row), Metric: metricL2, K: 20}
+		require.Equal(t, searchSources(query, []ivf.Source{parts}), searchSources(query, []ivf.Source{whole}))
+	}
+}
+
 func TestSearchDoesNotAllocate(t *testing.T) {
 	c := getCollection(t, metricL2)
 	var searcher ivf.Searcher
@@ -349,10 +367,14 @@ func FuzzProbes(f *testing.F) {
 	rows := dataset.GetRows(gaussianSource(8), 0, 3000)
 	codebook := trainCodebook(f, rows, 8, metricL2)
 	sources := buildMixedSources(f, codebook, rows)
+	filtered := indexFilters(filterSources(sources, matchRandomShare(0.3)), 0.3, true)
 	probes := codebook.Rank(nil, rows[:8], ivf.RankOptions{K: 10})
 	f.Add(probes)
-	f.Add(slices.Concat(probes[:8], slices.Repeat(probes[8:16], 40)))
+	f.Add(codebook.Rank(nil, rows[:8], ivf.RankOptions{K: 10, Filtered: true}))
+	f.Add(slices.Concat(probes[:8], []byte{40, 0, 0, 0}, probes[12:20], slices.Repeat(probes[20:28], 40)))
 	f.Fuzz(func(t *testing.T, probes []byte) {
-		measureRecall(t, ivf.Query{Metric: metricL2, K: 300, Probes: probes}, [][]float32{rows[:8]}, sources)
+		for _, sources := range [][]ivf.Source{sources, filtered} {
+			measureRecall(t, ivf.Query{Metric: metricL2, K: 300, Probes: probes}, [][]float32{rows[:8]}, sources)
+		}
 	})
 }

@@ -15,8 +15,10 @@ const (
 	idleBytesPerCheck = 8 << 20
 	// minTrimBytes is the least allocation between two idle periods that are trimmed.
 	minTrimBytes = 16 << 20
-	// A second trim at this check of an idle period frees what had a retention time, such as flushed chunks.
-	secondTrimCheck = 4
+	// maxRepeatedTrimBytes bounds the live heap for which later trims are worth their collections.
+	maxRepeatedTrimBytes = 1 << 30
+	// Later trims in an idle period free what had a retention time, such as flushed chunks.
+	checksPerTrim, maxIdleCheckCount = 4, 8
 )
 
 // heapTrimmer returns the heap of a finished burst to the operating system. The runtime would keep it,
@@ -42,8 +44,8 @@ func startHeapTrimmer() {
 	}()
 }
 
-// isTrimDue requires as much allocation since the last trim as is live, so that trims cost about as much
-// as the runtime's own collections.
+// isTrimDue requires as much allocation since the last trim as is live, which bounds the cost of trims by
+// a multiple of the cost of the runtime's own collections.
 func (t *heapTrimmer) isTrimDue(liveBytes, allocatedBytes uint64) bool {
 	isIdle := allocatedBytes-t.checkedBytes < idleBytesPerCheck
 	t.checkedBytes = allocatedBytes
@@ -51,8 +53,8 @@ func (t *heapTrimmer) isTrimDue(liveBytes, allocatedBytes uint64) bool {
 	case !isIdle:
 		t.idleCheckCount = 0
 	case t.idleCheckCount > 0:
-		t.idleCheckCount = (t.idleCheckCount + 1) % secondTrimCheck
-		return t.idleCheckCount == 0 && liveBytes >= minTrimBytes
+		t.idleCheckCount = (t.idleCheckCount + 1) % maxIdleCheckCount
+		return t.idleCheckCount%checksPerTrim == 0 && liveBytes >= minTrimBytes && liveBytes <= maxRepeatedTrimBytes
 	case allocatedBytes-t.trimmedBytes >= max(minTrimBytes, liveBytes):
 		t.trimmedBytes, t.idleCheckCount = allocatedBytes, 1
 		return true

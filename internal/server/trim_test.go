@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHeapIsTrimmedTwiceAfterABurstAndNotWhileBusy(t *testing.T) {
+func TestHeapIsTrimmedAfterABurstAndNotWhileBusy(t *testing.T) {
 	var trimmer heapTrimmer
 	var allocatedBytes uint64
 	var trimmedChecks []int
@@ -15,5 +15,5 @@ func TestHeapIsTrimmedTwiceAfterABurstAndNotWhileBusy(t *testing.T) {
 			trimmedChecks = append(trimmedChecks, check)
 		}
 	}
-	require.Equal(t, []int{3, 6}, trimmedChecks)
+	require.Equal(t, []int{3, 6, 10}, trimmedChecks)
 }

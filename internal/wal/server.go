@@ -38,7 +38,7 @@ type Limits struct {
 	UnflushedBytes int
 	// QueueBytes is the volume of uncommitted records at which backpressure starts. Default: 128 MiB.
 	QueueBytes int
-	// TailBytes bounds the committed records in memory. Default: 128 MiB.
+	// TailBytes bounds the committed records in memory. Default: 512 MiB.
 	TailBytes int
 	// ChunkBytes bounds a chunk that has more than one request. Default: 64 MiB.
 	ChunkBytes int
@@ -55,7 +55,7 @@ func (l Limits) applyDefaults() (Limits, error) {
 	return Limits{
 		UnflushedBytes: cmp.Or(l.UnflushedBytes, 1<<30),
 		QueueBytes:     cmp.Or(l.QueueBytes, 128<<20),
-		TailBytes:      cmp.Or(l.TailBytes, 128<<20),
+		TailBytes:      cmp.Or(l.TailBytes, 512<<20),
 		ChunkBytes:     cmp.Or(l.ChunkBytes, 64<<20),
 		RequestCount:   cmp.Or(l.RequestCount, 1<<16),
 		CommitInterval: cmp.Or(l.CommitInterval, 10*time.Millisecond),
