@@ -304,6 +304,7 @@ func TestFiltersAgreeWithBruteForceModel(t *testing.T) {
 				selection.Bind(program, tables[0])
 				require.InDelta(t, len(expected), selection.EstimateCount(), 200, "seed %d, indexes %s: %s", seed, name, condition.text)
 				require.Equal(t, expected, selectRows(program, tables[0]), "seed %d, indexes %s: %s", seed, name, condition.text)
+				requireConsistentCandidates(t, program, tables[0], expected, condition.text)
 			}
 		}
 	}

@@ -29,6 +29,3 @@ func MarkRarelyRead(data []byte) {
 	adviseRange(data, uintptr(os.Getpagesize()), unix.MADV_RANDOM)
 	adviseRange(data, uintptr(os.Getpagesize()), unix.MADV_COLD)
 }
-
-// StartReading starts reading data from its mapped file, if it was evicted.
-func StartReading(data []byte) { adviseRange(data, uintptr(os.Getpagesize()), unix.MADV_WILLNEED) }

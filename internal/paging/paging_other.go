@@ -7,6 +7,3 @@ func RequestHugePages([]byte) {}
 
 // MarkRarelyRead does nothing on this system.
 func MarkRarelyRead([]byte) {}
-
-// StartReading does nothing on this system.
-func StartReading([]byte) {}

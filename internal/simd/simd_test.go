@@ -169,3 +169,30 @@ func BenchmarkKernels(b *testing.B) {
 		})
 	}
 }
+
+func TestMaskRangeSelectsTheClosedRange(t *testing.T) {
+	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
+		values := make([]byte, 192)
+		for range 200 {
+			low := random.IntN(256)
+			high := low + random.IntN(256-low)
+			expected, expectedCount, masks := make([]uint64, 3), 0, make([]uint64, 3)
+			for index := range values {
+				if values[index] = byte(random.Uint32()); int(values[index]) >= low && int(values[index]) <= high {
+					expected[index/64] |= 1 << (index % 64)
+					expectedCount++
+				}
+			}
+			require.Equal(t, expectedCount, l.maskRange(values, masks, byte(low), byte(high-low)))
+			require.Equal(t, expected, masks)
+		}
+	})
+}
+
+func TestQuantizeRootsTruncatesAndSaturates(t *testing.T) {
+	runAtEachLevel(t, func(t *testing.T, l level, _ *rand.Rand) {
+		levels := make([]byte, 8)
+		l.quantizeRoots([]float32{1, 2.9, 3, 32259, 1e30, float32(math.Inf(1)), float32(math.NaN()), 0}, levels, 1, 2)
+		require.Equal(t, []byte{0, 1, 2, 254, 255, 255, 255, 255}, levels)
+	})
+}
