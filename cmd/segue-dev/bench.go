@@ -93,6 +93,9 @@ func newBenchCommand() *cobra.Command {
 		if command.Flag("dir").Changed {
 			directory = getDirectory(command)
 		}
+		if err := checkOutputDirectories(directory, options.jsonPath, options.htmlPath, options.svgPath); err != nil {
+			return err
+		}
 		if options.target.Endpoint == "" {
 			return benchNewCluster(command.Context(), directory, scenario, options)
 		}
@@ -172,6 +175,21 @@ func runBench(ctx context.Context, scenario bench.Scenario, options benchOptions
 		err = errors.Join(err, fmt.Errorf("%d violations and %d failed searches", result.Violations, result.FailedSearches))
 	}
 	return err
+}
+
+// checkOutputDirectories fails before the run if the directory of one of paths is missing. It accepts
+// clusterDirectory and its ancestors, which the run creates.
+func checkOutputDirectories(clusterDirectory string, paths ...string) error {
+	for _, path := range paths {
+		outputDirectory := filepath.Dir(path)
+		if relative, err := filepath.Rel(outputDirectory, clusterDirectory); err == nil && filepath.IsLocal(relative) {
+			continue
+		}
+		if _, err := os.Stat(outputDirectory); err != nil {
+			return fmt.Errorf("cannot write %s: %w", path, err)
+		}
+	}
+	return nil
 }
 
 // writeFile does nothing if path is empty.
