@@ -18,7 +18,10 @@ import (
 func (r *run) runUpgrade(ctx context.Context, random *rand.Rand) error {
 	endTime, unit := r.getTime()+r.config.Duration, r.config.Duration/10
 	drawOptions := func() localcluster.UpgradeOptions {
-		return localcluster.UpgradeOptions{Until: localcluster.StageRestarted, OneAtATime: random.IntN(3) == 0, WipeCaches: random.IntN(2) == 0}
+		// Single restarts of a larger cluster cannot finish within stageTimeout.
+		const maxSingleRestartCount = 48
+		oneAtATime := random.IntN(3) == 0 && len(r.listNodes()) <= maxSingleRestartCount
+		return localcluster.UpgradeOptions{Until: localcluster.StageRestarted, OneAtATime: oneAtATime, WipeCaches: random.IntN(2) == 0}
 	}
 	firstUpgrade, rollback, secondUpgrade := drawOptions(), drawOptions(), drawOptions()
 	interruptAfter := drawElement(random, drawDuration(random, 0, 4*time.Second), stageTimeout)
