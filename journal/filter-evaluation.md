@@ -34,7 +34,5 @@ Measured on the shard of `BenchmarkReplica`, on a loaded host: a count of 0.01% 
 
 ## Open
 
-A lazy test of a string costs several dependent cache misses (delete bit, null flag, offset, bytes). A search with a string filter
-of 2% took 1.0 to 3.8 ms when the searcher probed, against 0.9 ms in an earlier run. Prefetching for a batch of candidates, or a
-dictionary code per row, should close that gap. Arithmetic is interpreted row by row; a column-at-a-time evaluator would speed up
+[filtered-search.md](filtered-search.md) closed the gap for indexed strings. Arithmetic is interpreted row by row; a column-at-a-time evaluator would speed up
 counts that use it.

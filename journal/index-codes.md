@@ -31,13 +31,14 @@ Generation 2 must need 40% of generation 1's 536 bytes per row at 128 dimensions
 | 1.9 | 96 | 263 | 0.9652 |
 | 2.2 | 256 | 317 | 0.9662 |
 
-We use 1.9 and 192. Below 1.9, the lost recall would have to be bought back with lists.
+We first used 1.9 and 192 ([search-memory.md](search-memory.md) changed both). Below 1.9, the lost recall would have to be bought back with lists.
 
 ## Huge pages
 
 Requesting huge pages for the index and the vectors (`MADV_COLLAPSE`; its success was not checked) took
 version 2 from 89-101 µs to 85-92 µs, and version 1 from 91-102 µs to 86-108 µs, in 3 alternated runs on 1M
-rows. The ranges overlap, so it is not enabled. In a profile on a loaded machine, stalled prefetches take 31%
+rows. The ranges overlap, so it was not enabled then; [search-memory.md](search-memory.md) found that it fails on
+unaligned mappings, and enables it. In a profile on a loaded machine, stalled prefetches take 31%
 of a version 2 search, and 47% of a version 1 search of one sixth of 10M rows.
 
 ## Not built

@@ -33,7 +33,32 @@ still being tuned, so compare only within a row. Times are omitted: the machine 
 - **That contrast alone detects a query unlike the rows.** Cosine recall stayed at 0.935 for Gaussian
   queries until the centroid distance became a second factor.
 
-## Still weak
+## Queries that the calibration misjudges
 
-Gaussian queries of norm 11 against SIFT rows of norm 512 had recall 0.31 with the cap at 8: all rows are
-equally far from such a query. Calibrating on a sample of real queries is not built.
+`BenchmarkCase` (1M rows, 300 queries) had recall 0.89 to 0.93 for queries unlike the rows in all three metrics, and
+0.89 for a codebook trained on the first half of rows that arrive in cluster order. The difficulty factor was too low for
+them, and raising it for all would tax ordinary queries.
+
+The search now doubles its lists while the worse half of them has given a large share of its candidates. The k results
+alone are too few to tell, but the candidates are hundreds. Each cell is thousands of codes, and recall:
+
+| Share limit | Ordinary, L2 | Gaussian, L2 | Other clusters, inner product | Stale codebook |
+| --- | --- | --- | --- | --- |
+| Off | 20, 0.978 | 58, 0.893 | 83, 0.918 | 43, 0.889 |
+| 0.12 (first guess) | 80, 0.996 | 880, 0.999 | 711, 0.994 | 368, 0.991 |
+| 0.25 | 24, 0.983 | 306, 0.990 | 219, 0.984 | 105, 0.956 |
+| 0.33 | 20, 0.978 | 92, 0.923 | 101, 0.938 | 56, 0.913 |
+| 0.32, and 0.24 from difficulty 2 | 24, 0.982 | 347, 0.992 | 240, 0.986 | 112, 0.957 |
+| 0.32, and 0.24 from difficulty 3 | 23, 0.981 | 299, 0.987 | 208, 0.971 | 99, 0.949 |
+
+On the `headline` shards, in interleaved runs, the lower limit cost 18% from difficulty 2 and 9% from difficulty 3. We use
+0.35, and 0.23 from difficulty 3. Raising the error bound for difficult queries gained only 0.002 to 0.006 by itself.
+
+Fewer probes by default do not pay: on `headline`, 85% of them gave 0.962 instead of 0.971, but real text embeddings and
+the inner product are at 0.96 already.
+
+## Repeated vectors
+
+A benchmark whose sample happened to hold only copies of 10 vectors had recall 0.45: identical centroids filled the best
+ranks. Training now drops repeated sample rows, which gave 0.999 there. With a fair sample of 20% copies it gains nothing:
+recall 0.972 before and 0.973 after, with 46 lists instead of 37.

@@ -117,7 +117,7 @@ func findIndexedReference(leaf predicate) *reference {
 	return source
 }
 
-// scalarIndex is a permutation of a prefix of the rows, which uses 5.7 bytes per row. An element
+// scalarIndex is a permutation of a prefix of the rows, which uses 5.6 bytes per row. An element
 // index lists a row once for each distinct scalar element of its array instead.
 type scalarIndex struct {
 	source   *reference

@@ -104,6 +104,9 @@ func BenchmarkIndex(b *testing.B) {
 			for _, k := range []int{1, 10, 100, 1000} {
 				benchmarkSearch(b, fmt.Sprint("k=", k), codebook, ivf.Query{K: k}, queries, sources, false)
 			}
+			for _, probeCount := range []int{32, 40, 48} {
+				benchmarkSearch(b, fmt.Sprint("probes=", probeCount), codebook, ivf.Query{K: 10, ProbeCount: probeCount}, queries, sources, false)
+			}
 			benchmarkSearch(b, "gaussian", codebook, ivf.Query{K: 10}, getQueries(gaussianSource(dimension), 500), sources, false)
 			for _, share := range []float64{0.00001, 0.001, 0.01, 0.1, 0.5, 0.9} {
 				benchmarkSearch(b, fmt.Sprint("random=", share), codebook, ivf.Query{K: 10}, queries, filterSources(sources, matchRandomShare(share)), false)

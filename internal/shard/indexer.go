@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxIndexTargets bounds the scalar indexes of a replica, which use 4.5 bytes per row each.
+	// maxIndexTargets bounds the scalar indexes of a replica, which use 5.6 bytes per row each.
 	maxIndexTargets = 16
 	// maxInitialTargets is the number of fields that are indexed before any filter reads them, so
 	// that a restarted node does not serve its first filters by scanning.
