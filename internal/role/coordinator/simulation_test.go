@@ -212,6 +212,11 @@ func (c *testCluster) startNodes(generation format.Generation, queryCount int) {
 		}
 	}
 	c.waitUntil("the cluster serves", func() bool { return c.getStatus().GetServing() })
+	// The status can change before the proxy has received the directive of the same pass.
+	c.waitUntil("proxy-0 knows every log's owner", func() bool {
+		ownerIDs := c.listLogOwners()
+		return len(ownerIDs) == testLogCount && !slices.Contains(ownerIDs, "")
+	})
 }
 
 func (c *testCluster) stopNode(id string) {
