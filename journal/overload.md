@@ -48,3 +48,10 @@ because they finish their backlog after the surge.
 
 It is still coarse. It admits everything for a second and then nothing until that has drained, so admitted writes wait for seconds, and
 small writers are refused with the large one. A limit that follows the log's measured rate would do better.
+
+## The floor of 96 reads
+
+The tables above were measured with a floor of 32 reads per proxy. In a `headline` run on a host that other work kept busy, that floor
+made shedding permanent: the delay came from the scheduler and stayed above the 5 ms target at any limit, so two proxies admitted about
+4,000 of 9,000 searches per second while cores were idle, and the retries kept the refusals going. The floor is now 96, which sustains
+3,000 searches per second and proxy at a latency of 32 ms. It raises the latency of admitted reads in a real overload in proportion.

@@ -18,7 +18,7 @@ const (
 	// targetDelay is the median queue delay while shedding.
 	targetDelay = 5 * time.Millisecond
 	// minReadLimit keeps the nodes busy when the delay has another cause, such as a busy host.
-	minReadLimit = 32
+	minReadLimit = 96
 	// strongLimitFactor times the limit applies to strong reads, so that other reads cannot starve them.
 	strongLimitFactor = 2
 )
