@@ -30,7 +30,8 @@ type drainPlanner struct {
 // PlanDrains grants a maximal set of permits: no further node can stop together with those that hold one.
 //
 // Invariant: no grant leaves a shard with fewer serving replicas than half of its replicas, rounded up.
-// Invariant: no grant leaves a capability without a ready node, or fewer than half of the proxies ready.
+// Invariant: no grant leaves a capability without a ready node, or more than a quarter of the proxies
+// (at least one) not ready.
 func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []string) DrainPlan {
 	plan := DrainPlan{Blockers: map[string]string{}}
 	var waiting []*Node
@@ -122,8 +123,11 @@ func (p *drainPlanner) findBlocker(node *Node) string {
 			return fmt.Sprintf("no other ready node has the capability %q", capability)
 		}
 	}
-	if otherCount := p.readyCounts[CapabilityProxy]; node.HasCapability(CapabilityProxy) && 2*otherCount < p.nodeCounts[CapabilityProxy] {
-		return fmt.Sprintf("only %d of %d proxies would stay ready, and half are needed", otherCount, p.nodeCounts[CapabilityProxy])
+	// Clients keep their connections, so the last wave's proxies stay unused until clients reconnect.
+	proxyCount := p.nodeCounts[CapabilityProxy]
+	requiredCount := proxyCount - max(proxyCount/4, 1)
+	if otherCount := p.readyCounts[CapabilityProxy]; node.HasCapability(CapabilityProxy) && otherCount < requiredCount {
+		return fmt.Sprintf("only %d of %d proxies would stay ready, and %d are needed", otherCount, proxyCount, requiredCount)
 	}
 	return ""
 }

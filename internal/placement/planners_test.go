@@ -151,7 +151,7 @@ func TestPlanDrains(t *testing.T) {
 		{"a permit counts while its node restarts", CapabilityQuery, []string{"Apx", "Bsd", "C"}, "AB", "", "0 other serving replicas"},
 		{"a permit counts until its node serves", CapabilityQuery, []string{"A", "Bsd"}, "AB", "", "0 other serving replicas"},
 		{"a replica that is loading blocks nothing", CapabilityQuery, []string{"Ad", "Bs"}, "AB", "A", ""},
-		{"half of the proxies stay", CapabilityProxy, []string{"Ad", "Bd", "Cd", "Dd", "Ed"}, "", "AB", "only 2 of 5 proxies"},
+		{"three quarters of the proxies stay", CapabilityProxy, []string{"Ad", "Bd", "Cd", "Dd", "Ed", "Fd", "Gd", "Hd"}, "", "AB", "only 5 of 8 proxies"},
 		{"a restarting proxy counts", CapabilityProxy, []string{"Apx", "Bpx", "Cd", "Dd"}, "", "", "only 1 of 4 proxies"},
 		{"a proxy that is warming up replaces none and is needed itself", CapabilityProxy, []string{"Adw", "Bdw"}, "", "", `capability "proxy"`},
 		{"the leader is last", CapabilityCoordinate, []string{"Adl", "Bd"}, "", "B", `capability "coordinate"`},
