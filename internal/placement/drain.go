@@ -29,7 +29,8 @@ type drainPlanner struct {
 
 // PlanDrains grants a maximal set of permits: no further node can stop together with those that hold one.
 //
-// Invariant: no grant leaves a shard with fewer serving replicas than half of its replicas, rounded up.
+// Invariant: no grant leaves a shard without a serving replica, or more than a quarter of its replicas, or
+// one, not serving. The others take their searches.
 // Invariant: no grant leaves a capability without a ready node, or more than a quarter of the proxies
 // (at least one) not ready.
 func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []string) DrainPlan {
@@ -82,7 +83,8 @@ func newDrainPlanner(nodes []Node, shards []Shard, replicas Replicas) *drainPlan
 	for index := range shards {
 		shard := &shards[index]
 		nodeIDs := replicas[shard.Key]
-		margin := &shardMargin{key: shard.Key, requiredCount: max(1, (min(shard.ReplicaCount, len(nodeIDs))+1)/2)}
+		replicaCount := min(shard.ReplicaCount, len(nodeIDs))
+		margin := &shardMargin{key: shard.Key, requiredCount: max(1, replicaCount-max(1, replicaCount/4))}
 		for _, nodeID := range nodeIDs {
 			if node := availableNodes[nodeID]; node != nil && node.Serving[shard.Key] {
 				margin.servingCount++

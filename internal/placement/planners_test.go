@@ -146,8 +146,8 @@ func TestPlanDrains(t *testing.T) {
 		// holders are the nodes of firstKey, or the log owners.
 		holders, granted, blocker string
 	}{
-		{"half of the replicas stay", CapabilityQuery, []string{"Asd", "Bsd", "Csd", "Dsd"}, "ABCD", "AB", "shard 0 of collection 1 has 1 other serving replicas and needs 2"},
-		{"half is rounded up", CapabilityQuery, []string{"Asd", "Bsd", "Csd"}, "ABC", "A", "needs 2"},
+		{"three quarters of the replicas stay", CapabilityQuery, []string{"Asd", "Bsd", "Csd", "Dsd"}, "ABCD", "A", "shard 0 of collection 1 has 2 other serving replicas and needs 3"},
+		{"one of three may stop", CapabilityQuery, []string{"Asd", "Bsd", "Csd"}, "ABC", "A", "needs 2"},
 		{"a permit counts while its node restarts", CapabilityQuery, []string{"Apx", "Bsd", "C"}, "AB", "", "0 other serving replicas"},
 		{"a permit counts until its node serves", CapabilityQuery, []string{"A", "Bsd"}, "AB", "", "0 other serving replicas"},
 		{"a replica that is loading blocks nothing", CapabilityQuery, []string{"Ad", "Bs"}, "AB", "A", ""},

@@ -139,7 +139,7 @@ func TestRandomClustersConvergeAndRestartWithoutMovingData(t *testing.T) {
 
 func TestWaveCounts(t *testing.T) {
 	for _, test := range []struct{ nodeCount, shardCount, replicaCount, expectedWaveCount int }{
-		{12, 6, 2, 2}, {60, 15, 4, 2}, {256, 64, 4, 2}, {12, 120, 2, 2}, {13, 120, 2, 3}, {12, 12, 3, 3}, {12, 24, 1, 2},
+		{12, 6, 2, 2}, {60, 15, 4, 4}, {256, 64, 4, 4}, {12, 120, 2, 2}, {13, 120, 2, 3}, {12, 12, 3, 3}, {12, 24, 1, 2},
 	} {
 		m := newModel(t, test.nodeCount, test.shardCount, test.replicaCount, getEqualSize)
 		m.runUntilStable()

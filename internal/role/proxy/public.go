@@ -45,6 +45,10 @@ type publicServer struct {
 	serving    sync.WaitGroup
 }
 
+// maxConnectionAge makes a client reconnect, after its running requests have finished. A TCP load balancer
+// would otherwise never give a connection to a proxy that was added or restarted last.
+const maxConnectionAge = time.Minute
+
 func (c *component) startPublicServer(listener net.Listener) *publicServer {
 	server := &publicServer{listener: listener}
 	api, budget := milvusapi.NewServer(c.backend), milvusapi.NewMemoryBudget(c.config.MaxRequestMemoryBytes)
@@ -55,7 +59,7 @@ func (c *component) startPublicServer(listener net.Listener) *publicServer {
 		grpc.StaticConnWindowSize(4*publicWindowBytes),
 		// The SDKs ping idle connections every 5 or 10 s.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second, MaxConnectionAge: maxConnectionAge}),
 	)...)
 	registrar := budget.WrapRegistrar(server.grpcServer)
 	registrar.RegisterService(&milvuspb.MilvusService_ServiceDesc, api)
