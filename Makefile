@@ -20,8 +20,9 @@ build: ## Build the four binaries in bin/.
 demo: build ## Upgrade a local cluster under load and check every answer.
 	bin/segue-dev bench --scenario demo
 
+# The cluster tests build the servers themselves, so Go's test cache would not notice a change in one.
 test: build ## Run the unit, property and multi-process tests.
-	go test -timeout 20m ./...
+	go test -count=1 -timeout 20m ./...
 
 verify: build ## Check the promises under faults, with fresh seeds; see docs/guarantees.md.
 	bin/segue-dev verify $(VERIFY_FLAGS)

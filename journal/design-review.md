@@ -16,6 +16,7 @@ identifiers that occur once, and every step of `.ci/run`. It did not read every 
 | `NodeReport.cpu_utilization` and `ObjectInfo.Modified` were filled and never read | Removed |
 | 14 methods had a single vague word as their name (`Settle`, `review`, `take`, `charge`) | Renamed |
 | An edit could invalidate a defect of `test/brokenbuilds` without any failure in CI | `make test` checks that each defect matches the source |
+| `make test` reused a cached result of `test/cluster` after a change to a server | It runs with `-count=1` |
 | The frozen descriptors had the removed method `Query.Read`, so `make test` failed | Regenerated; the frozen buckets are unchanged |
 
 `TestLogsStayWithAConnectedOwnerWhileEtcdIsDown` failed once, because it read a proxy's directive before the first one had
