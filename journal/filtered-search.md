@@ -37,5 +37,10 @@ in the best lists instead. If they are under half of their share, it falls back 
 | --- | --- |
 | Sparse scans above 7% | Interleaved runs: 1,087 µs against 922 for a filter of 10%, and 962 against 742 for 20%. Most blocks hold a match. |
 | Row-major codes, so that a row is 1.3 cache lines instead of 6 | Not built. A shard reads 130 to 720 blocks for such a filter, an estimated tenth of its time at 128 dimensions, and it changes the format. It would matter more at 768. |
-| Fence keys from a string's first bytes | All keys of `label-000123` are equal. The keys now omit the common prefix. |
-| `like "prefix%"` as its own condition | It had no sketch: 447 µs at 10%, against 154 for numbers. It is now compiled to an interval. |
+| Fence keys from a string's first bytes | All keys of `label-000123` are equal, so the keys now omit the common prefix. That did not speed up a list of 20 strings (326 µs before, 371 after): its 40 searches per segment still run one after another. |
+| `like "prefix%"` as its own condition | It had no sketch: 447 µs at 10%, against 154 for numbers. Compiled to an interval, it takes 222, against 195. |
+
+## Result
+
+Three alternated runs of the mix on generation 1, at load average 37 to 53: 1,454, 1,304 and 1,562 µs before (the code before a3283d4), and
+661, 731 and 687 µs at 9427d69. The second includes the widening of [index-probing.md](index-probing.md), which scans 14% more codes.
