@@ -31,7 +31,7 @@ Generation 2 must need 40% of generation 1's 536 bytes per row at 128 dimensions
 | 1.9 | 96 | 263 | 0.9652 |
 | 2.2 | 256 | 317 | 0.9662 |
 
-We first used 1.9 and 192 ([search-memory.md](search-memory.md) changed both). Below 1.9, the lost recall would have to be bought back with lists.
+We first used 1.9 and 192 ([search-memory.md](search-memory.md) changed the bound). Below 1.9, the lost recall would have to be bought back with lists.
 
 ## Huge pages
 
