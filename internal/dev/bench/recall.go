@@ -48,25 +48,16 @@ func computeRecall(ctx context.Context, m *model, samples []*recallSample) {
 	}
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	versionCount, workerCount := m.loadedCount+int64(m.events.length), int64(runtime.GOMAXPROCS(0))
-	results := make([][][]float32, workerCount)
-	var workers sync.WaitGroup
-	for worker := range workerCount {
-		workers.Go(func() {
-			results[worker] = findNearest(ctx, m, samples, versionCount*worker/workerCount, versionCount*(worker+1)/workerCount)
-		})
-	}
-	workers.Wait()
+	// The loaded rows come first and bound the distances. Most later versions are replaced ones of busy
+	// keys, and testing each of them for liveness would take minutes.
+	nearestBySample := make([][]float32, len(samples))
+	extendNearest(ctx, m, samples, nearestBySample, 0, m.loadedCount)
+	extendNearest(ctx, m, samples, nearestBySample, m.loadedCount, m.loadedCount+int64(m.events.length))
 	if ctx.Err() != nil {
 		return // An incomplete search would overstate the recall.
 	}
 	for i, sample := range samples {
-		var nearest []float32
-		for _, result := range results {
-			for _, distance := range result[i] {
-				nearest = insertDistance(nearest, distance)
-			}
-		}
+		nearest := nearestBySample[i]
 		if sample.recall = 1; len(nearest) > 0 {
 			hitCount, _ := slices.BinarySearch(sample.scores, nearest[len(nearest)-1]*(1+1e-5)+1e-9)
 			sample.recall = float64(min(hitCount, len(nearest))) / float64(len(nearest))
@@ -74,8 +65,33 @@ func computeRecall(ctx context.Context, m *model, samples []*recallSample) {
 	}
 }
 
-// findNearest returns, for each sample, its lowest distances to the live versions in [first, end).
-func findNearest(ctx context.Context, m *model, samples []*recallSample, first, end int64) [][]float32 {
+// extendNearest merges the live versions in [first, end) into each sample's lowest distances.
+func extendNearest(ctx context.Context, m *model, samples []*recallSample, nearest [][]float32, first, end int64) {
+	workerCount := int64(runtime.GOMAXPROCS(0))
+	results := make([][][]float32, workerCount)
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			results[worker] = findNearest(ctx, m, samples, nearest, first+(end-first)*worker/workerCount, first+(end-first)*(worker+1)/workerCount)
+		})
+	}
+	workers.Wait()
+	for _, result := range results {
+		for i, distances := range result {
+			for _, distance := range distances {
+				nearest[i] = insertDistance(nearest[i], distance)
+			}
+		}
+	}
+}
+
+func isAmongNearest(nearest []float32, distance float32) bool {
+	return len(nearest) < topK || distance < nearest[topK-1]
+}
+
+// findNearest returns, for each sample, its lowest distances to the live versions in [first, end) that
+// improve on known.
+func findNearest(ctx context.Context, m *model, samples []*recallSample, known [][]float32, first, end int64) [][]float32 {
 	// A block stays in the processor's cache while every query passes over it.
 	const blockRowCount = 48
 	type row struct {
@@ -100,7 +116,8 @@ func findNearest(ctx context.Context, m *model, samples []*recallSample, first, 
 					continue
 				}
 				distance := simd.SquaredL2(sample.query, candidate.vector)
-				if (len(nearest[i]) < topK || distance < nearest[i][topK-1]) && m.isLiveLocked(candidate.key, candidate.version, sample.read) {
+				if isAmongNearest(known[i], distance) && isAmongNearest(nearest[i], distance) &&
+					m.isLiveLocked(candidate.key, candidate.version, sample.read) {
 					nearest[i] = insertDistance(nearest[i], distance)
 				}
 			}
