@@ -31,4 +31,9 @@ Two more round trips cancel the gain below 16 MiB, so that is the threshold, and
   to assign a row to 2,500 lists), lagged, and caused backpressure 28 times. Large appends now use up to half of the cores.
 - A flush of several hundred MiB no longer fitted the owner's 128 MiB of memory, and read its chunks from the bucket. The limit is now 512 MiB.
 
-docs/scaling.md has the result after these changes.
+## Result: missed
+
+Three runs on one 8-core machine gave 19,168, 19,221 and 21,453 rows/s, which is no better than before, on other hardware. The log is now idle
+for a quarter of the time. The limit has moved to the shard's flush: one task at a time, which gathers and encodes one segment after another, and
+shares the 8 cores with the replica, the store and the client. Next would be several flushes of one shard in flight, committed in order. It
+was not built. The parallel append and the larger tail were not measured by themselves.
