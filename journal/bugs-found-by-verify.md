@@ -7,13 +7,12 @@ The checker was written from the promises and the user documentation, before its
 | Seed | Symptom | Cause | Fix and test |
 | --- | --- | --- | --- |
 | 106 | `collections/17/record` was still unreferenced 90 s after the load had ended. | A leader was killed during a restore, and its PUT arrived 7.8 s later, after its successor's only sweep. The next sweep was 10 minutes away. Data files had the same gap: one listing 2 s after a failed task, then 10 minutes. | After a new term, a failed task or a deleted collection, the delay between listings doubles from 2 s. `TestObjectsThatArriveAfterAListingAreDeleted` |
+| 490059619 | No recovery within 45 s after every process restarted with an empty cache on a slow store, and no conversion within 3 minutes. No wrong answer. | Probably that each replica read the log from the bucket by itself, so a cold start cost replicas × chunks requests. The run had about 110 shards and 1,442 untrimmed chunks, and shared 8 cores with about 10 other clusters and builds. A query node's goroutine dump showed 42 concurrent ranged reads. | Owners serve the backlog from memory ([log-backfill.md](log-backfill.md)). `TestSuccessorServesTheUnflushedChunksOfEarlierOwnersFromMemory`. The seed then passed once, but with 63 shards. A seed does not replay exactly, so that does not confirm the cause. |
+| No faults | One of 3,150 reads was refused as overload at 80 reads per second. | The proxy weighed a read by its largest possible result, which is up to 101 of 1,024 for a query without a limit, however few rows match. | A filter query is charged for its result (27e1fd4). `TestFilterQueryIsChargedForItsResultInsteadOfItsLimit` |
 
-## Open
-
-| Seed | Symptom | Likely cause |
-| --- | --- | --- |
-| 490059619 | No recovery within 45 s after every process restarted with an empty cache on a slow store, and no conversion within 3 minutes. No wrong answer. | The run had about 110 shards and 1,442 untrimmed chunks, and shared 8 cores with about 10 other clusters and builds. The goroutine dump of a query node shows 42 concurrent ranged reads: each replica reads the log's chunks from the bucket by itself, so a cold start costs replicas × chunks requests, and the owners' probes timed out meanwhile. Reading each chunk once per node should remove that; it has not been tried. |
-| No faults | One of 3,150 reads was refused as overload at 80 reads per second. | The proxy weighs a read by its largest possible result, which is up to 101 of 1,024 for a query without a limit, however few rows match. |
+Reviews found other bugs, among them a redirect that lost an acknowledged write: see [conformance-review.md](conformance-review.md)
+and [design-review.md](design-review.md). The latter leaves one failure open: frequent leader changes with a 10 s grace period
+can make a seed miss the conversion timeout.
 
 ## In the checker
 
@@ -50,3 +49,51 @@ Porcupine's search is exponential in overlapping operations, so each key is redu
 
 This is stricter than promise P3 in one way: a write that one read has returned must be reflected by every later strong read,
 even before it is acknowledged.
+
+## Results on commit ea9ae01
+
+- 50 consecutive fresh seeds of 2 minutes (279645541 to 279645590, 17 at a time) passed.
+- The three 60 s outages passed on generation 1 (seed 2) and twice on generation 2 (seed 1).
+
+The outage runs report 29, 30 and 30 failed strong reads. The history of the last run was kept. Its 30 failures are all
+`connection refused`, from 231.5 s to 237.3 s: they are the retries of the final scan, just after the checker itself restarted
+every process at 231.4 s. All 8,484 strong reads during the outages succeeded. The other two histories were not kept.
+
+## Independent audit
+
+A model that wrote neither the servers nor the checker read the checker, its changes and each test that docs/guarantees.md
+names. It ran no test.
+
+### Changes to the check
+
+No commit has changed `internal/dev/verify/history` since the first, and none of these changes a timeout or a rule.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 8bbea92 | Restores pause during conversion | Justified, but not as strict. Safety is checked as before: restores overlap the first 12 s of the stage, and resume after it. The old test required `converted` while old files kept arriving, which is not promised. But nothing now requires the other collections to convert while restores continue. The diagnosis was also probably incomplete: a dropped collection then waited for three grace periods, not one (design-review.md). |
+| 8bbea92 | Lower split thresholds | Stricter. |
+| 53eeca6 | The reuse of a name, which pauses with the restores | A new check. Drops of collections during a long conversion are not exercised. |
+| 53eeca6, 4f27609 | Open-loop clients; the `isolation` fault | Stricter: they expose two defects that had survived. Requests above the backlog limit are skipped without being counted. |
+| 53eeca6 | A coarser defect for strong reads | Weaker. The checker caught 13 of the original 14 defects, two of them with faults chosen for them. `TestStrongReadSeesAWriteThatWasNotPushed` should fail on the original defect; the audit did not run that. |
+| 81714d7 | No single restarts above 48 servers | The default cluster is unaffected. Larger clusters lose that restart order. |
+
+### Promises
+
+| Promise | Checked by |
+| --- | --- |
+| P1, P2, P3, snapshots, cleanup | The checker, each with a broken build |
+| P4: refused and unknown writes | The checker, with two broken builds |
+| P4: an unreadable format is refused | Deterministic tests only |
+| P5 | The checker, with two broken builds, and `TestRollbackOntoEmptyCachesThenUpgradeToTheEnd` |
+| Outages | `verify --outage`, which CI does not run |
+| No failed search during an upgrade (README) | Not the checker, which accepts failures under faults. `bench` counts them, and docs/scaling.md reports runs that had them. |
+| Latency, recall, conversion time | `bench` only. Several targets are missed (docs/performance.md, docs/scaling.md). |
+
+Every named test exists and asserts its rule, with these gaps:
+
+- No single test holds a query across conversion and collection; the view, the pin and the snapshot have one test each.
+- The rollback test does not assert that the new binaries compacted.
+- The test of a header that disagrees with the manifest changes only an index's version.
+- The log of the long takeover has opaque records, so that test does not decode version 1.
+- Each stored format has a fuzz target, but the targets do not measure allocation. `node.DecodeDirective` has no target.
+- The audit saw no run of the broken builds on ea9ae01, and CI does not run them.
