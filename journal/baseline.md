@@ -1,0 +1,16 @@
+# The baseline commit
+
+The tag `baseline` is commit `ea9ae01`. It is the first commit on which the demo, the tests, the client tests and a whole `headline` run
+were all seen to pass or finish. Later speed is measured against it.
+
+It comes late, after the first round of speed work, because no earlier commit got through `headline`:
+
+| Commit | `headline` at full load |
+| --- | --- |
+| `37b12ac` | 3,800 CPU µs per search on a busy host. Overloaded on generation 1, 467,149 failed searches, and the throttle fell to its floor. Interrupted. |
+| `9905b37` | 511,667 failed searches. Its frozen protobuf descriptors also failed `make test`. |
+| `73b50b9` | The same servers as the baseline. No failed search, but the recall check was interrupted after 11 minutes: it tested every replaced version of each busy key for liveness. |
+| `ea9ae01` | Valid; see `docs/performance.md`. |
+
+A comparison with the baseline therefore does not show the gains of `read-transport.md`, `filtered-search.md` and `search-memory.md`. Commit
+`5f26e4d` is the last one before them.

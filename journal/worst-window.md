@@ -1,0 +1,41 @@
+# What makes the worst window
+
+## Problem
+
+The first upgrades under load were run at reduced size on commit `5f26e4d`, on an otherwise idle 32-core machine. With 3M rows and 4,000
+searches/s, the baseline p99 was 10 ms and the worst window 57 ms. The per-second p99 had two kinds of peak: 58 and 139 ms in the restart,
+and 20 to 42 ms about every 20 s, when all shards flushed together.
+
+## Changes
+
+Each addresses a peak in those timelines or in a later one. None was timed by itself: a full run takes 6 minutes of a whole machine.
+
+| Change | Reason |
+| --- | --- |
+| A serving replica loads on a quarter of the processors, a starting one on half | While all processors are busy, Go polls the network only every 10 ms. Both replicas of a shard load at the same moment, so a hedge does not help. |
+| Deferrable flushes are spread over 12 s | Hash shards fill at the same rate, and reached the threshold together. |
+| A proxy loads its codebooks before it listens | Until then, every query node ranked the centroids for that proxy's searches. |
+| A quarter of the proxies restart at a time | Clients keep their connections. After two waves of a half, two of four proxies carried all traffic for the rest of the run. |
+| The local cluster restarts 4 nodes at a time on 32 cores | The nodes share the host, so a whole wave took the cores of those that still served. |
+
+With these, the restart at full size adds no peak beyond that of the burst that falls in it.
+
+## What remains
+
+The load has one second in ten at 1.5 times the rate. That second holds 15% of the searches, so it decides the p99 of every window. The
+servers and the generator use about 20 of 32 cores at the mean rate, so a burst nearly fills the host, and any other work tips it over.
+The same servers gave a worst window of 18.6 ms on an idle host, and 668 ms while other jobs used a few cores. On a second machine of the
+same size, commit `0f57e2c` needed 18 cores for its query nodes and did not hold the load at all.
+
+So the next gain is CPU per search, not the upgrade's mechanics. The profile is flat: on a query node, 46% is probing lists (half of it
+waiting for memory), 6% applying the log, and most of the rest is per-request work and wakeups.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| A faster throttle (12% per step, not 7%; 1.6 ms of margin, not 1) with single-threaded loads, on `cold` with 800,000 rows | Conversion took 62 s instead of 71. The worst window was 2.3 ms above the baseline instead of 1.5, which is not flat. One run each. |
+| Three changes together, on `headline` with the same seed: hedges limited to 4% instead of 10%; a batch delay that grows to 6 ms with the backlog; and all processes in one session, so that the kernel's autogroups no longer cancel the workers' lowered priority | The worst window rose from 18.6 to 83 ms, and conversion from 172 to 212 s. Quiet seconds improved by about 1 ms. One run each, so the culprit is not known. The guess is the session: autogroups also give each server a fair share against the generator. Reverted. |
+
+With autogroups on, which is the default on many distributions, `nice` orders only the threads of one session. The workers' priority
+therefore protects a log owner in the same process, but not the other processes of a local cluster.
