@@ -5,6 +5,7 @@
 package framed
 
 import (
+	"encoding"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,8 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -64,13 +63,12 @@ func (c *Conn) ReceiveFrames() ([][]byte, error) {
 	}
 }
 
-// QueueMessage adds a frame of prefix followed by the encoding of message, which the receiver decodes
-// as their merge. The frame is sent by the next Flush, and must not be empty.
-func (c *Conn) QueueMessage(prefix []byte, message proto.Message) error {
+// QueueFrame adds a frame with the encoding of message, which must not be empty. The next Flush sends it.
+func (c *Conn) QueueFrame(message encoding.BinaryAppender) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	start := len(c.pending)
-	buffer, err := proto.MarshalOptions{}.MarshalAppend(append(append(c.pending, 0, 0, 0, 0), prefix...), message)
+	buffer, err := message.AppendBinary(append(c.pending, 0, 0, 0, 0))
 	frameBytes := len(buffer) - start - headerBytes
 	if err != nil {
 		return err

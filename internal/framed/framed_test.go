@@ -21,6 +21,16 @@ import (
 	"github.com/segue-db/segue/internal/security"
 )
 
+type rawFrame []byte
+
+func (f rawFrame) AppendBinary(buffer []byte) ([]byte, error) { return append(buffer, f...), nil }
+
+type protoFrame struct{ message proto.Message }
+
+func (f protoFrame) AppendBinary(buffer []byte) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(buffer, f.message)
+}
+
 func echoFrames(_ context.Context, connection *Conn) error {
 	for {
 		frames, err := connection.ReceiveFrames()
@@ -28,7 +38,7 @@ func echoFrames(_ context.Context, connection *Conn) error {
 			return err
 		}
 		for _, frame := range frames {
-			if err := connection.QueueMessage(frame, &seguepb.ColumnData{}); err != nil {
+			if err := connection.QueueFrame(rawFrame(frame)); err != nil {
 				return err
 			}
 		}
@@ -75,7 +85,7 @@ func TestFramesOfConcurrentSendersArriveWholeAndInOrder(t *testing.T) {
 				random := rand.New(rand.NewPCG(1, uint64(sender)))
 				for index := range uint32(frameCount) {
 					data := bytes.Repeat([]byte{byte(index)}, 1+random.IntN(1<<random.IntN(21)))
-					assert.NoError(t, connection.QueueMessage(nil, &seguepb.ColumnData{FieldId: sender, Width: index, Data: data}))
+					assert.NoError(t, connection.QueueFrame(protoFrame{&seguepb.ColumnData{FieldId: sender, Width: index, Data: data}}))
 					connection.Flush()
 				}
 			})
@@ -104,7 +114,7 @@ func TestFlushDoesNotWaitForAPeerThatStoppedReading(t *testing.T) {
 		return echoFrames(ctx, connection)
 	}))
 	for connection.GetBacklogBytes() < 8<<20 {
-		require.NoError(t, connection.QueueMessage(nil, &seguepb.ColumnData{Data: make([]byte, 1<<20)}))
+		require.NoError(t, connection.QueueFrame(protoFrame{&seguepb.ColumnData{Data: make([]byte, 1<<20)}}))
 		connection.Flush()
 	}
 	close(resume)

@@ -17,7 +17,7 @@ func (o *options) addComponentFlags(flags *pflag.FlagSet) {
 		flags.IntVar(&o.proxy.MaxConcurrentReads, "max-concurrent-reads", 0, "reads in progress above which more are refused (default 1024)")
 		flags.IntVar(&o.proxy.MaxWriteBytes, "max-write-bytes", 0, "bytes of writes in progress above which more are refused (default 256 MiB)")
 		flags.IntVar(&o.proxy.MaxRequestMemoryBytes, "max-request-memory-bytes", 0, "memory of requests in progress above which more are refused unread (default 512 MiB)")
-		flags.DurationVar(&o.proxy.MaxBatchDelay, "max-batch-delay", 0, "time for which a read may wait to be sent with others; negative for none (default 1ms)")
+		flags.DurationVar(&o.proxy.MaxBatchDelay, "max-batch-delay", 0, "time for which a read may wait to be sent with others; negative for none (default 4ms)")
 		flags.DurationVar(&o.proxy.DrainDelay, "drain-delay", 0, "time for the load balancer to notice a failing /readyz (default 300ms)")
 	}
 	if o.hasCapability(node.CapabilityCoordinate) {

@@ -34,8 +34,8 @@ func newInvalidError(format string, arguments ...any) error {
 func Execute(ctx context.Context, views []*View, request *seguepb.ReadRequest) *seguepb.ReadResponse {
 	e := executorPool.Get().(*executor)
 	e.views, e.request = views, request
-	e.response = &seguepb.ReadResponse{RequestId: request.GetRequestId()}
-	response := e.response
+	response := responsePool.Get().(*seguepb.ReadResponse)
+	e.response, response.RequestId = response, request.GetRequestId()
 	if err := e.execute(ctx); err != nil {
 		response = &seguepb.ReadResponse{RequestId: request.GetRequestId(), Error: seguepb.ReadError_READ_ERROR_UNAVAILABLE, ErrorMessage: err.Error()}
 		if errors.Is(err, errInvalidRequest) || errors.Is(err, filter.ErrInvalidExpression) {
@@ -138,7 +138,6 @@ func (e *executor) execute(ctx context.Context) (err error) {
 }
 
 func (e *executor) listRanges() error {
-	e.response.Ranges = make([]*seguepb.HashRange, 0, len(e.views))
 	for _, view := range e.views {
 		shard := view.replica.config.Shard
 		if slices.ContainsFunc(e.response.Ranges, func(other *seguepb.HashRange) bool { return schema.OverlapsRange(other, shard.GetRange()) }) {
@@ -252,7 +251,6 @@ func newTooLargeError(rowCount int) error {
 // copyOutputs copies the output fields of hits into the response.
 func (e *executor) copyOutputs() error {
 	totalBytes := 0
-	e.response.Columns = make([]*seguepb.ColumnData, len(e.outputs))
 	for output, index := range e.outputs {
 		layout := &e.views[0].getUnflushedPart().table.Columns[index]
 		values := column.Column{FieldID: layout.FieldID, Width: layout.Width}
@@ -270,11 +268,15 @@ func (e *executor) copyOutputs() error {
 		if totalBytes += size + 4*cap(values.Offsets); totalBytes > MaxResponseBytes {
 			return newTooLargeError(len(e.hits))
 		}
-		values.Data = make([]byte, 0, size)
+		if e.response.Columns = slices.Grow(e.response.Columns, 1)[:output+1]; e.response.Columns[output] == nil {
+			e.response.Columns[output] = &seguepb.ColumnData{}
+		}
+		data := e.response.Columns[output]
+		values.Data = slices.Grow(data.Data[:0], size)
 		for _, hit := range e.hits {
 			e.sources[hit.Source].copyValue(&values, index, int(hit.Row))
 		}
-		e.response.Columns[output] = values.ToProto()
+		data.FieldId, data.Width, data.Data, data.Offsets, data.Nulls = values.FieldID, uint32(values.Width), values.Data, values.Offsets, values.Nulls
 	}
 	return nil
 }

@@ -87,7 +87,7 @@ func (e *executor) executeSearch(ctx context.Context, hasKeys bool) error {
 	searcher := ivf.AcquireSearcher()
 	defer searcher.Release()
 	vectors := column.Cast[float32](search.GetVectors())
-	e.response.HitCounts = make([]uint32, len(vectors)/dimension)
+	e.response.HitCounts = slices.Grow(e.response.HitCounts, len(vectors)/dimension)[:len(vectors)/dimension]
 	for index := range e.response.HitCounts {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -103,7 +103,7 @@ func (e *executor) executeSearch(ctx context.Context, hasKeys bool) error {
 			return newTooLargeError(len(e.hits))
 		}
 	}
-	e.response.Distances = make([]float32, len(e.hits))
+	e.response.Distances = slices.Grow(e.response.Distances, len(e.hits))[:len(e.hits)]
 	for index, hit := range e.hits {
 		e.response.Distances[index] = hit.Distance
 	}

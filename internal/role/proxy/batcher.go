@@ -2,26 +2,40 @@ package proxy
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// maxHeldReads ends a batch, because a larger one saves little more.
-const maxHeldReads = 32
+const (
+	// maxHeldReads ends a batch, because a larger one saves little more.
+	maxHeldReads = 32
+	// The interval between two batches is delayPerCall for each call of a read, since holding a read saves
+	// a packet for each. minBatchInterval is the resolution of the runtime's timers.
+	delayPerCall     = 350 * time.Microsecond
+	minBatchInterval = time.Millisecond
+	// peakWindow is the period over which the highest number of concurrent reads is measured.
+	peakWindow = 100 * time.Millisecond
+)
 
 // batcher decides when queued calls are written. A packet and the wakeups at both of its ends cost more
-// than a search of a small shard, so the calls of new reads are held while an earlier read is unanswered,
-// as in Nagle's algorithm. A read that is alone never waits, and batches grow when the cluster slows
-// down (journal/read-batching.md).
+// than a search of a small shard, so new reads are held until an interval has passed since the previous
+// batch, or half of the recent peak of concurrent reads are held. Up to three clients therefore never wait,
+// and any number of synchronous clients keep two batches in progress (journal/read-batching.md).
 type batcher struct {
 	maxDelay time.Duration
+	// readCount is the number of started reads that have not finished.
+	readCount atomic.Int64
 
-	mutex sync.Mutex
-	// readCount is the number of started reads. The calls of heldCount of them have not been written.
-	readCount, heldCount int
-	heldNodes            []*queryNode
-	flushTime            time.Duration
-	// timer flushes if no read starts or finishes in time.
-	timer *time.Timer
+	mutex     sync.Mutex
+	heldCount int64
+	heldNodes []*queryNode
+	flushTime time.Duration
+	// dueTime is when the held calls must be written. timer does that if no read starts in time.
+	dueTime time.Duration
+	timer   *time.Timer
+	// peakCounts holds the highest readCount of the window that began at windowStart, and of the one before.
+	peakCounts  [2]int64
+	windowStart time.Duration
 }
 
 func newBatcher(maxDelay time.Duration) *batcher {
@@ -34,8 +48,9 @@ func newBatcher(maxDelay time.Duration) *batcher {
 	return b
 }
 
-// addCalls takes over the queued calls to nodes. Only a new read can be held; it must call finishRead.
-func (b *batcher) addCalls(nodes []*queryNode, now time.Duration, isNewRead bool) {
+// addRead takes over the queued calls of a new read, and returns the time by which they are written. The
+// read must call finishRead.
+func (b *batcher) addRead(nodes []*queryNode, now time.Duration) (sendTime time.Duration) {
 	b.mutex.Lock()
 	for _, node := range nodes {
 		if !node.isHeld.Load() {
@@ -43,31 +58,31 @@ func (b *batcher) addCalls(nodes []*queryNode, now time.Duration, isNewRead bool
 			b.heldNodes = append(b.heldNodes, node)
 		}
 	}
-	if isNewRead {
-		b.readCount++
-		b.heldCount++
+	if b.heldCount++; b.heldCount == 1 {
+		b.dueTime = b.flushTime + min(max(delayPerCall*time.Duration(len(nodes)), minBatchInterval), b.maxDelay)
 	}
-	if !isNewRead || b.isFlushDue(now) {
+	if peakCount := b.updatePeakCount(now); b.heldCount >= min(peakCount/2, maxHeldReads) || now >= b.dueTime || b.maxDelay < 0 {
 		b.flushAndUnlock(now)
-		return
+		return now
 	}
+	defer b.mutex.Unlock()
 	if b.heldCount == 1 {
-		b.timer.Reset(b.flushTime + b.maxDelay - now)
+		b.timer.Reset(b.dueTime - now)
 	}
-	b.mutex.Unlock()
+	return b.dueTime
 }
 
-func (b *batcher) finishRead(now time.Duration) {
-	b.mutex.Lock()
-	if b.readCount--; b.heldCount > 0 && b.isFlushDue(now) {
-		b.flushAndUnlock(now)
-		return
-	}
-	b.mutex.Unlock()
-}
+func (b *batcher) finishRead() { b.readCount.Add(-1) }
 
-func (b *batcher) isFlushDue(now time.Duration) bool {
-	return b.heldCount >= min(b.readCount, maxHeldReads) || now-b.flushTime >= b.maxDelay || b.maxDelay < 0
+// updatePeakCount counts a new read, and returns the recent peak of concurrent reads.
+func (b *batcher) updatePeakCount(now time.Duration) int64 {
+	if elapsed := now - b.windowStart; elapsed >= 2*peakWindow {
+		b.windowStart, b.peakCounts = now, [2]int64{}
+	} else if elapsed >= peakWindow {
+		b.windowStart, b.peakCounts = now, [2]int64{0, b.peakCounts[0]}
+	}
+	b.peakCounts[0] = max(b.peakCounts[0], b.readCount.Add(1))
+	return max(b.peakCounts[0], b.peakCounts[1])
 }
 
 func (b *batcher) flushAndUnlock(now time.Duration) {
@@ -81,6 +96,6 @@ func (b *batcher) flushAndUnlock(now time.Duration) {
 	b.timer.Stop()
 	b.mutex.Unlock()
 	for _, node := range nodes {
-		node.flushCalls()
+		node.flushCalls(now)
 	}
 }

@@ -8,29 +8,36 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestReadIsHeldOnlyWhileAnotherIsUnansweredAndAtMostForTheDelay(t *testing.T) {
+func TestReadIsHeldOnlyUnderConcurrencyAndAtMostForTheDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, node := newBatcher(time.Millisecond), newQueryNode("")
-		isHeldAfter := func(isNewRead bool) bool {
-			b.addCalls([]*queryNode{node}, readClock(), isNewRead)
+		isHeldAfterAdd := func() bool {
+			b.addRead([]*queryNode{node}, readClock())
 			return node.isHeld.Load()
 		}
-		b.flushTime = readClock()
-		assert.False(t, isHeldAfter(true), "a read that is alone")
-		assert.True(t, isHeldAfter(true))
-		b.finishRead(readClock())
-		assert.False(t, node.isHeld.Load(), "the earlier read has finished")
+		b.flushTime, b.windowStart = readClock(), readClock()
+		for range 3 {
+			assert.False(t, isHeldAfterAdd(), "at most three concurrent reads")
+		}
+		assert.True(t, isHeldAfterAdd())
+		assert.False(t, isHeldAfterAdd(), "half of the concurrent reads are held")
 
-		assert.True(t, isHeldAfter(true))
+		assert.True(t, isHeldAfterAdd())
 		time.Sleep(time.Millisecond)
 		synctest.Wait()
 		assert.False(t, node.isHeld.Load(), "the delay has passed")
 
-		assert.True(t, isHeldAfter(true))
-		assert.False(t, isHeldAfter(false), "a hedge or a retry")
+		b.readCount.Store(10 * maxHeldReads)
 		for range maxHeldReads - 1 {
-			assert.True(t, isHeldAfter(true))
+			assert.True(t, isHeldAfterAdd())
 		}
-		assert.False(t, isHeldAfter(true), "a full batch")
+		assert.False(t, isHeldAfterAdd(), "a full batch")
+
+		b.readCount.Store(0)
+		time.Sleep(2 * peakWindow)
+		for range 2 {
+			assert.False(t, isHeldAfterAdd(), "a single client after the peak")
+			b.finishRead()
+		}
 	})
 }

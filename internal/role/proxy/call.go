@@ -10,6 +10,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/framed/readcodec"
 	"github.com/segue-db/segue/internal/syncutil"
 )
 
@@ -20,10 +21,14 @@ type call struct {
 	node *queryNode
 	// shardIndexes are ascending indexes into the shards of the read's route.
 	shardIndexes []uint32
-	startTime    time.Duration
-	// duration is written before response.
-	duration time.Duration
-	response atomic.Pointer[seguepb.ReadResponse]
+	// startTime is the time by which the batcher writes the call. Only the goroutine of the read uses it.
+	startTime time.Duration
+
+	// The node writes these before isFinished. duration starts when the call is written.
+	requestID          uint64
+	sendTime, duration time.Duration
+	decoder            readcodec.ResponseDecoder
+	isFinished         atomic.Bool
 
 	// Only the goroutine of the read uses these.
 	state callState
@@ -42,17 +47,24 @@ const (
 	callFailed
 )
 
-// finish stores the response. To save context switches, it wakes the read only for a failure or for
-// the last response that the read awaits.
-func (c *call) finish(response *seguepb.ReadResponse) {
-	c.response.Store(response)
-	if c.read.awaitedCount.Add(-1) <= 0 || response.GetError() != seguepb.ReadError_READ_ERROR_NONE {
-		syncutil.Notify(c.read.wake)
+// getResponse requires that the call has finished.
+func (c *call) getResponse() *seguepb.ReadResponse { return &c.decoder.Response }
+
+// finish publishes the response, and ends the node's use of c. To save context switches, it wakes the
+// read only for a failure or for the last response that the read awaits.
+func (c *call) finish() {
+	r, hasFailed := c.read, c.getResponse().GetError() != seguepb.ReadError_READ_ERROR_NONE
+	c.isFinished.Store(true)
+	if r.awaitedCount.Add(-1) <= 0 || hasFailed {
+		syncutil.Notify(r.wake)
 	}
+	r.release()
 }
 
 func (c *call) fail(code seguepb.ReadError, message string) {
-	c.finish(&seguepb.ReadResponse{Error: code, ErrorMessage: message})
+	c.decoder.ResetResponse()
+	c.decoder.Response.Error, c.decoder.Response.ErrorMessage = code, message
+	c.finish()
 }
 
 func (c *call) hasShard(shardIndex int) bool {
@@ -81,7 +93,7 @@ func (c *call) validateResponse(response *seguepb.ReadResponse) error {
 	if rowCount == 0 {
 		return nil
 	}
-	c.rows = make(column.Batch, len(c.read.layout))
+	c.rows = slices.Grow(c.rows, len(c.read.layout))[:len(c.read.layout)]
 	for index, expected := range c.read.layout {
 		found := slices.IndexFunc(response.GetColumns(), func(data *seguepb.ColumnData) bool { return data.GetFieldId() == expected.FieldID })
 		if found < 0 || int(response.GetColumns()[found].GetWidth()) != expected.Width {

@@ -26,7 +26,7 @@ type Config struct {
 	// DrainDelay is the time that a load balancer gets to notice the failing /readyz before the
 	// public port closes. The default is 300 ms.
 	DrainDelay time.Duration
-	// MaxBatchDelay bounds the time for which a read waits to be sent with others. The default is 1 ms.
+	// MaxBatchDelay bounds the time for which a read waits to be sent with others. The default is 4 ms.
 	// A negative value sends each read at once, which lowers the median latency of a cluster with idle
 	// cores and costs more CPU (journal/read-batching.md).
 	MaxBatchDelay time.Duration
@@ -43,6 +43,6 @@ func (c Config) applyDefaults() (Config, error) {
 	c.ReadTimeout = cmp.Or(c.ReadTimeout, 30*time.Second)
 	c.RetryTimeout = cmp.Or(c.RetryTimeout, 10*time.Second)
 	c.DrainDelay = cmp.Or(c.DrainDelay, 300*time.Millisecond)
-	c.MaxBatchDelay = cmp.Or(c.MaxBatchDelay, time.Millisecond)
+	c.MaxBatchDelay = cmp.Or(c.MaxBatchDelay, 4*time.Millisecond)
 	return c, nil
 }

@@ -53,15 +53,23 @@ func (r *read) dispatchCalls(now time.Duration) (wakeTime time.Duration, err err
 				wakeTime = min(wakeTime, now+hedgeDelay)
 			}
 		default:
-			if latest.node.getSilence(now) > max(minSilence, 2*hedgeDelay) || !r.route.overload.isShedding() && r.reader.hedges.trySpend() {
+			if r.shouldHedge(latest, node, now, hedgeDelay) {
 				shard.chosenNode = node
 				r.reader.metrics.hedges.Inc()
 			}
 			wakeTime = min(wakeTime, now+hedgeDelay)
 		}
 	}
-	r.startCalls(now)
-	return wakeTime, nil
+	return min(wakeTime, r.deadline) + r.startCalls(now) - now, nil
+}
+
+// shouldHedge reports whether to repeat slow on node. If node is about as slow, so is the cluster, and a
+// hedge would only add load.
+func (r *read) shouldHedge(slow *call, node *queryNode, now, hedgeDelay time.Duration) bool {
+	if 2*node.estimateDelay(now) > now-slow.startTime {
+		return false
+	}
+	return slow.node.getSilence(now) > max(minSilence, 2*hedgeDelay) || !r.route.overload.isShedding() && r.reader.hedges.trySpend()
 }
 
 // scheduleRetry returns the time at which the failed nodes become candidates again.
@@ -88,7 +96,7 @@ func (r *read) findLatestCall(shardIndex int) *call {
 // no other node to try, because waiting would add to the overload.
 func (r *read) isOverloaded(shardIndex int) bool {
 	return slices.ContainsFunc(r.calls, func(c *call) bool {
-		return c.state == callFailed && c.hasShard(shardIndex) && c.response.Load().GetError() == seguepb.ReadError_READ_ERROR_OVERLOADED
+		return c.state == callFailed && c.hasShard(shardIndex) && c.getResponse().GetError() == seguepb.ReadError_READ_ERROR_OVERLOADED
 	})
 }
 
@@ -122,8 +130,9 @@ func (r *read) chooseNode(shardIndex int, now time.Duration) (best *queryNode) {
 	return best
 }
 
-// startCalls starts one call for each chosen node.
-func (r *read) startCalls(now time.Duration) {
+// startCalls starts one call for each chosen node, and returns the time by which they are written. Hedges
+// and retries are written at once.
+func (r *read) startCalls(now time.Duration) (sendTime time.Duration) {
 	var nodeStorage [16]*queryNode
 	nodes, shardCount := nodeStorage[:0], 0
 	for index := range r.shards {
@@ -135,7 +144,7 @@ func (r *read) startCalls(now time.Duration) {
 		}
 	}
 	if shardCount == 0 {
-		return
+		return now
 	}
 	isFirstRound := !r.hasStarted
 	if r.hasStarted = true; isFirstRound {
@@ -144,25 +153,28 @@ func (r *read) startCalls(now time.Duration) {
 	}
 	encoder := requestEncoders.Get().(*requestEncoder)
 	defer encoder.release()
-	sharedError := encoder.encodeSharedPart(r, now)
-	calls, shardIndexes := make([]call, len(nodes)), make([]uint32, 0, shardCount)
-	r.calls = slices.Grow(r.calls, len(nodes))
-	for callIndex, node := range nodes {
-		first := len(shardIndexes)
+	encoder.encodeSharedPart(r, now)
+	r.referenceCount.Add(int32(len(nodes)))
+	for _, node := range nodes {
+		c := r.addCall(node, now)
 		for index := range r.shards {
 			if r.shards[index].chosenNode == node {
 				r.shards[index].chosenNode = nil
-				shardIndexes = append(shardIndexes, uint32(index))
+				c.shardIndexes = append(c.shardIndexes, uint32(index))
 			}
 		}
-		c := &calls[callIndex]
-		c.read, c.node, c.startTime, c.shardIndexes = r, node, now, shardIndexes[first:]
-		r.calls = append(r.calls, c)
-		if sharedError != nil {
-			c.fail(seguepb.ReadError_READ_ERROR_INVALID, "encode the request: "+sharedError.Error())
-			continue
-		}
-		node.startCall(c, encoder.shared, encoder.buildCallPart(c))
+		encoder.selectCall(c)
+		node.startCall(c, encoder)
 	}
-	r.reader.batcher.addCalls(nodes, now, isFirstRound)
+	if !isFirstRound {
+		for _, node := range nodes {
+			node.flushCalls(now)
+		}
+		return now
+	}
+	sendTime = r.reader.batcher.addRead(nodes, now)
+	for _, c := range r.calls {
+		c.startTime = sendTime
+	}
+	return sendTime
 }

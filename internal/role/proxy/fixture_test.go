@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/filter"
 	"github.com/segue-db/segue/internal/framed"
+	"github.com/segue-db/segue/internal/framed/readcodec"
 	"github.com/segue-db/segue/internal/milvusapi"
 	"github.com/segue-db/segue/internal/schema"
 )
@@ -128,7 +129,7 @@ func (n *mockNode) serveReads(_ context.Context, connection *framed.Conn) error 
 				if hook := n.hook.Load(); hook != nil {
 					response = (*hook)(response)
 				}
-				if response != nil && connection.QueueMessage(nil, response) == nil {
+				if response != nil && connection.QueueFrame((*readcodec.Response)(response)) == nil {
 					connection.Flush()
 				}
 			}()

@@ -35,7 +35,7 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 	for _, answer := range answers {
 		if rowCount := answer.rows.Len(); rowCount > 0 {
 			next := cursor{rows: answer.rows}
-			if response := answer.response.Load(); plan.search != nil {
+			if response := answer.getResponse(); plan.search != nil {
 				next.distances, next.hitCounts = response.GetDistances(), response.GetHitCounts()
 			}
 			cursors, totalRowCount = append(cursors, next), totalRowCount+rowCount

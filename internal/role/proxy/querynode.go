@@ -2,21 +2,23 @@ package proxy
 
 import (
 	"context"
+	"encoding"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/framed"
+	"github.com/segue-db/segue/internal/framed/readcodec"
 	"github.com/segue-db/segue/internal/syncutil"
 )
 
 const (
-	maxCallsPerNode = 4096
+	// notSent is the sendTime of a queued call.
+	notSent = time.Duration(math.MaxInt64)
 	// maxBacklogBytes bounds the requests that a node has not read; a single request may be larger.
 	maxBacklogBytes = 64 << 20
 	// A node that has restarted can be routed, and the other replica stopped, soon after it listens.
@@ -44,24 +46,24 @@ type queryNode struct {
 	// isHeld is set while the batcher holds calls to this node. It is written under the batcher's mutex.
 	isHeld atomic.Bool
 
-	// These are written under mutex and read without it. connection is nil between connections.
+	// These are read without the mutex. connection is nil between connections.
 	connection atomic.Pointer[framed.Conn]
-	callCount  atomic.Int64
-	// latency is a moving average of the durations of light calls.
+	// callCount is the number of written calls that are unanswered.
+	callCount atomic.Int64
+	// latency is a moving average of the durations of light calls. Races only lose samples.
 	latency atomic.Int64
 	// progressTime is the time of the last response, or of the call that ended an idle period if later.
 	progressTime atomic.Int64
 
-	mutex         sync.Mutex
-	lastRequestID uint64
+	mutex sync.Mutex
 	// calls holds every unanswered call, also of reads that have finished, so that a silent node
 	// keeps its load.
-	calls map[uint64]*call
+	calls callTable
+	// queuedIDs are the calls that the next flushCalls writes.
+	queuedIDs []uint64
 }
 
-func newQueryNode(address string) *queryNode {
-	return &queryNode{address: address, calls: map[uint64]*call{}}
-}
+func newQueryNode(address string) *queryNode { return &queryNode{address: address} }
 
 func (n *queryNode) isConnected() bool { return n.connection.Load() != nil }
 
@@ -78,38 +80,60 @@ func (n *queryNode) getLatency(now time.Duration) time.Duration {
 	return time.Duration(n.latency.Load() >> (age / latencyHalfLife))
 }
 
-// estimateCost estimates the duration of one more call. It grows without bound while the node is silent.
-func (n *queryNode) estimateCost(now time.Duration) time.Duration {
-	return (baseLatency + max(n.getLatency(now), n.getSilence(now))) * time.Duration(n.callCount.Load()+1)
+// estimateDelay returns the recent latency, or the current silence if that is longer.
+func (n *queryNode) estimateDelay(now time.Duration) time.Duration {
+	return max(n.getLatency(now), n.getSilence(now))
 }
 
-// startCall queues the merge of the encoded shared request and request for the next flushCalls. The call
-// finishes exactly once, at once if the node cannot take it.
-func (n *queryNode) startCall(c *call, shared []byte, request *seguepb.ReadRequest) {
+// estimateCost estimates the duration of one more call. It grows without bound while the node is silent.
+func (n *queryNode) estimateCost(now time.Duration) time.Duration {
+	return (baseLatency + n.estimateDelay(now)) * time.Duration(n.callCount.Load()+1)
+}
+
+// startCall queues request for the next flushCalls. The call finishes exactly once, at once if the node
+// cannot take it.
+func (n *queryNode) startCall(c *call, request encoding.BinaryAppender) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	switch connection := n.connection.Load(); {
 	case connection == nil:
 		c.fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "no connection")
-	case len(n.calls) >= maxCallsPerNode || connection.GetBacklogBytes() > maxBacklogBytes:
+	case n.calls.countCalls() >= maxCallsPerNode || connection.GetBacklogBytes() > maxBacklogBytes:
 		c.fail(seguepb.ReadError_READ_ERROR_OVERLOADED, "too many unanswered calls")
 	default:
-		n.lastRequestID++
-		request.RequestId = n.lastRequestID
-		if err := connection.QueueMessage(shared, request); err != nil {
-			c.fail(seguepb.ReadError_READ_ERROR_INVALID, "encode the request: "+err.Error())
+		n.calls.addCall(c)
+		c.sendTime = notSent
+		if err := connection.QueueFrame(request); err != nil {
+			n.removeCall(c.requestID).fail(seguepb.ReadError_READ_ERROR_INVALID, "encode the request: "+err.Error())
 			return
 		}
-		if len(n.calls) == 0 {
-			n.latency.Store(int64(n.getLatency(c.startTime)))
-			n.progressTime.Store(int64(c.startTime))
-		}
-		n.calls[n.lastRequestID] = c
-		n.callCount.Store(int64(len(n.calls)))
+		n.queuedIDs = append(n.queuedIDs, c.requestID)
 	}
 }
 
-func (n *queryNode) flushCalls() {
+// removeCall returns nil unless the call is unanswered. It requires the mutex.
+func (n *queryNode) removeCall(requestID uint64) *call {
+	c := n.calls.removeCall(requestID)
+	if c != nil && c.sendTime != notSent {
+		n.callCount.Add(-1)
+	}
+	return c
+}
+
+func (n *queryNode) flushCalls(now time.Duration) {
+	n.mutex.Lock()
+	if n.callCount.Load() == 0 {
+		n.latency.Store(int64(n.getLatency(now)))
+		n.progressTime.Store(int64(now))
+	}
+	for _, requestID := range n.queuedIDs {
+		if c := n.calls.findCall(requestID); c != nil {
+			c.sendTime = now
+			n.callCount.Add(1)
+		}
+	}
+	n.queuedIDs = n.queuedIDs[:0]
+	n.mutex.Unlock()
 	if connection := n.connection.Load(); connection != nil {
 		connection.Flush()
 	}
@@ -139,63 +163,65 @@ func (n *queryNode) receiveResponses(ctx context.Context, connection *framed.Con
 		if err != nil {
 			return err
 		}
-		responses := make([]seguepb.ReadResponse, len(frames))
-		for index, frame := range frames {
-			if err := proto.Unmarshal(frame, &responses[index]); err != nil {
+		now := readClock()
+		for _, frame := range frames {
+			if err := n.finishCall(frame, now); err != nil {
 				return fmt.Errorf("decode a read response: %w", err)
 			}
 		}
-		n.finishCalls(responses)
 	}
 }
 
-func (n *queryNode) finishCalls(responses []seguepb.ReadResponse) {
-	now := readClock()
+// finishCall passes an encoded response to its call, unless that has expired.
+func (n *queryNode) finishCall(frame []byte, now time.Duration) error {
+	requestID, err := readcodec.FindRequestID(frame)
+	if err != nil {
+		return err
+	}
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	c := n.removeCall(requestID)
+	n.progressTime.Store(int64(now))
+	n.mutex.Unlock()
+	if c == nil {
+		return nil
+	}
+	if err := c.decoder.DecodeResponse(frame); err != nil {
+		c.fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "decode the response: "+err.Error())
+		return err
+	}
+	// A keepalive can write a call before flushCalls does.
+	c.duration = max(now-c.sendTime, 0)
 	latency := time.Duration(n.latency.Load())
-	for index := range responses {
-		response := &responses[index]
-		c := n.calls[response.GetRequestId()]
-		if c == nil {
-			continue
-		}
-		delete(n.calls, response.GetRequestId())
-		c.duration = now - c.startTime
-		if code := response.GetError(); code == seguepb.ReadError_READ_ERROR_UNAVAILABLE || code == seguepb.ReadError_READ_ERROR_OVERLOADED {
-			latency += (refusalLatency - latency) / 8
-		} else if c.read.class == lightRead {
-			latency += (min(c.duration, maxLatencySample) - latency) / 8
-		} else {
-			latency -= latency / 64
-		}
-		n.callCount.Store(int64(len(n.calls)))
-		c.finish(response)
+	if code := c.getResponse().GetError(); code == seguepb.ReadError_READ_ERROR_UNAVAILABLE || code == seguepb.ReadError_READ_ERROR_OVERLOADED {
+		latency += (refusalLatency - latency) / 8
+	} else if c.read.class == lightRead {
+		latency += (min(c.duration, maxLatencySample) - latency) / 8
+	} else {
+		latency -= latency / 64
 	}
 	n.latency.Store(int64(latency))
-	n.progressTime.Store(int64(now))
+	c.finish()
+	return nil
 }
 
 func (n *queryNode) failCalls(cause error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.connection.Store(nil)
-	for _, c := range n.calls {
-		c.fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "the connection ended: "+cause.Error())
+	for _, c := range n.calls.slots {
+		if c != nil {
+			n.removeCall(c.requestID).fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "the connection ended: "+cause.Error())
+		}
 	}
-	clear(n.calls)
-	n.callCount.Store(0)
 }
 
 // expireCalls forgets the calls whose deadline has passed, in case the node never answers them.
 func (n *queryNode) expireCalls(now time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for requestID, c := range n.calls {
-		if now > c.read.deadline {
-			delete(n.calls, requestID)
-			c.fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "no response before the deadline")
+	for _, c := range n.calls.slots {
+		if c != nil && now > c.read.deadline {
+			n.removeCall(c.requestID).fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "no response before the deadline")
 		}
 	}
-	n.callCount.Store(int64(len(n.calls)))
 }

@@ -35,19 +35,18 @@ type readPlan struct {
 }
 
 // read collects exactly one response for each shard, on the goroutine of the client's request. Other
-// goroutines use only readPlan, deadline, awaitedCount and wake.
+// goroutines use only class, deadline, awaitedCount, referenceCount and wake.
 type read struct {
 	readPlan
 	reader   *reader
 	deadline time.Duration
 	// awaitedCount is the number of responses after which the read must wake.
 	awaitedCount atomic.Int32
-	wake         chan struct{}
+	// referenceCount is the number of unfinished calls, and 1 for the request. The read is reused at 0.
+	referenceCount atomic.Int32
+	reusedMemory
 
 	route *route
-	// shards is parallel to route.shards.
-	shards []shardState
-	calls  []*call
 	// hasStarted is set once the first calls have been started.
 	hasStarted bool
 	// lastFailure describes the most recent failed call.
@@ -74,13 +73,10 @@ func (s *shardState) isOpen() bool { return !s.isSkipped && s.answer == nil }
 func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Duration) ([]*call, error) {
 	r.resetShards(initial)
 	defer func() {
-		if r.hasStarted {
-			r.reader.batcher.finishRead(now)
+		if r.timer.Stop(); r.hasStarted {
+			r.reader.batcher.finishRead()
 		}
 	}()
-	timer := r.reader.timers.Get().(*time.Timer)
-	defer r.reader.timers.Put(timer)
-	defer timer.Stop()
 	for r.findOpenShard() >= 0 {
 		if now >= r.deadline {
 			return nil, r.newUnavailableError("timeout", r.findOpenShard())
@@ -89,10 +85,10 @@ func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Dura
 		if err != nil {
 			return nil, err
 		}
-		timer.Reset(min(wakeTime, r.deadline) - now)
+		r.timer.Reset(min(wakeTime, r.deadline) - now)
 		select {
 		case <-r.wake:
-		case <-timer.C:
+		case <-r.timer.C:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -111,7 +107,7 @@ func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Dura
 
 // resetShards starts the read afresh on the shards of target. Earlier calls are ignored from now on.
 func (r *read) resetShards(target *route) {
-	r.route, r.shards, r.calls = target, make([]shardState, len(target.shards)), nil
+	r.route, r.shards, r.calls = target, append(r.shards[:0], make([]shardState, len(target.shards))...), r.calls[:0]
 	if !r.hasKeys {
 		return
 	}
@@ -143,10 +139,10 @@ func (r *read) refreshRoute() error {
 
 func (r *read) processResponses() error {
 	for _, c := range r.calls {
-		response := c.response.Load()
-		if response == nil || c.state != callPending {
+		if c.state != callPending || !c.isFinished.Load() {
 			continue
 		}
+		response := c.getResponse()
 		failure := response.GetErrorMessage()
 		switch response.GetError() {
 		case seguepb.ReadError_READ_ERROR_INVALID:

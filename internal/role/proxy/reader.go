@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -36,14 +35,10 @@ type reader struct {
 	inFlight limiter
 	hedges   hedgeBudget
 	batcher  *batcher
-	timers   sync.Pool
 }
 
 func newReader(router *router, metrics *metrics, config Config) *reader {
-	r := &reader{router: router, metrics: metrics, config: config, inFlight: limiter{capacity: int64(config.MaxConcurrentReads)}}
-	r.batcher = newBatcher(config.MaxBatchDelay)
-	r.timers.New = func() any { return time.NewTimer(time.Hour) }
-	return r
+	return &reader{router: router, metrics: metrics, config: config, inFlight: limiter{capacity: int64(config.MaxConcurrentReads)}, batcher: newBatcher(config.MaxBatchDelay)}
 }
 
 func (r *reader) Search(ctx context.Context, collection *milvusapi.Collection, request *milvusapi.SearchRequest) (milvusapi.SearchResult, error) {
@@ -56,11 +51,9 @@ func (r *reader) Search(ctx context.Context, collection *milvusapi.Collection, r
 	if request.Exact {
 		plan.class = heavyRead
 	}
-	answers, err := r.executeRead(ctx, collection, &plan, &r.metrics.search)
-	if err != nil {
-		return milvusapi.SearchResult{}, err
-	}
-	return mergeAnswers(&plan, answers), nil
+	var result milvusapi.SearchResult
+	err := r.executeRead(ctx, collection, &plan, &r.metrics.search, func(answers []*call) { result = mergeAnswers(&plan, answers) })
+	return result, err
 }
 
 // Query is charged for about the size of its result. Most filters match far fewer rows than the limit, and
@@ -76,12 +69,10 @@ func (r *reader) Query(ctx context.Context, collection *milvusapi.Collection, op
 		if !isLastAttempt {
 			attempt.options.Limit = limit
 		}
-		answers, err := r.executeRead(ctx, collection, &attempt, &r.metrics.query)
-		if err != nil {
-			return nil, err
-		}
-		if rows := mergeAnswers(&attempt, answers).Rows; isLastAttempt || rows.Len() < limit {
-			return rows, nil
+		var rows column.Batch
+		err := r.executeRead(ctx, collection, &attempt, &r.metrics.query, func(answers []*call) { rows = mergeAnswers(&attempt, answers).Rows })
+		if err != nil || isLastAttempt || rows.Len() < limit {
+			return rows, err
 		}
 	}
 }
@@ -92,11 +83,12 @@ func (r *reader) Count(ctx context.Context, collection *milvusapi.Collection, op
 	if options.Filter != nil && !plan.hasKeys {
 		plan.class = heavyRead
 	}
-	answers, err := r.executeRead(ctx, collection, &plan, &r.metrics.count)
 	var rowCount uint64
-	for _, answer := range answers {
-		rowCount += answer.response.Load().GetCount()
-	}
+	err := r.executeRead(ctx, collection, &plan, &r.metrics.count, func(answers []*call) {
+		for _, answer := range answers {
+			rowCount += answer.getResponse().GetCount()
+		}
+	})
 	return rowCount, err
 }
 
@@ -141,31 +133,33 @@ func (p *readPlan) getWeight() int {
 	return 1 + (p.requestBytes+min(p.getRowBytes()*p.getMaxRowCount(), milvusapi.MaxResultBytes))>>20
 }
 
-// executeRead admits a read and returns its answers, which cover every needed hash range exactly once.
-func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collection, plan *readPlan, metrics *operationMetrics) ([]*call, error) {
+// executeRead admits a read and passes its answers, which cover every needed hash range exactly once, to
+// consume, which must not retain their memory.
+func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collection, plan *readPlan, metrics *operationMetrics, consume func([]*call)) error {
 	target, err := r.router.findRoute(collection)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	startTime, weight := readClock(), plan.getWeight()
 	if !target.overload.canAdmit(target.readWeight.Load(), plan.options.Strong) {
 		target.overload.recordRefusal(startTime)
 		metrics.overloaded.Inc()
-		return nil, errQueueDelay
+		return errQueueDelay
 	}
 	if !r.inFlight.tryAcquireShare(target.readWeight, weight) {
 		target.overload.recordRefusal(startTime)
 		metrics.overloaded.Inc()
-		return nil, milvusapi.NewError(milvusapi.ErrUnavailable, "overload: collection %q has its share of the limit of %d concurrent reads", collection.GetName(), r.config.MaxConcurrentReads)
+		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: collection %q has its share of the limit of %d concurrent reads", collection.GetName(), r.config.MaxConcurrentReads)
 	}
 	defer r.inFlight.releaseShare(target.readWeight, weight)
-	operation := &read{readPlan: *plan, reader: r, deadline: startTime + r.config.ReadTimeout, wake: make(chan struct{}, 1)}
+	operation := acquireRead(r, plan, startTime+r.config.ReadTimeout)
+	defer operation.release()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		operation.deadline = deadline.Sub(clockOrigin)
 	}
 	now := startTime
 	if plan.search != nil && !plan.search.Exact && !plan.hasKeys {
-		rankCentroids(ctx, target, plan)
+		operation.rankCentroids(ctx, target)
 		now = readClock()
 	}
 	answers, err := operation.collectAnswers(ctx, target, now)
@@ -178,21 +172,24 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 	if plan.search != nil && plan.class != heavyRead {
 		r.metrics.searchSample.addDuration(duration)
 	}
-	return answers, err
+	if err == nil {
+		consume(answers)
+	}
+	return err
 }
 
 // getServiceTime returns the longest time that a query node has reported for its work on one of answers.
 func getServiceTime(answers []*call) time.Duration {
 	var microseconds uint32
 	for _, answer := range answers {
-		microseconds = max(microseconds, answer.response.Load().GetExecutionUs())
+		microseconds = max(microseconds, answer.getResponse().GetExecutionUs())
 	}
 	return time.Duration(microseconds) * time.Microsecond
 }
 
-// rankCentroids sets the probes of plan.search, once for all shards, if the field's codebook is loaded.
-func rankCentroids(ctx context.Context, target *route, plan *readPlan) {
-	search := plan.search
+// rankCentroids sets the probes of r.search, once for all shards, if the field's codebook is loaded.
+func (r *read) rankCentroids(ctx context.Context, target *route) {
+	plan, search := &r.readPlan, r.search
 	vectors := column.Cast[float32](search.Vectors)
 	dimension := len(vectors) / plan.queryCount
 	for _, entry := range target.codebooks {
@@ -202,12 +199,14 @@ func rankCentroids(ctx context.Context, target *route, plan *readPlan) {
 		}
 		options := ivf.RankOptions{K: plan.options.Offset + plan.options.Limit, ProbeCount: int(search.ProbeCount), Filtered: plan.options.Filter != nil}
 		probes := make([][]byte, plan.queryCount)
+		probes[0] = r.probeBuffer[:0]
 		for index := range probes {
 			if index%64 == 63 && ctx.Err() != nil {
 				return
 			}
-			probes[index] = codebook.Rank(nil, vectors[index*dimension:(index+1)*dimension], options)
+			probes[index] = codebook.Rank(probes[index], vectors[index*dimension:(index+1)*dimension], options)
 		}
+		r.probeBuffer = probes[0]
 		search.CodebookId, search.Probes = entry.reference.GetId(), probes
 		return
 	}

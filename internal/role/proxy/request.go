@@ -10,6 +10,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/filter"
+	"github.com/segue-db/segue/internal/framed/readcodec"
 	"github.com/segue-db/segue/internal/schema"
 )
 
@@ -24,21 +25,23 @@ var requestEncoders = sync.Pool{New: func() any { return &requestEncoder{} }}
 // requestEncoder builds the requests of one round of calls. The fields that all calls share are encoded
 // once. Each call appends its own, and Protobuf decodes the concatenation as one message.
 type requestEncoder struct {
-	shared   []byte
-	request  seguepb.ReadRequest
-	search   seguepb.Search
-	shardIDs []uint32
+	shared      []byte
+	sharedError error
+	request     seguepb.ReadRequest
+	// call is the call that AppendBinary encodes. callFilter is nil if the filter is shared.
+	call       *call
+	callFilter *seguepb.Expression
 }
 
 func (e *requestEncoder) release() {
-	if e.request.Reset(); cap(e.shared) <= maxPooledBytes {
+	if e.request, e.call, e.callFilter = (seguepb.ReadRequest{}), nil, nil; cap(e.shared) <= maxPooledBytes {
 		requestEncoders.Put(e)
 	}
 }
 
 func (r *read) hasFilterPerCall() bool { return r.keys.Len() > maxSharedKeyCount && len(r.shards) > 1 }
 
-func (e *requestEncoder) encodeSharedPart(r *read, now time.Duration) (err error) {
+func (e *requestEncoder) encodeSharedPart(r *read, now time.Duration) {
 	e.request = seguepb.ReadRequest{
 		CollectionId: r.route.collection.GetCollection().GetId(), Strong: r.options.Strong, Count: r.isCount, Search: r.search,
 		OutputFieldIds: r.options.OutputFieldIDs, Limit: uint32(r.options.Offset + r.options.Limit),
@@ -47,36 +50,43 @@ func (e *requestEncoder) encodeSharedPart(r *read, now time.Duration) (err error
 	if !r.hasFilterPerCall() {
 		e.request.Filter = r.options.Filter
 	}
-	e.shared, err = proto.MarshalOptions{}.MarshalAppend(e.shared[:0], &e.request)
-	return err
+	e.shared, e.sharedError = proto.MarshalOptions{}.MarshalAppend(e.shared[:0], &e.request)
 }
 
-// buildCallPart returns the fields that are specific to c. They are valid until the next call.
-func (e *requestEncoder) buildCallPart(c *call) *seguepb.ReadRequest {
-	r := c.read
+// AppendBinary appends the request of e.call.
+func (e *requestEncoder) AppendBinary(buffer []byte) ([]byte, error) {
+	c, r := e.call, e.call.read
 	var hashCount uint64
-	e.shardIDs = e.shardIDs[:0]
+	shardIDs := make([]uint32, 0, 16)
 	for _, index := range c.shardIndexes {
 		shard := &r.route.shards[index]
-		e.shardIDs = append(e.shardIDs, shard.GetId())
+		shardIDs = append(shardIDs, shard.GetId())
 		hashCount += shard.GetRange().GetEnd() - shard.GetRange().GetStart()
 	}
-	e.request = seguepb.ReadRequest{ShardIds: e.shardIDs}
-	if r.hasFilterPerCall() {
+	var hashFraction float32
+	if r.search != nil {
+		// A list of keys need not be spread evenly over the hash space.
+		if hashFraction = float32(hashCount) / schema.HashSpace; r.hasKeys {
+			hashFraction = 1
+		}
+	}
+	buffer = readcodec.AppendCallFields(append(buffer, e.shared...), c.requestID, shardIDs, hashFraction)
+	if e.sharedError != nil || e.callFilter == nil {
+		return buffer, e.sharedError
+	}
+	return proto.MarshalOptions{}.MarshalAppend(buffer, &seguepb.ReadRequest{Filter: e.callFilter})
+}
+
+// selectCall makes AppendBinary encode c.
+func (e *requestEncoder) selectCall(c *call) {
+	r := c.read
+	if e.call = c; r.hasFilterPerCall() {
 		var keyRows []uint32
 		for _, index := range c.shardIndexes {
 			keyRows = append(keyRows, r.shards[index].keyRows...)
 		}
 		slices.Sort(keyRows)
 		keys := r.keys.Select(keyRows)
-		e.request.Filter = filter.And(filter.MatchValues(schema.FindPrimaryKey(r.route.collection.GetCollection().GetSchema()), &keys), r.keyRemainder)
+		e.callFilter = filter.And(filter.MatchValues(schema.FindPrimaryKey(r.route.collection.GetCollection().GetSchema()), &keys), r.keyRemainder)
 	}
-	if r.search != nil {
-		// A list of keys need not be spread evenly over the hash space.
-		if e.search.HashFraction = float32(hashCount) / schema.HashSpace; r.hasKeys {
-			e.search.HashFraction = 1
-		}
-		e.request.Search = &e.search
-	}
-	return &e.request
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"encoding"
 	"errors"
 	"log/slog"
 	"testing"
@@ -143,19 +144,22 @@ func (f *fixture) assignManifest(manifest *seguepb.Manifest) {
 // responseChannel is a responder without a connection.
 type responseChannel chan *seguepb.ReadResponse
 
-func (c responseChannel) QueueMessage(_ []byte, message proto.Message) error {
-	c <- message.(*seguepb.ReadResponse)
-	return nil
+func (c responseChannel) QueueFrame(message encoding.BinaryAppender) error {
+	encoded, _ := message.AppendBinary(nil)
+	response := &seguepb.ReadResponse{}
+	err := proto.Unmarshal(encoded, response)
+	c <- response
+	return err
 }
 
 func (responseChannel) Flush() {}
 
 func (f *fixture) countRows(strong bool) *seguepb.ReadResponse {
 	responses := make(responseChannel, 1)
-	f.component.admitRead(&read{
-		Context: f.t.Context(), connection: responses, deadline: time.Now().Add(time.Second),
-		request: seguepb.ReadRequest{CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Strong: strong},
-	})
+	r := readPool.Get().(*read)
+	r.Context, r.connection, r.deadline = f.t.Context(), responses, time.Now().Add(time.Second)
+	*r.request = seguepb.ReadRequest{CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Strong: strong}
+	f.component.admitRead(r)
 	return <-responses
 }
 

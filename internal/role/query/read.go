@@ -3,16 +3,17 @@ package query
 import (
 	"cmp"
 	"context"
+	"encoding"
 	"fmt"
 	"math"
-	"strings"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/framed"
+	"github.com/segue-db/segue/internal/framed/readcodec"
 	"github.com/segue-db/segue/internal/shard"
 )
 
@@ -28,13 +29,15 @@ const (
 	maxLightLimit = 256
 	// maxTaskCost bounds the predicted execution time of the light reads that one goroutine runs in
 	// sequence and answers with one write.
-	maxTaskCost  = 500 * time.Microsecond
-	maxTaskReads = 16
+	maxTaskCost  = time.Millisecond
+	maxTaskReads = 32
+	// maxPooledBytes bounds the request buffer that a finished read keeps.
+	maxPooledBytes = 64 << 10
 )
 
 // responder is the part of framed.Conn that sends.
 type responder interface {
-	QueueMessage(prefix []byte, message proto.Message) error
+	QueueFrame(message encoding.BinaryAppender) error
 	Flush()
 }
 
@@ -42,10 +45,13 @@ type responder interface {
 // through Err, which is all that shard.Execute polls. That saves a timer on every read.
 type read struct {
 	context.Context
-	request    seguepb.ReadRequest
+	decoder readcodec.RequestDecoder
+	// request belongs to decoder.
+	request    *seguepb.ReadRequest
 	deadline   time.Time
 	connection responder
 	replicas   []*replica
+	views      []*shard.View
 	// cost is nil unless the read is light.
 	cost *costEstimate
 	// readIndexWait is the time for which a strong read has waited for the log.
@@ -59,17 +65,35 @@ func (r *read) Err() error {
 	return r.Context.Err()
 }
 
+var readPool = sync.Pool{New: func() any {
+	r := &read{}
+	r.request = &r.decoder.Request
+	return r
+}}
+
+// queueResponse ends the read, which must not be used afterwards.
 func (r *read) queueResponse(response *seguepb.ReadResponse) {
 	response.RequestId = r.request.GetRequestId()
-	if err := r.connection.QueueMessage(nil, response); err != nil {
+	if err := r.connection.QueueFrame((*readcodec.Response)(response)); err != nil {
 		r.refuse(seguepb.ReadError_READ_ERROR_INVALID, "encode the response: %v", err)
+		return
+	}
+	for _, view := range r.views {
+		view.Release()
+	}
+	clear(r.views)
+	clear(r.replicas)
+	r.Context, r.connection, r.replicas, r.views, r.cost, r.readIndexWait = nil, nil, r.replicas[:0], r.views[:0], nil, 0
+	if r.decoder.GetRetainedBytes() <= maxPooledBytes {
+		readPool.Put(r)
 	}
 }
 
+// refuse ends the read with an error.
 func (r *read) refuse(code seguepb.ReadError, message string, arguments ...any) {
-	text := strings.ToValidUTF8(fmt.Sprintf(message, arguments...), "?")
-	r.queueResponse(&seguepb.ReadResponse{Error: code, ErrorMessage: text})
-	r.connection.Flush()
+	connection := r.connection
+	r.queueResponse(&seguepb.ReadResponse{Error: code, ErrorMessage: fmt.Sprintf(message, arguments...)})
+	connection.Flush()
 }
 
 // costEstimate is a moving average of execution times. Races only lose samples.
@@ -85,6 +109,7 @@ func (e *costEstimate) addDuration(duration time.Duration) {
 // runs them itself, since waking a worker costs as much as a search.
 func (c *component) ServeReads(ctx context.Context, connection *framed.Conn) error {
 	defer context.AfterFunc(c.ctx, connection.Close)()
+	taskStorage := make([]*read, 0, maxTaskReads)
 	for {
 		connection.WaitForBacklog(maxBacklogBytes)
 		frames, err := connection.ReceiveFrames()
@@ -92,10 +117,11 @@ func (c *component) ServeReads(ctx context.Context, connection *framed.Conn) err
 			return err
 		}
 		now, mayRunInline := time.Now(), true
-		task, taskCost := make([]*read, 0, len(frames)), time.Duration(0)
+		task, taskCost := taskStorage, time.Duration(0)
 		for _, frame := range frames {
-			r := &read{Context: ctx, connection: connection}
-			if err := proto.Unmarshal(frame, &r.request); err != nil {
+			r := readPool.Get().(*read)
+			r.Context, r.connection = ctx, connection
+			if err := r.decoder.DecodeRequest(frame); err != nil {
 				return fmt.Errorf("decode a read request: %w", err)
 			}
 			r.deadline = now.Add(cmp.Or(time.Duration(r.request.GetTimeoutMs())*time.Millisecond, defaultReadTimeout))
@@ -104,8 +130,8 @@ func (c *component) ServeReads(ctx context.Context, connection *framed.Conn) err
 			}
 			cost := r.cost.getDuration()
 			if len(task) == maxTaskReads || len(task) > 0 && taskCost+cost > maxTaskCost {
-				c.enqueueTask(task)
-				task, taskCost, mayRunInline = task[len(task):], 0, false
+				c.enqueueTask(slices.Clone(task))
+				task, taskCost, mayRunInline = task[:0], 0, false
 			}
 			task, taskCost = append(task, r), taskCost+cost
 		}
@@ -114,8 +140,9 @@ func (c *component) ServeReads(ctx context.Context, connection *framed.Conn) err
 		case mayRunInline && taskCost <= maxTaskCost && len(c.searchQueue) == 0:
 			c.executeTask(task)
 		default:
-			c.enqueueTask(task)
+			c.enqueueTask(slices.Clone(task))
 		}
+		clear(taskStorage[:min(len(frames), maxTaskReads)])
 	}
 }
 
@@ -217,10 +244,11 @@ func (c *component) executeTasks(queue <-chan []*read) {
 }
 
 func (c *component) executeTask(task []*read) {
+	connection := task[0].connection
 	for _, r := range task {
 		c.executeRead(r)
 	}
-	task[0].connection.Flush()
+	connection.Flush()
 }
 
 func (c *component) executeRead(r *read) {
@@ -229,12 +257,6 @@ func (c *component) executeRead(r *read) {
 		r.refuse(seguepb.ReadError_READ_ERROR_OVERLOADED, "the read timed out in the queue of node %s", c.env.Registration.GetId())
 		return
 	}
-	views := make([]*shard.View, 0, 4)
-	defer func() {
-		for _, view := range views {
-			view.Release()
-		}
-	}()
 	for _, held := range r.replicas {
 		// Freshness is checked before the view is acquired, so the view is at least as recent.
 		if !r.request.GetStrong() && !held.isFresh() {
@@ -246,13 +268,14 @@ func (c *component) executeRead(r *read) {
 			r.refuse(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "shard %d has left node %s", held.shardID, c.env.Registration.GetId())
 			return
 		}
-		views = append(views, view)
+		r.views = append(r.views, view)
 	}
-	response := shard.Execute(r, views, &r.request)
+	response := shard.Execute(r, r.views, r.request)
 	duration := timeout - time.Until(r.deadline)
 	if r.cost != nil {
 		r.cost.addDuration(duration)
 	}
 	response.ExecutionUs = uint32(min((duration + r.readIndexWait).Microseconds(), math.MaxUint32))
 	r.queueResponse(response)
+	shard.ReleaseResponse(response)
 }

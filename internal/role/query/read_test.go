@@ -15,6 +15,12 @@ import (
 	"github.com/segue-db/segue/internal/node"
 )
 
+type requestFrame struct{ request *seguepb.ReadRequest }
+
+func (f requestFrame) AppendBinary(buffer []byte) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(buffer, f.request)
+}
+
 // The requests name no shard or an absent one, so each is answered with an error from its own path: inline,
 // in a task of several, on a scan worker, after a read index, or at admission.
 func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
@@ -41,7 +47,7 @@ func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
 			} else if id%11 == 0 {
 				request.ShardIds, expected[id] = []uint32{1}, seguepb.ReadError_READ_ERROR_UNAVAILABLE
 			}
-			require.NoError(t, connection.QueueMessage(nil, request))
+			require.NoError(t, connection.QueueFrame(requestFrame{request}))
 		}
 		for connection.Flush(); len(expected) > 0; {
 			frames, err := connection.ReceiveFrames()
