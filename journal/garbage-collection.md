@@ -22,3 +22,21 @@ retired files with the readers' pins every second, and a listing rarely. It plan
 
 **`converted`.** A listing does not show formats, and requiring no unreferenced file would never succeed under load. One
 listing after the last old reference is gone marks the unreferenced files of that moment, and `converted` waits for those.
+
+## Grace periods across leaders
+
+Each leader restarted every grace period, so conversion could not finish while terms were shorter than the period. About 1 to 2% of
+the `verify` seeds had such a schedule of faults. A second cause was a restarted reader, which pins every revision until it reports,
+and thereby restarted the period of each retired file.
+
+| Option | Why not |
+| --- | --- |
+| No grace period for what a new leader finds | It removes the slack just when pins are least reliable, and ignores a long `--gc-grace-period`. |
+| A time in each record | Orphans have no record, and the other three kinds of garbage need one field each in a stored format. |
+| All start times in etcd | A write per second for ever, and etcd keeps each revision until it is compacted. |
+
+The leader stores in etcd only the periods that began within one grace period of its first pass. Under a stable leader that value
+becomes empty and is not written again. A wipe of etcd or a wrong clock changes only the delay, on which no safety rests.
+
+In the simulation, with 6 s terms and a 60 s period, conversion ends within 90 s, and no file is deleted before 60 s. Without the stored
+times the test times out.

@@ -215,6 +215,8 @@ type NodeReport struct {
 	DrainPermitted bool `protobuf:"varint,13,opt,name=drain_permitted,json=drainPermitted,proto3" json:"drain_permitted,omitempty"`
 	// The node decodes directives that refer to the previous one.
 	AcceptsDeltas bool `protobuf:"varint,14,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
+	// The CPU time of the process per second, as a moving average.
+	UsedCores     float32 `protobuf:"fixed32,30,opt,name=used_cores,json=usedCores,proto3" json:"used_cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *NodeReport) GetAcceptsDeltas() bool {
 		return x.AcceptsDeltas
 	}
 	return false
+}
+
+func (x *NodeReport) GetUsedCores() float32 {
+	if x != nil {
+		return x.UsedCores
+	}
+	return 0
 }
 
 type ReplicaReport struct {
@@ -1411,6 +1420,97 @@ func (x *Assignment) GetDrains() []*DrainRecord {
 	return nil
 }
 
+// When the running grace periods of garbage collection began. The leader keeps them in etcd for its successor.
+type GraceTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By collection ID.
+	Collections   map[uint64]*CollectionGraceTimes `protobuf:"bytes,1,rep,name=collections,proto3" json:"collections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GraceTimes) Reset() {
+	*x = GraceTimes{}
+	mi := &file_seguepb_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GraceTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GraceTimes) ProtoMessage() {}
+
+func (x *GraceTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
+func (*GraceTimes) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
+}
+
+type CollectionGraceTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By a hash of the object's identity.
+	StartUnixMs   map[uint64]int64 `protobuf:"bytes,1,rep,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectionGraceTimes) Reset() {
+	*x = CollectionGraceTimes{}
+	mi := &file_seguepb_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectionGraceTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectionGraceTimes) ProtoMessage() {}
+
+func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
+func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return nil
+}
+
 type ShardAssignment struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -1424,7 +1524,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1536,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1549,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -1485,7 +1585,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1597,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1610,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -1562,7 +1662,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xbf\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xde\x04\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -1578,7 +1678,9 @@ const file_seguepb_control_proto_rawDesc = "" +
 	" \x01(\x04R\x11storeRequestCount\x12*\n" +
 	"\x11store_error_count\x18\v \x01(\x04R\x0fstoreErrorCount\x12'\n" +
 	"\x0fdrain_permitted\x18\r \x01(\bR\x0edrainPermitted\x12%\n" +
-	"\x0eaccepts_deltas\x18\x0e \x01(\bR\racceptsDeltasJ\x04\b\f\x10\r\"\xdd\x03\n" +
+	"\x0eaccepts_deltas\x18\x0e \x01(\bR\racceptsDeltas\x12\x1d\n" +
+	"\n" +
+	"used_cores\x18\x1e \x01(\x02R\tusedCoresJ\x04\b\f\x10\r\"\xdd\x03\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -1685,7 +1787,18 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\v2\x16.segue.ShardAssignmentR\x06shards\x12\x1d\n" +
 	"\n" +
 	"log_owners\x18\x03 \x03(\tR\tlogOwners\x12*\n" +
-	"\x06drains\x18\x04 \x03(\v2\x12.segue.DrainRecordR\x06drains\"}\n" +
+	"\x06drains\x18\x04 \x03(\v2\x12.segue.DrainRecordR\x06drains\"\xaf\x01\n" +
+	"\n" +
+	"GraceTimes\x12D\n" +
+	"\vcollections\x18\x01 \x03(\v2\".segue.GraceTimes.CollectionsEntryR\vcollections\x1a[\n" +
+	"\x10CollectionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.segue.CollectionGraceTimesR\x05value:\x028\x01\"\xa8\x01\n" +
+	"\x14CollectionGraceTimes\x12P\n" +
+	"\rstart_unix_ms\x18\x01 \x03(\v2,.segue.CollectionGraceTimes.StartUnixMsEntryR\vstartUnixMs\x1a>\n" +
+	"\x10StartUnixMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"}\n" +
 	"\x0fShardAssignment\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\"\n" +
 	"\x05shard\x18\x02 \x01(\v2\f.segue.ShardR\x05shard\x12!\n" +
@@ -1717,7 +1830,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 	return file_seguepb_control_proto_rawDescData
 }
 
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_seguepb_control_proto_goTypes = []any{
 	(*VersionRange)(nil),            // 0: segue.VersionRange
 	(*NodeRegistration)(nil),        // 1: segue.NodeRegistration
@@ -1738,77 +1851,84 @@ var file_seguepb_control_proto_goTypes = []any{
 	(*CollectionRequest)(nil),       // 16: segue.CollectionRequest
 	(*CollectionState)(nil),         // 17: segue.CollectionState
 	(*Assignment)(nil),              // 18: segue.Assignment
-	(*ShardAssignment)(nil),         // 19: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 20: segue.DrainRecord
-	nil,                             // 21: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 22: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 23: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 24: segue.Routing.AliasesEntry
-	nil,                             // 25: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 26: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 27: segue.AlterCollectionRequest.MetricsEntry
-	(*LogReport)(nil),               // 28: segue.LogReport
-	(*ClusterRecord)(nil),           // 29: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 30: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 31: segue.CollectionRecord
-	(*Manifest)(nil),                // 32: segue.Manifest
-	(*Schema)(nil),                  // 33: segue.Schema
-	(*Segment)(nil),                 // 34: segue.Segment
-	(*Shard)(nil),                   // 35: segue.Shard
-	(Metric)(0),                     // 36: segue.Metric
+	(*GraceTimes)(nil),              // 19: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 20: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 21: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 22: segue.DrainRecord
+	nil,                             // 23: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 24: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 25: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 26: segue.Routing.AliasesEntry
+	nil,                             // 27: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 28: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 29: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 30: segue.GraceTimes.CollectionsEntry
+	nil,                             // 31: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 32: segue.LogReport
+	(*ClusterRecord)(nil),           // 33: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 34: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 35: segue.CollectionRecord
+	(*Manifest)(nil),                // 36: segue.Manifest
+	(*Schema)(nil),                  // 37: segue.Schema
+	(*Segment)(nil),                 // 38: segue.Segment
+	(*Shard)(nil),                   // 39: segue.Shard
+	(Metric)(0),                     // 40: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
-	21, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	22, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	23, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	24, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	1,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	3,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	28, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
-	23, // 5: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	29, // 6: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	30, // 7: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	32, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
+	25, // 5: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	33, // 6: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	34, // 7: segue.NodeDirective.logs:type_name -> segue.LogAssignment
 	5,  // 8: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
 	6,  // 9: segue.NodeDirective.routing:type_name -> segue.Routing
-	31, // 10: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	32, // 11: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	35, // 10: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	36, // 11: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
 	7,  // 12: segue.Routing.collections:type_name -> segue.CollectionRoute
-	24, // 13: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	31, // 14: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	26, // 13: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	35, // 14: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
 	8,  // 15: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	33, // 16: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	25, // 17: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	26, // 18: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	27, // 19: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	34, // 20: segue.CollectionState.segments:type_name -> segue.Segment
-	19, // 21: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	20, // 22: segue.Assignment.drains:type_name -> segue.DrainRecord
-	35, // 23: segue.ShardAssignment.shard:type_name -> segue.Shard
-	1,  // 24: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	0,  // 25: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	0,  // 26: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	36, // 27: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	2,  // 28: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	9,  // 29: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	11, // 30: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	12, // 31: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	13, // 32: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	14, // 33: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	16, // 34: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	16, // 35: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	16, // 36: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	4,  // 37: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	10, // 38: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	15, // 39: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	15, // 40: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	15, // 41: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	15, // 42: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	17, // 43: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	17, // 44: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	17, // 45: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	37, // [37:46] is the sub-list for method output_type
-	28, // [28:37] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	37, // 16: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	27, // 17: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	28, // 18: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	29, // 19: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	38, // 20: segue.CollectionState.segments:type_name -> segue.Segment
+	21, // 21: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	22, // 22: segue.Assignment.drains:type_name -> segue.DrainRecord
+	30, // 23: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	31, // 24: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	39, // 25: segue.ShardAssignment.shard:type_name -> segue.Shard
+	1,  // 26: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	0,  // 27: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	0,  // 28: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	40, // 29: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	20, // 30: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	2,  // 31: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	9,  // 32: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	11, // 33: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	12, // 34: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	13, // 35: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	14, // 36: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	16, // 37: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	16, // 38: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	16, // 39: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	4,  // 40: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	10, // 41: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	15, // 42: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	15, // 43: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	15, // 44: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	15, // 45: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	17, // 46: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	17, // 47: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	17, // 48: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	40, // [40:49] is the sub-list for method output_type
+	31, // [31:40] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -1825,7 +1945,7 @@ func file_seguepb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

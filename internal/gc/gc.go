@@ -8,6 +8,8 @@
 package gc
 
 import (
+	"fmt"
+	"hash/fnv"
 	"maps"
 	"slices"
 	"time"
@@ -33,7 +35,13 @@ type Input struct {
 	Snapshots []*seguepb.Snapshot
 	// Pins has the lowest pinned revision of each shard that has a reader.
 	Pins map[uint32]uint64
+	// GraceTimes is the last Plan.GraceTimes of this collector or of an earlier leader's.
+	GraceTimes GraceTimes
 }
+
+// GraceTimes has the start of grace periods in Unix milliseconds, by a hash of the object's identity.
+// A wrong time or a collision changes only the delay of a deletion.
+type GraceTimes = map[uint64]int64
 
 // Plan is what may be removed.
 type Plan struct {
@@ -50,6 +58,10 @@ type Plan struct {
 	Remaining map[string]uint64
 	// Pending is set if a later plan can do more without any change of the records.
 	Pending bool
+	// GraceTimes is what a successor needs to continue the grace periods, so that leaders with short terms
+	// make progress. It omits the periods that began more than GracePeriod after the collector's first
+	// plan: it then becomes empty under a stable leader, and a period restarts at most once per long term.
+	GraceTimes GraceTimes
 }
 
 // Collector plans the garbage collection of one collection, and remembers since when each object has
@@ -57,7 +69,8 @@ type Plan struct {
 type Collector struct {
 	GracePeriod time.Duration
 
-	garbageSince map[garbageID]time.Time
+	firstPlanTime time.Time
+	garbageSince  map[garbageID]time.Time
 	// codebookRevisions has the manifest revisions at which a codebook was first found unused.
 	codebookRevisions map[uint64]map[uint32]uint64
 }
@@ -68,6 +81,12 @@ type garbageID struct {
 	shardID    uint32
 	revision   uint64
 	codebookID uint64
+}
+
+func (id garbageID) computeHash() uint64 {
+	hash := fnv.New64a()
+	fmt.Fprintf(hash, "%s %d %d %d", id.key, id.shardID, id.revision, id.codebookID)
+	return hash.Sum64()
 }
 
 type planner struct {
@@ -89,25 +108,46 @@ type planner struct {
 func (c *Collector) Plan(input Input, now time.Time) Plan {
 	p := planner{
 		Input: input, collector: c, now: now, garbageSince: map[garbageID]time.Time{},
-		plan:       Plan{ReleasedKeys: map[uint32][]string{}, Remaining: map[string]uint64{}},
+		plan:       Plan{ReleasedKeys: map[uint32][]string{}, Remaining: map[string]uint64{}, GraceTimes: GraceTimes{}},
 		referenced: map[string]bool{}, retained: map[string]bool{}, expiring: map[string]bool{}, usedCodebooks: map[uint64]bool{},
+	}
+	if c.firstPlanTime.IsZero() {
+		c.firstPlanTime = now
 	}
 	p.markTasks()
 	p.markManifests()
 	p.planCodebooks()
 	p.planFiles()
 	c.garbageSince = p.garbageSince
+	for id, since := range c.garbageSince {
+		if since.Sub(c.firstPlanTime) < c.GracePeriod && c.GracePeriod > 0 {
+			p.plan.GraceTimes[id.computeHash()] = since.UnixMilli()
+		}
+	}
 	return p.plan
+}
+
+// continueGracePeriod keeps the grace period of id running if it has begun, and reports whether it has.
+func (p *planner) continueGracePeriod(id garbageID) bool {
+	since, hasBegun := p.collector.garbageSince[id]
+	if !hasBegun && len(p.GraceTimes) > 0 {
+		var startUnixMs int64
+		startUnixMs, hasBegun = p.GraceTimes[id.computeHash()]
+		// The clock of an earlier leader may have been ahead.
+		since = p.now.Add(-max(p.now.Sub(time.UnixMilli(startUnixMs)), 0))
+	}
+	if hasBegun {
+		p.garbageSince[id] = since
+	}
+	return hasBegun
 }
 
 // hasExpired records that id is garbage, and reports whether the grace period has passed.
 func (p *planner) hasExpired(id garbageID) bool {
-	since, known := p.collector.garbageSince[id]
-	if !known {
-		since = p.now
+	if !p.continueGracePeriod(id) {
+		p.garbageSince[id] = p.now
 	}
-	p.garbageSince[id] = since
-	isExpired := p.now.Sub(since) >= p.collector.GracePeriod
+	isExpired := p.now.Sub(p.garbageSince[id]) >= p.collector.GracePeriod
 	p.plan.Pending = p.plan.Pending || !isExpired
 	return isExpired
 }
@@ -197,6 +237,8 @@ func (p *planner) planCodebooks() {
 		if p.usedCodebooks[codebookID] || codebook.GetActive() && !p.Dropped {
 			continue
 		}
+		p.continueGracePeriod(garbageID{codebookID: codebookID})
+		p.continueGracePeriod(garbageID{key: codebook.GetFile().GetKey()})
 		// A reader of an earlier revision may still need the codebook.
 		if revisions[codebookID] = p.collector.codebookRevisions[codebookID]; revisions[codebookID] == nil {
 			revisions[codebookID] = map[uint32]uint64{}
@@ -223,7 +265,10 @@ func (p *planner) planFiles() {
 	for shardID, manifest := range p.Manifests {
 		for _, file := range manifest.GetRetiredFiles() {
 			retired[file.GetKey()], p.plan.Remaining[file.GetKey()] = true, file.GetSizeBytes()
-			if p.isPinned(shardID, file.GetRevision()) || !p.hasExpired(garbageID{key: file.GetKey(), shardID: shardID, revision: file.GetRevision()}) {
+			id := garbageID{key: file.GetKey(), shardID: shardID, revision: file.GetRevision()}
+			// A restarted reader pins every revision until it reports. That defers a deletion, but restarts no period.
+			p.continueGracePeriod(id)
+			if p.isPinned(shardID, file.GetRevision()) || !p.hasExpired(id) {
 				p.retained[file.GetKey()] = true
 			}
 		}

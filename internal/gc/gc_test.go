@@ -121,3 +121,27 @@ func TestExpiredOrphanIsKeptWhileAnUnexpiredManifestListsIt(t *testing.T) {
 	require.Empty(t, collector.Plan(input, start.Add(15*time.Second)).DeletedKeys)
 	require.Equal(t, []string{orphanKey}, collector.Plan(input, start.Add(25*time.Second)).DeletedKeys)
 }
+
+func TestSuccessorContinuesTheGracePeriodButObeysPins(t *testing.T) {
+	input, start := newInput(), time.Now()
+	planAsNewLeader := func(seconds time.Duration) []string {
+		plan := (&Collector{GracePeriod: 10 * time.Second}).Plan(input, start.Add(seconds*time.Second))
+		input.GraceTimes = plan.GraceTimes
+		return plan.DeletedKeys
+	}
+	require.Empty(t, planAsNewLeader(3600), "this leader's clock is ahead")
+	require.Empty(t, planAsNewLeader(0))
+	require.Empty(t, planAsNewLeader(9))
+	input.Pins[2] = 0
+	require.Equal(t, []string{orphanKey}, planAsNewLeader(11))
+	input.Pins[2] = 9
+	require.Equal(t, []string{retiredKey, orphanKey}, planAsNewLeader(12))
+}
+
+func TestStableLeaderHasNoGraceTimesToStore(t *testing.T) {
+	collector, start := Collector{GracePeriod: 10 * time.Second}, time.Now()
+	collector.Plan(Input{}, start)
+	plan := collector.Plan(newInput(), start.Add(10*time.Second))
+	require.True(t, plan.Pending)
+	require.Empty(t, plan.GraceTimes)
+}

@@ -98,6 +98,8 @@ type testCluster struct {
 	tasks          []*seguepb.Task
 	taskNodeIDs    []string
 	prefetched     map[string]bool
+	// etcdValues has the stored values by name.
+	etcdValues sync.Map
 	// interceptTask runs after a task has written its outputs.
 	interceptTask func(ctx context.Context, task *seguepb.Task, result *seguepb.TaskResult) error
 }
@@ -144,7 +146,7 @@ func (c *testCluster) startLeader() {
 	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Store: c.leaderStore, Catalog: catalog.New(c.leaderStore), Gate: c.keeper}
 	mirror, err := catalog.LoadMirror(c.t.Context(), env.Catalog, cluster.GetHeader().GetEpoch())
 	require.NoError(c.t, err)
-	manager := newManager(env, mirror, c, c.config, c, func(address string) (grpc.ClientConnInterface, error) {
+	manager := newManager(env, mirror, c, c.config, c, c, func(address string) (grpc.ClientConnInterface, error) {
 		return testConnection{cluster: c, nodeID: address}, nil
 	})
 	c.change(func() { c.manager, c.mirror = manager, mirror })
@@ -226,6 +228,17 @@ func (c *testCluster) HasCompletePins() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return !c.incompletePins
+}
+
+func (c *testCluster) GetValue(_ context.Context, name string) ([]byte, error) {
+	value, _ := c.etcdValues.Load(name)
+	data, _ := value.([]byte)
+	return data, nil
+}
+
+func (c *testCluster) PutValue(_ context.Context, name string, value []byte) error {
+	c.etcdValues.Store(name, value)
+	return nil
 }
 
 func (c *testCluster) GetLogOwner(uint32) string { return "data-1" }

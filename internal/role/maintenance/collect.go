@@ -86,7 +86,7 @@ func (m *Manager) scheduleCollectionPassLocked(collection *collectionState, now 
 	verifies := !hasOldFiles && state.cleanGeneration < generation && (state.suspects == nil || state.suspectGeneration < generation)
 	lists := verifies || !now.Before(state.listTime)
 	if state.running || !state.isPending && !lists || now.Before(state.passTime) || state.backoff.isWaiting(now) ||
-		m.collectionPassCount >= maxPassCount || !m.host.HasCompletePins() {
+		m.collectionPassCount >= maxPassCount || m.graceTimes == nil || !m.host.HasCompletePins() {
 		return
 	}
 	state.running, state.isPending = true, false
@@ -109,6 +109,7 @@ func (m *Manager) scheduleCollectionPassLocked(collection *collectionState, now 
 			}
 			return
 		}
+		m.graceTimes[collection.id] = &seguepb.CollectionGraceTimes{StartUnixMs: plan.GraceTimes}
 		state.isPending, state.unreferencedBytes = state.isPending || plan.Pending, 0
 		maps.DeleteFunc(plan.Remaining, func(key string, _ uint64) bool {
 			_, attemptID, _ := catalog.ParseDataKey(key)
@@ -199,7 +200,7 @@ func (m *Manager) readCollectionState(ctx context.Context, collection *collectio
 		Listing: collection.garbage.listing, Epoch: m.mirror.Epoch(), Manifests: map[uint32]*seguepb.Manifest{}, Pins: map[uint32]uint64{},
 	}
 	m.mutex.Lock()
-	input.Dropped = collection.dropped
+	input.Dropped, input.GraceTimes = collection.dropped, m.graceTimes[collection.id].GetStartUnixMs()
 	for _, attempt := range collection.attempts {
 		input.Tasks = append(input.Tasks, attempt.task)
 	}

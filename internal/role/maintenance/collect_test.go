@@ -3,7 +3,9 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -287,5 +289,61 @@ func TestObjectsThatArriveAfterAListingAreDeleted(t *testing.T) {
 		c.stopLeader()
 		c.startLeader()
 		requireDeletion(catalog.FormatDataKey(droppedID, "1-late", "b"), catalog.FormatDataKey(keptID, "1-late", "b"))
+	})
+}
+
+func TestConversionCompletesUnderLeadersWithTermsShorterThanTheGracePeriod(t *testing.T) {
+	config := newTestConfig()
+	config.GracePeriod, config.SplitRows = time.Minute, 1000
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		keptID := c.createCollection("kept", 1, seguepb.Metric_METRIC_L2)
+		c.insertAndFlush(c.createCollection("dropped", 2, seguepb.Metric_METRIC_L2), 0, 500)
+		c.insertAndFlush(keptID, 0, 1500)
+		c.dropCollection("dropped")
+		oldKeys, startTime := c.listOldKeys(), time.Now()
+		c.armGate()
+		for ; !c.isConverted(); time.Sleep(6 * time.Second) {
+			require.Less(t, time.Since(startTime), config.GracePeriod+30*time.Second, "status: %v", c.manager.GetStorageStatus())
+			if time.Since(startTime) < config.GracePeriod {
+				require.Subset(t, c.listOldKeys(), oldKeys, "a new leader must not shorten the grace period")
+			}
+			c.stopLeader()
+			c.startLeader()
+		}
+		require.Empty(t, c.listOldKeys())
+		c.requireExpectedRows(keptID)
+	})
+}
+
+func TestOtherCollectionsConvertWhileRestoresOfAnOldSnapshotContinue(t *testing.T) {
+	config := newTestConfig()
+	config.GracePeriod = 10 * time.Second
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		sourceID, otherID := c.createCollection("source", 2, seguepb.Metric_METRIC_L2), c.createCollection("other", 4, seguepb.Metric_METRIC_L2)
+		c.insertAndFlush(sourceID, 0, 3000)
+		c.insertAndFlush(otherID, 0, 6000)
+		time.Sleep(5 * time.Second)
+		expected := c.createSnapshot("backup", "source")
+		c.write(otherID, makeKeys(0, 10), true)
+		oldEndSequence := uint64(len(c.chunks)) + 1
+		hasOldFiles := func() bool {
+			return slices.ContainsFunc(c.listOldKeys(), func(key string) bool { return strings.HasPrefix(key, catalog.FormatCollectionPrefix(otherID)) }) ||
+				slices.ContainsFunc(c.listReferencedKeys(sourceID), func(key string) bool { return slices.Contains(c.listOldKeys(), key) })
+		}
+		c.armGate()
+		// Each restore starts as soon as the previous one has ended, so old files never run out.
+		restoreCount := 0
+		for startTime := time.Now(); hasOldFiles() || c.getTrimPoint() < oldEndSequence; restoreCount++ {
+			require.Less(t, time.Since(startTime), 2*time.Minute, "status: %v", c.manager.GetStorageStatus())
+			c.restoreSnapshot("backup", fmt.Sprint("restored", restoreCount), expected)
+			if restoreCount >= 3 {
+				c.dropCollection(fmt.Sprint("restored", restoreCount-3))
+			}
+			require.False(t, c.isConverted())
+		}
+		require.Greater(t, restoreCount, 3, "a restored collection must have been dropped meanwhile")
+		c.waitUntil(time.Minute, "conversion", c.isConverted)
+		c.requireExpectedRows(sourceID)
+		c.requireExpectedRows(otherID)
 	})
 }

@@ -44,6 +44,7 @@ type Manager struct {
 	config              Config
 	logger              *slog.Logger
 	logClient           logClient
+	values              valueStore
 	connect             connectFunc
 	budget              *budget
 	inbox               inbox
@@ -71,6 +72,8 @@ type Manager struct {
 	nextFlushTime time.Time
 	// The numbers of running jobs that use no worker.
 	advanceCount, collectionPassCount int
+	// graceTimes is nil until those of the previous leader have been read. Its values are never modified.
+	graceTimes map[uint64]*seguepb.CollectionGraceTimes
 	// deletedCollectionIDs can still get a file from an abandoned task.
 	deletedCollectionIDs map[uint64]bool
 	// snapshotUseCounts counts the running creations and restores by snapshot ID.
@@ -83,12 +86,12 @@ func New(env *node.Env, mirror *catalog.Mirror, host Host, config Config) (*Mana
 		return nil, fmt.Errorf("maintenance: %w", err)
 	}
 	connect := func(address string) (grpc.ClientConnInterface, error) { return env.Peers.GetConnection(address) }
-	return newManager(env, mirror, host, config, env.Log, connect), nil
+	return newManager(env, mirror, host, config, env.Log, env.Membership, connect), nil
 }
 
-func newManager(env *node.Env, mirror *catalog.Mirror, host Host, config Config, client logClient, connect connectFunc) *Manager {
+func newManager(env *node.Env, mirror *catalog.Mirror, host Host, config Config, client logClient, values valueStore, connect connectFunc) *Manager {
 	m := &Manager{
-		env: env, mirror: mirror, host: host, config: config.applyDefaults(), logClient: client, connect: connect,
+		env: env, mirror: mirror, host: host, config: config.applyDefaults(), logClient: client, values: values, connect: connect,
 		logger: env.Logger.With("component", "maintenance"),
 		budget: newBudget(config.DisableThrottle),
 		wake:   make(chan struct{}, 1), trimWake: make(chan struct{}, 1), sweepWake: make(chan struct{}, 1), stepped: make(chan struct{}),
@@ -117,6 +120,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	m.jobs.Go(func() { m.budget.run(m.ctx) })
 	m.jobs.Go(m.runTrimmer)
 	m.jobs.Go(m.runSweeper)
+	m.jobs.Go(m.persistGraceTimes)
 	for {
 		m.step(time.Now())
 		syncutil.Sleep(ctx, minStepInterval)

@@ -47,7 +47,7 @@ func BenchmarkStep(b *testing.B) {
 			}
 			_, err = mirror.UpdateDirectory(b.Context(), func(directory *seguepb.Directory) error { directory.Collections = collections; return nil })
 			require.NoError(b, err)
-			manager := newManager(env, mirror, &testCluster{incompletePins: true}, Config{}, nil, nil)
+			manager := newManager(env, mirror, &testCluster{incompletePins: true}, Config{}, nil, nil, nil)
 			manager.step(time.Now())
 			for b.Loop() {
 				b.StopTimer()
