@@ -39,3 +39,23 @@ On one 32-core host shared with other work, with 10,000 rows and no load, one ru
   then, so it could only stop writes that were working. Logs now stay until the outage ends or the stream breaks.
 - A status call through a proxy to a paused leader took 15 s, although a standby led after 2 s. The operator client now
   bounds each attempt of a status or drain call.
+
+## Capacity
+
+A permit counted replicas, not their load: with two replicas, the remaining node took twice its searches. The planner now predicts each
+node's utilization from the reported CPU use. These are results of the planner's model (`TestCopiesLowerThePeakOfARestartUnderLoad`),
+with 12 nodes and two replicas, as steps (waves and rounds of copies) and the highest utilization. No real cluster was measured, because
+the local nodes share one host and are exempt.
+
+| Shards, mean utilization | Counting replicas | Copies wherever they fit | Only copies that end the overload | And waiting for room (chosen) |
+| --- | --- | --- | --- | --- |
+| 24, 30% | 2, 60% | 2, 60% | 2, 60% | 2, 60% |
+| 24, 45% | 2, 90% | 6, 79% | 6, 79% | 6, 79% |
+| 120, 45% | 2, 90% | 7, 85% | 7, 85% | 7, 85% |
+| 120, 55% | 2, 110% | 8, 110% | 8, 110% | 10, 83% |
+
+The first two attempts gained nothing at 55%: the first nodes took all the room for copies, and the others, finding none, restarted
+without. They now wait until those copies are dropped.
+
+With one shard per node at 50%, no node can take a copy, and the restart still reaches 100% in two waves. Restarting one node at a time
+was rejected for that case: every search visits every shard, so it would be as slow, for six times as long.

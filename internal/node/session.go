@@ -34,6 +34,7 @@ type session struct {
 	getRequestCounts func() (requestCount, errorCount uint64)
 
 	lastWarning time.Time
+	cpuMeter    cpuMeter
 
 	// The values at the previous report.
 	requestCount, errorCount uint64
@@ -171,6 +172,7 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 		WriteGeneration:   s.env.Gate.GetCluster().GetGate().GetGeneration(),
 		StoreRequestCount: requestCount - s.requestCount,
 		StoreErrorCount:   errorCount - s.errorCount,
+		UsedCores:         float32(s.cpuMeter.addSample(readCPUTime(), time.Now())),
 	}
 	s.requestCount, s.errorCount, s.reportTime = requestCount, errorCount, time.Now()
 	for _, component := range s.components {

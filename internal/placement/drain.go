@@ -12,6 +12,11 @@ type DrainPlan struct {
 	Granted []string
 	// Blockers names, by node ID, what each other node waits for.
 	Blockers map[string]string
+	// WaitsForCapacity is set if a blocker is the load of the remaining replicas. The caller must bound that
+	// wait, by a call without Node.UsedCores, because a replica may never finish loading.
+	WaitsForCapacity bool
+	// Copies has the node of each temporary replica that the caller must append to the shard's replicas.
+	Copies map[ShardKey]string
 }
 
 // shardMargin counts the serving replicas of a shard on available nodes.
@@ -33,6 +38,7 @@ type drainPlanner struct {
 // one, not serving. The others take their searches.
 // Invariant: no grant leaves a capability without a ready node, or more than a quarter of the proxies
 // (at least one) not ready.
+// Invariant: no grant overloads a query node if a restart, a load or a temporary copy can relieve it first.
 func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []string) DrainPlan {
 	plan := DrainPlan{Blockers: map[string]string{}}
 	var waiting []*Node
@@ -53,11 +59,19 @@ func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []str
 		return cmp.Or(compareBooleans(left.Leader, right.Leader), logCounts[left.ID]-logCounts[right.ID])
 	})
 	planner := newDrainPlanner(nodes, shards, replicas)
+	capacity := newCapacityPlanner(nodes, shards, replicas)
+	plan.Copies = capacity.copies
 	for _, node := range waiting {
-		if blocker := planner.findBlocker(node); blocker != "" {
+		blocker := planner.findBlocker(node)
+		if blocker == "" {
+			blocker = capacity.findBlocker(node)
+			plan.WaitsForCapacity = plan.WaitsForCapacity || blocker != ""
+		}
+		if blocker != "" {
 			plan.Blockers[node.ID] = blocker
 			continue
 		}
+		capacity.stopNode(node)
 		plan.Granted = append(plan.Granted, node.ID)
 		for _, margin := range planner.marginsByNode[node.ID] {
 			margin.servingCount--

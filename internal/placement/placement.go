@@ -55,6 +55,10 @@ type Node struct {
 	Permitted bool
 	// Serving holds the replicas that answer reads, and Failed those that cannot load.
 	Serving, Failed map[ShardKey]bool
+	// UsedCores is the recent CPU use of the process, which has CoreCount cores.
+	UsedCores, CoreCount float64
+	// Host is equal for nodes that share a machine's cores.
+	Host string
 }
 
 // HasCapability reports whether the node's role includes capability.

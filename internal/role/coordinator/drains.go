@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -72,8 +73,22 @@ func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placemen
 		return
 	}
 	plan := placement.PlanDrains(nodes, shards, s.replicas, s.listLogOwnersLocked())
+	if !plan.WaitsForCapacity {
+		s.capacityWaitTime = time.Time{}
+	} else if s.capacityWaitTime.IsZero() {
+		s.capacityWaitTime = now
+	} else if now.Sub(s.capacityWaitTime) > s.config.RestartTimeout {
+		for index := range nodes {
+			nodes[index].UsedCores = 0
+		}
+		plan = placement.PlanDrains(nodes, shards, s.replicas, s.listLogOwnersLocked())
+	}
 	for id, blocker := range plan.Blockers {
 		s.nodes[id].drain.blocker = blocker
+	}
+	for key, id := range plan.Copies {
+		s.logger.Info("adding a temporary replica for the searches of a restarting node", "shard", key.String(), "node_id", id)
+		s.replicas[key] = append(slices.Clone(s.replicas[key]), id)
 	}
 	for _, id := range plan.Granted {
 		node := s.nodes[id]
@@ -87,6 +102,9 @@ func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placemen
 			s.logger.Info("granting drain permit", "node_id", id)
 			node.drain = drainState{operatorRequested: node.drain.operatorRequested, granted: true, grantTime: now, grantRevision: s.revision}
 			s.recordDisruptionLocked(node, now)
+			if node.hasCapability(placement.CapabilityQuery) {
+				s.capacityWaitTime = time.Time{}
+			}
 		}
 	}
 	for index := range nodes {

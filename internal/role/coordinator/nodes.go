@@ -2,10 +2,13 @@ package coordinator
 
 import (
 	"maps"
+	"math"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/placement"
 )
 
@@ -82,6 +85,15 @@ func (n *nodeState) hasCapability(capability string) bool {
 
 func (n *nodeState) isDrainRequested() bool {
 	return n.drain.operatorRequested || n.report.GetDrainRequested()
+}
+
+// estimateUsedCores continues the moving average of a stopped node, which falls as the averages of the nodes
+// that took its searches rise.
+func (n *nodeState) estimateUsedCores(now time.Time) float64 {
+	if n.live {
+		return float64(n.report.GetUsedCores())
+	}
+	return float64(n.report.GetUsedCores()) * math.Exp(-now.Sub(n.reportTime).Seconds()/node.CPUTimeConstant.Seconds())
 }
 
 func (n *nodeState) findLogReport(log int) *seguepb.LogReport {
@@ -310,7 +322,10 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 			DrainRequested: node.isDrainRequested(),
 			Permitted:      node.drain.granted,
 			Serving:        node.serving,
+			UsedCores:      node.estimateUsedCores(now),
+			CoreCount:      float64(node.registration.GetCoreCount()),
 		}
+		planned.Host, _, _ = net.SplitHostPort(node.registration.GetAddress())
 		if node.hasCapability(placement.CapabilityProxy) && now.Sub(node.readySince) < proxyWarmupPeriod {
 			planned.WarmingUp, s.timerPending = true, true
 		}

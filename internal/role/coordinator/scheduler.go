@@ -93,6 +93,8 @@ type scheduler struct {
 	queryDisruptionTime, logDisruptionTime      time.Time
 	livenessCheckTime, resumeTime, sessionTime  time.Time
 	firstDrainRequestTime, lastDrainRequestTime time.Time
+	// capacityWaitTime is since when a drain has waited for capacity without a permit for any query node, or zero.
+	capacityWaitTime time.Time
 }
 
 func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *catalog.Mirror, cluster *seguepb.ClusterRecord) *scheduler {

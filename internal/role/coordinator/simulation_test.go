@@ -157,6 +157,9 @@ type testNode struct {
 	paused bool
 	// lagging marks each replica in the reports.
 	lagging bool
+	// neverLoads keeps new replicas from serving.
+	neverLoads bool
+	usedCores  float32
 }
 
 func newRegistration(id string, generation format.Generation, capabilities ...string) *seguepb.NodeRegistration {
@@ -165,7 +168,7 @@ func newRegistration(id string, generation format.Generation, capabilities ...st
 		ranges[kind.String()] = &seguepb.VersionRange{Min: 1, Max: version}
 	}
 	return &seguepb.NodeRegistration{
-		Id: id, Address: id, Role: capabilities[0], Generation: generation, Capabilities: capabilities,
+		Id: id, Address: id, CoreCount: 10, Role: capabilities[0], Generation: generation, Capabilities: capabilities,
 		ReadVersions: ranges, WriteVersions: ranges, GateChecked: true,
 	}
 }
@@ -343,7 +346,7 @@ func (c *testCluster) createCollection(name string, shardCount uint32) uint64 {
 
 func (n *testNode) isServing(key placement.ShardKey) bool {
 	loadTime, held := n.loadTimes[key]
-	return held && time.Since(loadTime) >= replicaLoadTime
+	return held && !n.neverLoads && time.Since(loadTime) >= replicaLoadTime
 }
 
 // testStream is the coordinator's end of a node's Sync stream.
@@ -409,7 +412,7 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 	defer s.cluster.mutex.Unlock()
 	report := &seguepb.NodeReport{
 		Registration: s.node.registration, DirectiveRevision: s.revision, Ready: s.node.directive != nil,
-		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(),
+		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(), UsedCores: s.node.usedCores,
 	}
 	for key := range s.node.loadTimes {
 		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{

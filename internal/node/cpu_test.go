@@ -1,0 +1,21 @@
+package node
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCPUAverageDoesNotDependOnTheReportInterval(t *testing.T) {
+	require.Positive(t, readCPUTime())
+	for _, interval := range []time.Duration{5 * time.Millisecond, time.Second} {
+		var meter cpuMeter
+		startTime := time.Now()
+		for elapsed := time.Duration(0); elapsed <= CPUTimeConstant; elapsed += interval {
+			meter.addSample(time.Hour+3*elapsed, startTime.Add(elapsed))
+		}
+		require.InDelta(t, 3*(1-1/math.E), meter.usedCores, 1e-6)
+	}
+}
