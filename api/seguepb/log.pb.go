@@ -720,8 +720,8 @@ type LogAssignment struct {
 	OwnerAddress string `protobuf:"bytes,3,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
 	// Only in the owner's directive: one entry for each shard of the log.
 	Shards []*ShardLogState `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	// Only in the owner's directive: every replica of one of the shards lags, so writes must be refused.
-	ReplicasLagging bool `protobuf:"varint,5,opt,name=replicas_lagging,json=replicasLagging,proto3" json:"replicas_lagging,omitempty"`
+	// Only in the owner's directive: every replica of one of the shards lags, or its compaction is far behind.
+	RefuseWrites bool `protobuf:"varint,5,opt,name=refuse_writes,json=refuseWrites,proto3" json:"refuse_writes,omitempty"`
 	// Only in the owner's directive: the coordinator cannot reach the previous owner, so it will not release.
 	PreviousOwnerDown bool `protobuf:"varint,6,opt,name=previous_owner_down,json=previousOwnerDown,proto3" json:"previous_owner_down,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -786,9 +786,9 @@ func (x *LogAssignment) GetShards() []*ShardLogState {
 	return nil
 }
 
-func (x *LogAssignment) GetReplicasLagging() bool {
+func (x *LogAssignment) GetRefuseWrites() bool {
 	if x != nil {
-		return x.ReplicasLagging
+		return x.RefuseWrites
 	}
 	return false
 }
@@ -1030,13 +1030,13 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\rfrom_sequence\x18\x01 \x01(\x04R\ffromSequence\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12*\n" +
 	"\arecords\x18\x03 \x03(\v2\x10.segue.LogRecordR\arecords\x12\x18\n" +
-	"\aloading\x18\x04 \x01(\bR\aloading\"\xea\x01\n" +
+	"\aloading\x18\x04 \x01(\bR\aloading\"\xe4\x01\n" +
 	"\rLogAssignment\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\tR\aownerId\x12#\n" +
 	"\rowner_address\x18\x03 \x01(\tR\fownerAddress\x12,\n" +
-	"\x06shards\x18\x04 \x03(\v2\x14.segue.ShardLogStateR\x06shards\x12)\n" +
-	"\x10replicas_lagging\x18\x05 \x01(\bR\x0freplicasLagging\x12.\n" +
+	"\x06shards\x18\x04 \x03(\v2\x14.segue.ShardLogStateR\x06shards\x12#\n" +
+	"\rrefuse_writes\x18\x05 \x01(\bR\frefuseWrites\x12.\n" +
 	"\x13previous_owner_down\x18\x06 \x01(\bR\x11previousOwnerDown\"\xee\x01\n" +
 	"\rShardLogState\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +

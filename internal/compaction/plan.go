@@ -31,10 +31,11 @@ func (t Trigger) String() string {
 
 // The thresholds of the triggers. journal/compaction-policy.md has the measurements.
 const (
-	maxRunCount = 5
-	// A bulk load tolerates more runs, for less write amplification.
-	maxLoadingRunCount = 10
-	maxDeadFraction    = 0.3
+	maxRunCount = 20
+	// A segment is rewritten alone at maxDeadFraction, or at maxSingleRunDeadFraction if the shard has no
+	// other run to merge it with.
+	maxDeadFraction          = 0.5
+	maxSingleRunDeadFraction = 0.3
 	// maxReassignedSegments bounds a reassignment, in full segments. Each yields a run.
 	maxReassignedSegments = 32
 	maxTombstoneFileCount = 16
@@ -63,6 +64,8 @@ type Input struct {
 	Failures map[string]Failure
 	// Manual requests a merge into one run.
 	Manual bool
+	// MergeEarly is set for the shard that SelectEarlyMerge returns.
+	MergeEarly bool
 	// Loading is set while the collection grows quickly.
 	Loading bool
 	// Training is set while a new codebook is trained, which will rewrite every segment.
@@ -82,6 +85,11 @@ type Task struct {
 	// Reassigns is set if rows get new lists, which needs the index capability.
 	Reassigns          bool
 	TargetSegmentBytes uint64
+	// InputBytes is the size of the files that the task replaces.
+	InputBytes uint64
+
+	// liveFraction is the mean of the input segments of a rewrite.
+	liveFraction float64
 }
 
 // ListInputIDs returns the IDs of the inputs that the task replaces.
@@ -123,11 +131,16 @@ func Plan(input Input) []*Task {
 		p.planManualMerge()
 	case !input.Training:
 		p.planReassignments()
+		p.planDeadRowMerge()
 		p.planRunMerge()
+		p.planSmallRunConversion()
 		p.planSegmentRewrites()
 		p.planTombstoneMerge()
 	}
-	slices.SortStableFunc(p.tasks, func(left, right *Task) int { return cmp.Compare(left.Trigger, right.Trigger) })
+	// The deadest inputs come first, because their rewrite releases the most memory.
+	slices.SortStableFunc(p.tasks, func(left, right *Task) int {
+		return cmp.Or(cmp.Compare(left.Trigger, right.Trigger), cmp.Compare(left.liveFraction, right.liveFraction))
+	})
 	return p.tasks
 }
 
@@ -162,6 +175,10 @@ func (p *planner) addRewrite(trigger Trigger, segments []*seguepb.Segment, runID
 	task.Reassigns = slices.ContainsFunc(segments, func(segment *seguepb.Segment) bool { return NeedsReassignment(p.Collection, segment) })
 	if task.Reassigns {
 		task.RunID = ""
+	}
+	task.InputBytes = sumSegmentBytes(segments)
+	for _, segment := range segments {
+		task.liveFraction += p.estimateLiveFraction(segment) / float64(len(segments))
 	}
 	p.addTask(task)
 }
@@ -202,9 +219,54 @@ func (p *planner) planReassignments() {
 	}
 }
 
+// listMergeableRuns returns, in ascending order of size, the runs whose segments may all share a task.
+func (p *planner) listMergeableRuns() []run {
+	return slices.DeleteFunc(slices.Clone(p.runs), func(run run) bool {
+		return slices.ContainsFunc(run.segments, func(segment *seguepb.Segment) bool { return !p.isMergeable(segment) })
+	})
+}
+
+func (p *planner) needsConversion(segment *seguepb.Segment) bool {
+	return !p.ConversionPaused && isOldSegment(segment, p.Generation)
+}
+
+// planDeadRowMerge merges all runs of a shard with many dead rows. Rewriting the segments in their runs
+// would cost as much, and leave the merge of the runs to do. A conversion drops the dead rows itself,
+// and a merge would rewrite the segments that it has finished.
+func (p *planner) planDeadRowMerge() {
+	runs := p.listMergeableRuns()
+	if len(runs) < 2 || slices.ContainsFunc(p.listSegments(), func(segment *seguepb.Segment) bool {
+		return p.needsConversion(segment) && p.Failures[segment.GetId()].Count == 0
+	}) {
+		return
+	}
+	threshold := maxDeadRatio
+	if p.MergeEarly || len(runs) > maxRunCount {
+		threshold /= 2
+	}
+	// The smaller runs of a shard whose largest run is in a task do not justify a merge.
+	liveBytes, _ := p.measureRuns(p.runs)
+	if _, deadBytes := p.measureRuns(runs); deadBytes > 0 && float64(deadBytes) >= threshold*float64(liveBytes) {
+		p.addRewrite(TriggerDeadRows, concatSegments(runs), "")
+	}
+}
+
+// planSmallRunConversion converts the old runs of at most one full segment by merging them, so that the
+// next merge does not rewrite them again.
+func (p *planner) planSmallRunConversion() {
+	runs := slices.DeleteFunc(p.listMergeableRuns(), func(run run) bool {
+		return run.liveBytes > p.targetBytes || !slices.ContainsFunc(run.segments, p.needsConversion)
+	})
+	if len(runs) > 1 {
+		p.addRewrite(TriggerConversion, concatSegments(runs), "")
+		// It comes first, because it lowers the run count.
+		p.tasks[len(p.tasks)-1].liveFraction = 0
+	}
+}
+
 // planRunMerge merges the smallest runs when the shard has too many, or when they cost almost nothing.
 func (p *planner) planRunMerge() {
-	var candidates []run
+	candidates := p.listMergeableRuns()
 	runCount, merging := 0, map[string]bool{}
 	for _, task := range slices.Concat(p.Running, p.tasks) {
 		if task.MergeTombstones == nil && task.RunID == "" {
@@ -218,13 +280,6 @@ func (p *planner) planRunMerge() {
 		if !merging[run.segments[0].GetId()] {
 			runCount++
 		}
-		if !slices.ContainsFunc(run.segments, func(segment *seguepb.Segment) bool { return !p.isMergeable(segment) }) {
-			candidates = append(candidates, run)
-		}
-	}
-	limit := maxRunCount
-	if p.Loading {
-		limit = maxLoadingRunCount
 	}
 	if len(candidates) < 2 {
 		return
@@ -235,28 +290,23 @@ func (p *planner) planRunMerge() {
 			break
 		}
 	}
-	if runCount > limit {
-		selectedCount = max(selectedCount, p.selectTier(candidates, runCount-limit+1, limit))
+	if runCount > maxRunCount {
+		selectedCount = max(selectedCount, p.selectTier(candidates, runCount-maxRunCount+1))
 	}
-	if selectedCount < 2 {
-		return
+	if selectedCount > 1 {
+		p.addRewrite(TriggerRunCount, concatSegments(candidates[:selectedCount]), "")
 	}
-	var segments []*seguepb.Segment
-	for _, run := range candidates[:selectedCount] {
-		segments = append(segments, run.segments...)
-	}
-	p.addRewrite(TriggerRunCount, segments, "")
 }
 
 // selectTier returns how many of the smallest candidates to merge. After minCount of them, it takes
-// each run that is at most tierRatio times the selection. With limit runs in geometric progression
-// from the smallest to the shard's size, tierRatio is the step between two of them.
-func (p *planner) selectTier(candidates []run, minCount, limit int) int {
+// each run that is at most tierRatio times the selection. With maxRunCount runs in geometric
+// progression from the smallest to the shard's size, tierRatio is the step between two of them.
+func (p *planner) selectTier(candidates []run, minCount int) int {
 	var shardBytes, selectedBytes float64
 	for _, run := range p.runs {
 		shardBytes += float64(run.liveBytes)
 	}
-	tierRatio := max(1, math.Pow(shardBytes/float64(max(candidates[0].liveBytes, p.SegmentBytes/8, 1)), 1/float64(limit))-1)
+	tierRatio := max(1, math.Pow(shardBytes/float64(max(candidates[0].liveBytes, p.SegmentBytes/8, 1)), 1.0/maxRunCount)-1)
 	for index, run := range candidates {
 		isLarger := index > 0 && float64(run.liveBytes) > tierRatio*selectedBytes
 		// While other runs are in tasks, wait for them instead of merging a small run into a far larger one.
@@ -293,8 +343,12 @@ func (p *planner) planSegmentRewrites() {
 }
 
 func (p *planner) findSegmentTrigger(segment *seguepb.Segment) (trigger Trigger, triggered bool) {
+	deadFraction := maxDeadFraction
+	if len(p.runs) == 1 {
+		deadFraction = maxSingleRunDeadFraction
+	}
 	// Replicas also count unflushed deletes, which a rewrite cannot apply.
-	threshold := max(maxDeadFraction*float64(segment.GetRowCount()), 1)
+	threshold := max(deadFraction*float64(segment.GetRowCount()), 1)
 	switch {
 	case p.isOutOfRange(segment):
 		return TriggerOutOfRange, true
@@ -343,8 +397,12 @@ func (p *planner) addTombstoneMerge(trigger Trigger, files []*seguepb.TombstoneF
 	segments := slices.DeleteFunc(slices.Clone(p.listSegments()), func(segment *seguepb.Segment) bool {
 		return len(ListTombstoneFiles(files, []*seguepb.Segment{segment})) == 0
 	})
+	var inputBytes uint64
+	for _, file := range files {
+		inputBytes += file.GetFile().GetSizeBytes()
+	}
 	p.addTask(&Task{
-		Trigger: trigger, MergeTombstones: &seguepb.MergeTombstonesTask{KeepAll: keepAll},
+		Trigger: trigger, InputBytes: inputBytes, MergeTombstones: &seguepb.MergeTombstonesTask{KeepAll: keepAll},
 		Inputs: &seguepb.ShardContents{Segments: segments, TombstoneFiles: files},
 	})
 }

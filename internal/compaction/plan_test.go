@@ -56,17 +56,76 @@ func (i *Input) addRuns(rowCounts ...uint64) {
 	}
 }
 
+// deleteRows sets the flushed dead rows of the first segments.
+func (i *Input) deleteRows(rowCounts ...uint64) {
+	i.DeadRowCounts = map[string]uint64{}
+	file := newTombstoneFile(50, 0)
+	for index, rowCount := range rowCounts {
+		i.DeadRowCounts[i.listSegments()[index].GetId()] = rowCount
+		file.TombstoneCount += rowCount
+	}
+	i.Manifest.Contents.TombstoneFiles = []*seguepb.TombstoneFile{file}
+}
+
+func TestOnlyReplacedRowsAndRunsOverloadAShard(t *testing.T) {
+	for name, test := range map[string]struct {
+		change       func(*Input)
+		pressure     float64
+		isOverloaded bool
+	}{
+		"no debt":     {func(*Input) {}, 1, false},
+		"mass delete": {func(i *Input) { i.deleteRows(60_000, 60_000, 59_000) }, 1, false},
+		"40 runs":     {func(i *Input) { i.addRuns(slices.Repeat([]uint64{1000}, 39)...) }, 2, false},
+		"100 runs":    {func(i *Input) { i.addRuns(slices.Repeat([]uint64{1000}, 99)...) }, 4, true},
+		"replaced rows": {func(i *Input) {
+			i.addRuns(180_000, 180_000)
+			i.deleteRows(60_000, 60_000, 60_000, 180_000)
+		}, 2 / maxDeadRatio, true},
+	} {
+		input := newInput()
+		test.change(&input)
+		debt := MeasureDebt(input)
+		require.InDelta(t, test.pressure, debt.Pressure, 0.001, name)
+		require.Equal(t, test.isOverloaded, debt.IsOverloaded, name)
+	}
+}
+
+func TestEarlyMergeSelectsTheDeadestShardThatIsNotMerging(t *testing.T) {
+	debts := []Debt{{LiveBytes: 100, DeadBytes: 30}, {LiveBytes: 100, DeadBytes: 40}, {LiveBytes: 100, DeadBytes: 35}}
+	require.Equal(t, -1, SelectEarlyMerge(debts))
+	debts[1].DeadBytes = 58
+	require.Equal(t, 1, SelectEarlyMerge(debts))
+	debts[1].IsMerging = true
+	require.Equal(t, -1, SelectEarlyMerge(debts))
+}
+
 func TestPlanSelectsTasks(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(*Input)
 		expected []string
 	}{
-		"five runs are left alone": {func(i *Input) { i.addRuns(30_000, 30_000, 30_000, 30_000) }, nil},
-		"a sixth run merges the smallest tier": {
-			func(i *Input) { i.addRuns(10_000, 10_000, 10_000, 70_000, 90_000) }, []string{"run count [s0 s1 s2] into a new run"},
+		"twenty runs are left alone": {func(i *Input) { i.addRuns(slices.Repeat([]uint64{30_000}, 19)...) }, nil},
+		"one more run merges the smallest tier": {
+			func(i *Input) {
+				i.addRuns(append([]uint64{10_000, 10_000, 10_000}, slices.Repeat([]uint64{70_000}, 17)...)...)
+			}, []string{"run count [s0 s1 s2] into a new run"},
 		},
-		"a bulk load tolerates more runs": {func(i *Input) { i.addRuns(10_000, 10_000, 10_000, 70_000, 90_000); i.Loading = true }, nil},
-		"tiny runs merge at once":         {func(i *Input) { i.addRuns(10, 20) }, []string{"run count [s0 s1] into a new run"}},
+		"dead rows below the limit": {func(i *Input) { i.addRuns(60_000); i.deleteRows(25_000, 25_000, 25_000) }, nil},
+		"dead rows merge all runs": {
+			func(i *Input) { i.addRuns(20_000); i.deleteRows(25_000, 25_000, 25_000) }, []string{"dead rows [s0 a b c] into a new run"},
+		},
+		"an early merge needs half of the limit": {
+			func(i *Input) { i.addRuns(60_000); i.deleteRows(25_000, 25_000, 25_000); i.MergeEarly = true }, []string{"dead rows [s0 a b c] into a new run"},
+		},
+		"conversion drops dead rows itself, the deadest first": {func(i *Input) {
+			i.addRuns(10_000)
+			i.deleteRows(24_000, 28_000, 26_000)
+			i.Generation = 2
+		}, []string{"conversion [b] into r", "conversion [c] into r", "conversion [a] into r", "conversion [s0] into r0"}},
+		"conversion merges small runs": {func(i *Input) { i.addRuns(20_000, 30_000); i.Generation = 2 }, []string{
+			"conversion [s0 s1] into a new run", "conversion [a] into r", "conversion [b] into r", "conversion [c] into r",
+		}},
+		"tiny runs merge at once": {func(i *Input) { i.addRuns(10, 20) }, []string{"run count [s0 s1] into a new run"}},
 		"conversion takes one segment and keeps its run": {
 			func(i *Input) { i.Generation = 2 }, []string{"conversion [a] into r", "conversion [b] into r", "conversion [c] into r"},
 		},
@@ -119,9 +178,9 @@ func TestPlanSelectsTasks(t *testing.T) {
 }
 
 // simulateFlushes appends runs of half a segment, and applies every planned task at once.
-func simulateFlushes(t *testing.T, flushCount int, loading bool) (writeAmplification, meanRunCount float64) {
+func simulateFlushes(t *testing.T, flushCount int) (writeAmplification, meanRunCount float64) {
 	input := newInput()
-	input.Manifest.Contents.Segments, input.Loading = nil, loading
+	input.Manifest.Contents.Segments = nil
 	var writtenRows, runCount uint64
 	for flush := range flushCount {
 		sequence := input.Manifest.Contents.FlushSequence
@@ -149,15 +208,11 @@ func simulateFlushes(t *testing.T, flushCount int, loading bool) (writeAmplifica
 }
 
 func TestRunCountAndWriteAmplificationStayBounded(t *testing.T) {
-	for _, test := range []struct {
-		flushCount            int
-		loading               bool
-		maxWriteAmplification float64
-	}{{30, false, 3.5}, {30, true, 2.2}, {170, false, 6}, {170, true, 3.5}, {1000, false, 9}, {1000, true, 5.5}} {
-		writeAmplification, meanRunCount := simulateFlushes(t, test.flushCount, test.loading)
-		t.Logf("%d flushes, loading %t: write amplification %.2f, mean run count %.1f", test.flushCount, test.loading, writeAmplification, meanRunCount)
-		require.Less(t, writeAmplification, test.maxWriteAmplification)
-		require.True(t, meanRunCount <= maxRunCount || test.loading && meanRunCount <= maxLoadingRunCount)
+	for flushCount, maxWriteAmplification := range map[int]float64{30: 2.2, 170: 3.5, 1000: 5.5} {
+		writeAmplification, meanRunCount := simulateFlushes(t, flushCount)
+		t.Logf("%d flushes: write amplification %.2f, mean run count %.1f", flushCount, writeAmplification, meanRunCount)
+		require.Less(t, writeAmplification, maxWriteAmplification)
+		require.LessOrEqual(t, meanRunCount, float64(maxRunCount))
 	}
 }
 

@@ -111,6 +111,13 @@ type run struct {
 	liveBytes uint64
 }
 
+func concatSegments(runs []run) (segments []*seguepb.Segment) {
+	for _, run := range runs {
+		segments = append(segments, run.segments...)
+	}
+	return segments
+}
+
 // listRuns returns the shard's sorted runs in ascending order of size.
 func (s Shard) listRuns() []run {
 	var runs []run

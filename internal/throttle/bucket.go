@@ -11,7 +11,7 @@ import (
 
 const (
 	// conversionShare is the part of the rate that conversion gets while other work also waits.
-	conversionShare = 0.25
+	conversionShare = 0.5
 	// burstDuration bounds the unused budget that accumulates.
 	burstDuration = 50 * time.Millisecond
 )

@@ -22,7 +22,10 @@ type simulation struct {
 	searchSlowdown, errorFraction float64
 	// The signals that congestion affects.
 	affectsSearch, affectsPut, affectsErrors bool
-	demand                                   float64
+	demand, requiredRate                     float64
+	// burstSlowdown multiplies the search latency in one second of ten, if it is not 0.
+	burstSlowdown float64
+	stepCount     int
 	// delayed is the observation that reports have not delivered yet.
 	delayed Observation
 }
@@ -42,9 +45,12 @@ func (s *simulation) run(duration time.Duration) (throughput, worstP99 float64) 
 		offered := min(s.controller.GetRate()/mebibyte, s.demand)
 		used := min(offered, s.capacity)
 		overload := max(min(offered/s.capacity, 1.2)-0.8, 0) / 0.2
-		next := Observation{RequestCount: 200}
+		next, slowdown := Observation{RequestCount: 200, RequiredRate: s.requiredRate * mebibyte}, s.searchSlowdown
+		if s.stepCount++; s.burstSlowdown > 0 && s.stepCount%20 < 2 {
+			slowdown *= s.burstSlowdown
+		}
 		for range int(s.searchRate * StepInterval.Seconds()) {
-			latency := 2000 * math.Exp(0.4*s.random.NormFloat64()) * s.searchSlowdown
+			latency := 2000 * math.Exp(0.4*s.random.NormFloat64()) * slowdown
 			if s.affectsSearch {
 				latency *= 1 + overload*overload
 			}
@@ -149,8 +155,43 @@ func TestLatencyWithAnotherCauseBecomesTheBaseline(t *testing.T) {
 	s.searchSlowdown = 3
 	throughput, _ := s.run(20 * time.Second)
 	t.Logf("%.0f MiB/s in the first 20 s", throughput)
+	require.Greater(t, throughput, 100.0)
 	throughput, _ = s.run(20 * time.Second)
 	require.Greater(t, throughput, 200.0)
+}
+
+func TestBurstsOfSlowSearchesDoNotLowerTheRate(t *testing.T) {
+	for seed := range uint64(3) {
+		s := newSimulation(seed)
+		s.burstSlowdown = 4
+		s.run(25 * time.Second)
+		s.startWork()
+		throughput, _ := s.run(150 * time.Second)
+		t.Logf("seed %d: %.0f MiB/s", seed, throughput)
+		require.Greater(t, throughput, 200.0)
+	}
+}
+
+func TestOnlyStoreCongestionLowersTheRateBelowTheRequiredRate(t *testing.T) {
+	for name, test := range map[string]struct {
+		change                       func(*simulation)
+		minThroughput, maxThroughput float64
+	}{
+		"search latency": {func(s *simulation) { s.affectsPut = false }, 100, 110},
+		"PUT latency":    {func(s *simulation) { s.affectsSearch = false }, 70, 99},
+		"errors":         {func(s *simulation) { s.affectsSearch, s.affectsPut, s.affectsErrors = false, false, true }, 70, 99},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(1)
+			s.capacity, s.requiredRate = 110, 100
+			test.change(s)
+			s.startWork()
+			s.run(20 * time.Second)
+			throughput, _ := s.run(100 * time.Second)
+			require.GreaterOrEqual(t, throughput, test.minThroughput)
+			require.LessOrEqual(t, throughput, test.maxThroughput)
+		})
+	}
 }
 
 func TestBucketKeepsItsRateAndGivesConversionAMinimumShare(t *testing.T) {
@@ -169,8 +210,8 @@ func TestBucketKeepsItsRateAndGivesConversionAMinimumShare(t *testing.T) {
 		}
 		now = now.Add(delay)
 	}
-	require.InDelta(t, 750, grantCounts[false], 3)
-	require.InDelta(t, 250, grantCounts[true], 3)
+	require.InDelta(t, 500, grantCounts[false], 3)
+	require.InDelta(t, 500, grantCounts[true], 3)
 }
 
 func TestBucketDoesNotGrantARemovedRequest(t *testing.T) {

@@ -349,7 +349,7 @@ func TestReplicaLagCausesBackpressureWhileTheAssignmentIsFresh(t *testing.T) {
 		require.False(c, c.client.IsLagging(testLog, sequence+1))
 
 		assignments := owner.makeAssignments()
-		assignments[0].ReplicasLagging = true
+		assignments[0].RefuseWrites = true
 		owner.SetAssignments(assignments)
 		owner.fresh.Store(true)
 		require.ErrorIs(c, c.client.CheckAppend(c.ctx, testLog), ErrBackpressure)

@@ -116,9 +116,9 @@ func (t *term) getStatus() *seguepb.AppendStatus {
 	if !t.isAdmittingLocked() {
 		return nil
 	}
-	// Without a coordinator, the end of the lag would never be announced.
-	lagging := t.owned.assignment.Load().GetReplicasLagging() && t.config.IsAssignmentFresh()
-	return &seguepb.AppendStatus{EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100) || lagging}
+	// Without a coordinator, the end of the refusal would never be announced.
+	refuse := t.owned.assignment.Load().GetRefuseWrites() && t.config.IsAssignmentFresh()
+	return &seguepb.AppendStatus{EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100) || refuse}
 }
 
 // closeAdmission stops stating the end, and refuses the requests that no PUT has included.

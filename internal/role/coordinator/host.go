@@ -81,3 +81,10 @@ func (s *scheduler) GetLogOwner(log uint32) string {
 	}
 	return s.logs[log].ownerID
 }
+
+// SetOverloadedLogs implements maintenance.Host.
+func (s *scheduler) SetOverloadedLogs(logs map[uint32]bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.overloadedLogs = logs
+}

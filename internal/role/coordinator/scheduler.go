@@ -88,6 +88,8 @@ type scheduler struct {
 	replicas placement.Replicas
 	// logs has a constant length, which may be read without the mutex.
 	logs []logState
+	// overloadedLogs have a shard whose compaction is far behind.
+	overloadedLogs map[uint32]bool
 	persistence
 
 	queryDisruptionTime, logDisruptionTime      time.Time
@@ -338,13 +340,14 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 			state.assignment = &seguepb.LogAssignment{Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address}
 			state.ownerAssignment = nil
 		}
-		if lagging := laggingLogs[uint32(log)]; state.ownerAssignment == nil || state.ownerAssignment.GetReplicasLagging() != lagging {
-			if lagging && !state.ownerAssignment.GetReplicasLagging() {
-				s.logger.Warn("every replica of a shard lags; refusing writes", "log", log)
+		lagging, overloaded := laggingLogs[uint32(log)], s.overloadedLogs[uint32(log)]
+		if refuse := lagging || overloaded; state.ownerAssignment == nil || state.ownerAssignment.GetRefuseWrites() != refuse {
+			if refuse && !state.ownerAssignment.GetRefuseWrites() {
+				s.logger.Warn("refusing writes", "log", log, "replicas_lagging", lagging, "compaction_overloaded", overloaded)
 			}
 			state.ownerAssignment = &seguepb.LogAssignment{
 				Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address, Shards: state.shards,
-				ReplicasLagging: lagging, PreviousOwnerDown: state.previousOwnerDown,
+				RefuseWrites: refuse, PreviousOwnerDown: state.previousOwnerDown,
 			}
 		}
 	}

@@ -345,7 +345,7 @@ func TestWritesAreRefusedOnlyWhileEveryReplicaOfAShardLags(t *testing.T) {
 			})
 			time.Sleep(300 * time.Millisecond)
 			for _, log := range slices.Concat(c.getDirective("log-0").GetLogs(), c.getDirective("log-1").GetLogs()) {
-				if log.GetReplicasLagging() {
+				if log.GetRefuseWrites() {
 					count++
 				}
 			}

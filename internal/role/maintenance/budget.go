@@ -34,6 +34,9 @@ type budget struct {
 	// limit is the operator's cap, or 0.
 	limit                 uint64
 	searchP99Milliseconds float32
+	requiredRate          float64
+	// limitedTime is when a request last had to wait.
+	limitedTime time.Time
 }
 
 func newBudget(isDisabled bool) *budget {
@@ -44,6 +47,22 @@ func (b *budget) setLimit(bytesPerSecond uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.limit = bytesPerSecond
+}
+
+func (b *budget) setRequiredRate(bytesPerSecond float64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.requiredRate = bytesPerSecond
+}
+
+// getUsage returns the rate, which may be infinite, and the last time at which a request waited.
+func (b *budget) getUsage(now time.Time) (bytesPerSecond float64, limitedTime time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.bucket.CountWaiting() > 0 {
+		return b.getRateLocked(), now
+	}
+	return b.getRateLocked(), b.limitedTime
 }
 
 func (b *budget) getRateLocked() float64 {
@@ -99,6 +118,7 @@ func (b *budget) run(ctx context.Context) {
 }
 
 func (b *budget) stepLocked() {
+	b.observation.RequiredRate = b.requiredRate
 	b.controller.Step(b.observation)
 	b.searchP99Milliseconds = 0
 	if latencies := b.observation.SearchLatencies; len(latencies) > 0 {
@@ -116,7 +136,9 @@ func (b *budget) grantLocked(now time.Time) time.Duration {
 		b.observation.GrantedBytes += request.ByteCount
 		close(request.Granted)
 	}
-	b.observation.Limited = b.observation.Limited || delay > 0
+	if delay > 0 {
+		b.observation.Limited, b.limitedTime = true, now
+	}
 	return delay
 }
 

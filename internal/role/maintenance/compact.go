@@ -18,6 +18,14 @@ const (
 	conversionSlotDivisor = 4
 	// maxCandidatesPerShard bounds the tasks of a shard that one step considers.
 	maxCandidatesPerShard = 8
+	// Tasks that share the budget all finish late. So a task starts only while the inputs of its running
+	// peers total less than the budget transfers in admissionDuration. Its peers have its priority in the
+	// budget and at most peerSizeRatio times its size, so that a small task does not wait for a large merge.
+	admissionDuration = 1500 * time.Millisecond
+	peerSizeRatio     = 4
+	// A task also starts if no transfer has waited for the budget, and no task has started, for a quarter
+	// of the time that its input takes to transfer, within these bounds.
+	minUnusedDuration, maxUnusedDuration = 200 * time.Millisecond, 3 * time.Second
 )
 
 type candidate struct {
@@ -27,20 +35,39 @@ type candidate struct {
 	rank int
 }
 
-func (m *Manager) scheduleCompactionsLocked() {
+// runningSizes has the input sizes of the running tasks, by whether they are conversions.
+type runningSizes map[bool][]uint64
+
+func (r runningSizes) add(task *compaction.Task) {
+	isConversion := task.Trigger == compaction.TriggerConversion
+	r[isConversion] = append(r[isConversion], task.InputBytes)
+}
+
+func (r runningSizes) admitsTask(task *compaction.Task, bytesPerSecond float64, unusedDuration time.Duration) bool {
+	var peerBytes uint64
+	for _, sizeBytes := range r[task.Trigger == compaction.TriggerConversion] {
+		if sizeBytes <= peerSizeRatio*task.InputBytes {
+			peerBytes += sizeBytes
+		}
+	}
+	return float64(peerBytes) < bytesPerSecond*admissionDuration.Seconds() ||
+		unusedDuration.Seconds() >= min(max(float64(task.InputBytes)/bytesPerSecond/4, minUnusedDuration.Seconds()), maxUnusedDuration.Seconds())
+}
+
+func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 	slotCount, freeCount := m.pool.countBackgroundSlots()
 	var candidates []candidate
-	conversionCount := 0
+	running := runningSizes{}
 	for _, collection := range m.collections {
 		for _, attempt := range collection.attempts {
-			if attempt.task.GetConversion() {
-				conversionCount++
-				if m.cluster.GetConversionPaused() {
-					attempt.cancel(errCancelled)
-				}
+			if attempt.task.GetConversion() && m.cluster.GetConversionPaused() {
+				attempt.cancel(errCancelled)
 			}
 		}
 		for _, shard := range collection.shards {
+			for _, task := range shard.running {
+				running.add(task)
+			}
 			if freeCount <= 0 || collection.training.running || shard.manual != shard.options.manual {
 				continue
 			}
@@ -53,20 +80,26 @@ func (m *Manager) scheduleCompactionsLocked() {
 		}
 	}
 	slices.SortFunc(candidates, func(left, right candidate) int {
-		return cmp.Or(cmp.Compare(left.task.Trigger, right.task.Trigger), cmp.Compare(left.rank, right.rank))
+		return cmp.Or(cmp.Compare(left.task.Trigger, right.task.Trigger), cmp.Compare(left.rank, right.rank),
+			cmp.Compare(right.shard.debt.GetDeadRatio(), left.shard.debt.GetDeadRatio()))
 	})
 	if first := slices.IndexFunc(candidates, func(c candidate) bool { return c.task.Trigger == compaction.TriggerConversion }); first > 0 {
-		end := min(first+max(max(slotCount/conversionSlotDivisor, 1)-conversionCount, 0), len(candidates))
+		end := min(first+max(max(slotCount/conversionSlotDivisor, 1)-len(running[true]), 0), len(candidates))
 		candidates = slices.Concat(candidates[first:end], candidates[:first], candidates[end:])
 	}
+	bytesPerSecond, limitedTime := m.budget.getUsage(now)
 	for _, candidate := range candidates {
 		if freeCount <= 0 {
 			return
 		}
+		if !running.admitsTask(candidate.task, bytesPerSecond, min(now.Sub(limitedTime), now.Sub(m.compactionStartTime))) {
+			continue
+		}
 		request := workerRequest{capability: getCapability(candidate.task), inputs: candidate.task.Inputs, lastResortID: candidate.shard.failedNodeID}
 		if worker := m.pool.selectWorker(request); worker != nil {
 			m.startCompactionLocked(candidate.shard, worker, candidate.task)
-			freeCount--
+			running.add(candidate.task)
+			freeCount, m.compactionStartTime = freeCount-1, now
 		}
 	}
 }
@@ -81,6 +114,8 @@ func getCapability(task *compaction.Task) string {
 func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeRegistration, planned *compaction.Task) {
 	isPlanned := func(task *compaction.Task) bool { return task == planned }
 	shard.planned, shard.running = slices.DeleteFunc(shard.planned, isPlanned), append(shard.running, planned)
+	// The debt of a shard, and so the selection of the next early merge, depends on its running merge.
+	shard.isStale = shard.isStale || planned.Trigger == compaction.TriggerDeadRows
 	task := &seguepb.Task{
 		Inputs: planned.Inputs, TargetSegmentBytes: planned.TargetSegmentBytes, Conversion: planned.Trigger == compaction.TriggerConversion,
 		Operation: &seguepb.Task_Rewrite{Rewrite: &seguepb.RewriteTask{}},
@@ -99,7 +134,7 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 		if err == nil {
 			shard.manual = shard.manual && planned.Trigger != compaction.TriggerManual
 			m.logger.Info("compaction committed", "collection", shard.collection.id, "shard", task.GetShard().GetId(), "trigger", planned.Trigger.String(),
-				"input_count", len(planned.ListInputIDs()), "node", worker.GetId(), "duration", time.Since(startTime))
+				"input_count", len(planned.ListInputIDs()), "input_bytes", planned.InputBytes, "node", worker.GetId(), "duration", time.Since(startTime))
 		} else if !isTransient(err) {
 			for _, inputID := range listSuspectInputs(planned, err) {
 				shard.failures[inputID] = cmp.Or(shard.failures[inputID], &backoff{})

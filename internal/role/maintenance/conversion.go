@@ -2,7 +2,6 @@ package maintenance
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -34,8 +33,7 @@ type conversionState struct {
 	endTime      time.Time
 
 	remainingBytes uint64
-	bytesPerSecond float64
-	sampleTime     time.Time
+	byteRate       rateMeter
 	// filesConverted is set while no old data file remains outside snapshots.
 	filesConverted bool
 }
@@ -70,9 +68,8 @@ func (m *Manager) measureConversionLocked(now time.Time) {
 		}
 	}
 	state.filesConverted = state.filesConverted && remainingBytes == 0
-	state.bytesPerSecond *= math.Exp(-now.Sub(state.sampleTime).Seconds() / rateTimeConstant.Seconds())
-	state.bytesPerSecond += max(float64(state.remainingBytes)-float64(remainingBytes), 0) / rateTimeConstant.Seconds()
-	state.remainingBytes, state.sampleTime = remainingBytes, now
+	state.byteRate.add(max(float64(state.remainingBytes)-float64(remainingBytes), 0), now, rateTimeConstant)
+	state.remainingBytes = remainingBytes
 }
 
 // findOldProxyLocked returns the ID of a proxy that may still write old records, or "".

@@ -19,7 +19,7 @@ const (
 	idleIntervalPerShard = 200 * time.Millisecond
 	// maxLogBacklog is the unflushed volume of one log, in multiples of FlushBytes, above which its
 	// larger shards are flushed early, while the owner still has their records in memory.
-	maxLogBacklog = 3
+	maxLogBacklog = 8
 	// flushRoundDuration is the time over which one deferrable flush of every shard is spread.
 	flushRoundDuration = 12 * time.Second
 )
@@ -32,6 +32,10 @@ type flushState struct {
 	// changeTime is when the flush sequence last changed. dirtyTime is when the shard was first seen
 	// with possible records after that, or zero.
 	changeTime, dirtyTime time.Time
+	// byteRate measures the flushed segments outside bulk loads.
+	byteRate rateMeter
+	// replicaCount is that of the last flush.
+	replicaCount int
 }
 
 type plannedFlush struct {
@@ -149,13 +153,20 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 		TargetSegmentBytes: m.config.SegmentBytes,
 		Operation:          &seguepb.Task_Flush{Flush: &seguepb.FlushTask{EndSequence: endSequence}},
 	}
+	var flushedBytes uint64
 	m.startAttemptLocked(shard.collection, shard, worker, task, func(ctx context.Context, result *seguepb.TaskResult) error {
+		for _, segment := range result.GetSegments() {
+			flushedBytes += compaction.GetSegmentBytes(segment)
+		}
 		return m.commitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
 			return compaction.CommitFlush(manifest, fromSequence, endSequence, result, task.GetAttemptId())
 		})
 	}, func(err error) {
 		shard.flush.running = false
 		shard.flush.backoff.recordOutcome(err)
+		if err == nil {
+			m.recordFlushLocked(shard, flushedBytes)
+		}
 	})
 }
 

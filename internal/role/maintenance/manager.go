@@ -70,6 +70,8 @@ type Manager struct {
 	conversion  conversionState
 	// nextFlushTime is the earliest start of the next deferrable flush.
 	nextFlushTime time.Time
+	// compactionStartTime is when the last compaction task started.
+	compactionStartTime time.Time
 	// The numbers of running jobs that use no worker.
 	advanceCount, collectionPassCount int
 	// graceTimes is nil until those of the previous leader have been read. Its values are never modified.
@@ -153,7 +155,8 @@ func (m *Manager) step(now time.Time) {
 		m.scheduleSplitLocked(collection, now)
 		m.scheduleCollectionPassLocked(collection, now)
 	}
-	m.scheduleCompactionsLocked()
+	m.scheduleCompactionsLocked(now)
+	m.applyDebtLocked(now)
 	close(m.stepped)
 	m.stepped = make(chan struct{})
 }

@@ -39,6 +39,8 @@ type collectionState struct {
 	// splitting is set while a split runs.
 	splitting    bool
 	splitBackoff backoff
+	// earlyMergeShard is the result of compaction.SelectEarlyMerge for the latest plans, or nil.
+	earlyMergeShard *shardState
 }
 
 type shardState struct {
@@ -52,6 +54,7 @@ type shardState struct {
 	// The results of the last plan, which isStale, a change of options or replanTime invalidates.
 	planned      []*compaction.Task
 	summary      compaction.Summary
+	debt         compaction.Debt
 	liveRowCount uint64
 	needsSplit   bool
 	isStale      bool
@@ -71,8 +74,8 @@ type shardState struct {
 
 // planOptions are the inputs of a shard's plan that come from outside the shard.
 type planOptions struct {
-	generation                        format.Generation
-	paused, loading, training, manual bool
+	generation                                    format.Generation
+	paused, loading, training, manual, mergeEarly bool
 }
 
 func (s *shardState) getFlushSequence() uint64 { return s.Manifest.GetContents().GetFlushSequence() }
@@ -189,21 +192,25 @@ func (m *Manager) syncCollectionLocked(collection *collectionState, now time.Tim
 
 // replanLocked recomputes the plans whose inputs have changed.
 func (m *Manager) replanLocked(collection *collectionState, now time.Time) {
+	hasChanged := false
 	for _, shard := range collection.shards {
 		options := planOptions{
 			generation: m.cluster.GetGate().GetGeneration(), paused: m.cluster.GetConversionPaused(),
 			loading: collection.training.loading, training: collection.training.running, manual: shard.manual,
+			mergeEarly: shard == collection.earlyMergeShard,
 		}
 		if !shard.isStale && options == shard.options && (shard.replanTime.IsZero() || now.Before(shard.replanTime)) {
 			continue
 		}
 		shard.isStale, shard.options, shard.planTime = false, options, now
 		shard.DeadRowCounts = shard.replica.GetDeadRowCounts()
-		shard.planned = compaction.Plan(compaction.Input{
+		input := compaction.Input{
 			Shard: shard.Shard, Generation: options.generation, SegmentBytes: m.config.SegmentBytes,
 			Running: shard.running, Failures: shard.refreshFailures(now),
 			Manual: options.manual, Loading: options.loading, Training: options.training, ConversionPaused: options.paused,
-		})
+			MergeEarly: options.mergeEarly,
+		}
+		shard.planned, shard.debt, hasChanged = compaction.Plan(input), compaction.MeasureDebt(input), true
 		if shard.manual && len(shard.planned) == 0 && len(shard.running) == 0 {
 			shard.manual = false
 		}
@@ -211,6 +218,9 @@ func (m *Manager) replanLocked(collection *collectionState, now time.Time) {
 		shard.liveRowCount, _ = shard.EstimateLiveSize()
 		shard.needsSplit = compaction.NeedsSplit(shard.Shard, m.config.SplitBytes, m.config.SplitRows)
 		collection.training.isStale = true
+	}
+	if hasChanged {
+		collection.selectEarlyMerge()
 	}
 }
 

@@ -105,7 +105,7 @@ func (m *Manager) GetStorageStatus() *seguepb.StorageStatus {
 	cluster := m.env.Gate.GetCluster()
 	storage.Converted = m.conversion.filesConverted && !gate.IsPending(cluster.GetGate()) &&
 		min(cluster.GetConvertedGeneration(), m.conversion.generation) >= cluster.GetGate().GetGeneration()
-	storage.ConversionRemainingBytes, storage.ConversionBytesPerSecond = m.conversion.remainingBytes, uint64(m.conversion.bytesPerSecond)
+	storage.ConversionRemainingBytes, storage.ConversionBytesPerSecond = m.conversion.remainingBytes, uint64(m.conversion.byteRate.perSecond)
 	for _, collection := range m.collections {
 		storage.RunningTaskCount += uint32(len(collection.attempts))
 		storage.UnreferencedBytes += collection.garbage.unreferencedBytes
@@ -151,6 +151,9 @@ func (m *Manager) listBlockersLocked() []string {
 			required[node.CapabilityFlush] = required[node.CapabilityFlush] || !shard.flush.dirtyTime.IsZero()
 			if len(shard.planned) > 0 {
 				required[getCapability(shard.planned[0])] = true
+			}
+			if shard.isOverloaded() {
+				blockers = append(blockers, fmt.Sprintf("writes are refused until the compaction of shard %d of collection %s catches up", shardID, collection.name))
 			}
 			if shard.flush.backoff.failureCount > 0 {
 				blockers = shard.flush.backoff.appendBlocker(blockers, "the flush of shard %d of collection %s", shardID, collection.name)
