@@ -12,7 +12,7 @@ import (
 // requireConsistentCandidates checks everything that a search derives from the scalar indexes.
 func requireConsistentCandidates(t *testing.T, program *Program, table *Table, expected []uint32, text string) {
 	var selection Selection
-	selection.Bind(program, table)
+	selection.Bind(program, table, table.Columns.Len())
 	if selection.EstimateCandidateCount() >= 0 {
 		candidates := selection.AppendCandidates(nil)
 		slices.Sort(candidates)

@@ -20,6 +20,21 @@ type Program struct {
 	root predicate
 	// firstReference is the first field that the filter reads, or nil.
 	firstReference *reference
+	columns        ColumnSet
+}
+
+// ColumnSet has a bit for each column index. The last bit stands for every index from it on.
+type ColumnSet uint64
+
+// GetColumnSet returns the set of one column.
+func GetColumnSet(columnIndex int) ColumnSet { return 1 << min(max(columnIndex, 0), 63) }
+
+// GetColumns returns the columns that the program reads. The program may be nil.
+func (p *Program) GetColumns() ColumnSet {
+	if p == nil {
+		return 0
+	}
+	return p.columns
 }
 
 // Compile prepares expression for evaluation. It returns nil if expression is always true.
@@ -32,13 +47,14 @@ func Compile(collection *seguepb.Schema, expression *seguepb.Expression) (*Progr
 	if c.err != nil {
 		return nil, c.err
 	}
-	return &Program{root: root, firstReference: c.firstReference}, nil
+	return &Program{root: root, firstReference: c.firstReference, columns: c.columns}, nil
 }
 
 type compiler struct {
 	schema         *seguepb.Schema
 	err            error
 	firstReference *reference
+	columns        ColumnSet
 }
 
 func (c *compiler) fail(format string, arguments ...any) {
@@ -81,7 +97,7 @@ func (c *compiler) compileTerm(expression *seguepb.Expression, depth int) term {
 		return c.decodeLiteral(expression)
 	case operatorField:
 		source := c.compileReference(expression.GetFieldId(), expression.GetPath())
-		c.firstReference = cmp.Or(c.firstReference, source)
+		c.firstReference, c.columns = cmp.Or(c.firstReference, source), c.columns|GetColumnSet(source.columnIndex)
 		return source
 	case operatorArrayLength:
 		return &arrayLength{c.compileOperand(expression, 0, 1, depth)}

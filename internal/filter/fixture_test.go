@@ -78,7 +78,7 @@ func compileText(t testing.TB, text string, templates map[string]any) *Program {
 
 func selectRows(program *Program, table *Table) []uint32 {
 	var selection Selection
-	selection.Bind(program, table)
+	selection.Bind(program, table, table.Columns.Len())
 	rows := selection.AppendRows([]uint32{})
 	slices.Sort(rows)
 	return rows

@@ -148,6 +148,9 @@ func (t *Table) CountIndexedRows(target IndexTarget) int {
 	return 0
 }
 
+// CountRows returns the number of rows in the column of target.
+func (t *Table) CountRows(target IndexTarget) int { return t.Columns[target.source.columnIndex].Len() }
+
 // VisitIndexMemory visits the memory that a search of the scalar indexes reads at random.
 func (t *Table) VisitIndexMemory(visit func([]byte)) {
 	if list := t.Indexes.list.Load(); list != nil {
@@ -187,8 +190,11 @@ func (x *scalarIndex) indexValues() {
 	}
 	x.indexFences()
 	x.sketch = make([]byte, len(x.rows))
-	for rank, row := range x.rows {
-		x.sketch[row] = byte(x.getSketchValue(rank))
+	for value, rank := 0, 0; rank < len(x.rows); value++ {
+		// getSketchValue is value for the ranks below end.
+		for end := ((value+1)*len(x.rows) + 255) / 256; rank < end; rank++ {
+			x.sketch[x.rows[rank]] = byte(value)
+		}
 	}
 }
 
@@ -256,7 +262,7 @@ func (x *scalarIndex) sortRows() []uint32 {
 func sortIntegerRows(values *column.Column) []uint32 {
 	const digitBits = 11
 	integers := column.Cast[int64](values.Data)
-	result := make([]uint32, 0, len(integers))
+	var result []uint32
 	rows := make([]uint32, 0, len(integers))
 	for row := range integers {
 		if values.IsNull(row) {
@@ -270,22 +276,34 @@ func sortIntegerRows(values *column.Column) []uint32 {
 	}
 	minimum := slices.Min(integers)
 	spread := uint64(slices.Max(integers) - minimum)
+	// The pass of a low digit stores the next digit beside the rows, which saves a random read per row.
+	const chunkBits = 2 * digitBits
 	scratch := make([]uint32, len(rows))
-	for shift := 0; spread>>shift != 0; shift += digitBits {
-		getDigit := func(row uint32) uint64 { return uint64(integers[row]-minimum) >> shift % (1 << digitBits) }
-		var starts [1<<digitBits + 1]uint32
+	highDigits := make([]uint16, len(rows))
+	for shift := 0; spread>>shift != 0; shift += chunkBits {
+		var lowStarts, highStarts [1<<digitBits + 1]uint32
 		for _, row := range rows {
-			starts[getDigit(row)+1]++
+			chunk := uint64(integers[row]-minimum) >> shift
+			lowStarts[chunk%(1<<digitBits)+1]++
+			highStarts[chunk>>digitBits%(1<<digitBits)+1]++
 		}
 		for digit := range 1 << digitBits {
-			starts[digit+1] += starts[digit]
+			lowStarts[digit+1] += lowStarts[digit]
+			highStarts[digit+1] += highStarts[digit]
 		}
 		for _, row := range rows {
-			digit := getDigit(row)
-			scratch[starts[digit]] = row
-			starts[digit]++
+			chunk := uint64(integers[row]-minimum) >> shift
+			start := &lowStarts[chunk%(1<<digitBits)]
+			scratch[*start], highDigits[*start] = row, uint16(chunk>>digitBits%(1<<digitBits))
+			*start++
 		}
-		rows, scratch = scratch, rows
+		for index, digit := range highDigits {
+			rows[highStarts[digit]] = scratch[index]
+			highStarts[digit]++
+		}
+	}
+	if len(result) == 0 {
+		return rows
 	}
 	return append(result, rows...)
 }

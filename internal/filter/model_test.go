@@ -301,7 +301,7 @@ func TestFiltersAgreeWithBruteForceModel(t *testing.T) {
 			for name, tables := range cases {
 				buildIndexes(program, tables[1])
 				var selection Selection
-				selection.Bind(program, tables[0])
+				selection.Bind(program, tables[0], tables[0].Columns.Len())
 				require.InDelta(t, len(expected), selection.EstimateCount(), 200, "seed %d, indexes %s: %s", seed, name, condition.text)
 				require.Equal(t, expected, selectRows(program, tables[0]), "seed %d, indexes %s: %s", seed, name, condition.text)
 				requireConsistentCandidates(t, program, tables[0], expected, condition.text)
@@ -324,7 +324,7 @@ func TestIndexedConditionHasExactCountAndReadsOnlyItsRange(t *testing.T) {
 		program := compileText(t, text, nil)
 		buildIndexes(program, table)
 		var selection Selection
-		selection.Bind(program, table)
+		selection.Bind(program, table, table.Columns.Len())
 		require.Equal(t, expected, selection.EstimateCount(), text)
 		require.Equal(t, expected, countRows(selection.spans), text)
 		require.LessOrEqual(t, selection.EstimateScannedRows(), expected, text)

@@ -36,10 +36,11 @@ type Selection struct {
 	nextConjunct  int
 }
 
-// Bind selects the rows of table that match program. A nil program matches every row.
-func (s *Selection) Bind(program *Program, table *Table) {
+// Bind selects the rows of table that match program. A nil program matches every row. The columns
+// that program reads have rowCount rows.
+func (s *Selection) Bind(program *Program, table *Table, rowCount int) {
 	s.Reset()
-	s.table, s.rowCount = table, table.Columns.Len()
+	s.table, s.rowCount = table, rowCount
 	if program != nil {
 		s.root, s.firstReference = program.root, program.firstReference
 	}

@@ -60,27 +60,25 @@ func (s *Searcher) queueRows(sourceIndex uint32) {
 
 func (s *Searcher) scoreQueuedRows() {
 	const prefetchRows = 2 * rerankPrefetchRows
+	var pending [prefetchRows]pendingRow
 	for index := -2 * prefetchRows; index < len(s.queue); index++ {
-		if next := index + 2*prefetchRows; next < len(s.queue) && s.queue[next].plan != nil {
-			simd.PrefetchValue(&s.sources[s.queue[next].source].Index.groups[s.queue[next].row/32])
-		}
-		if next := index + prefetchRows; next >= 0 && next < len(s.queue) {
-			if queued, source := s.queue[next], &s.sources[s.queue[next].source]; queued.plan == nil {
-				prefetchVector(source.Vectors.Row(int(queued.row)))
-			} else {
-				source.Index.refiner.Prefetch(queued.row)
-				queued.plan.prefetchListDistance(source.Index.findList(queued.row))
+		if next := index + 2*prefetchRows; next < len(s.queue) {
+			queued, source := &s.queue[next], &s.sources[s.queue[next].source]
+			if source.prefetchOrigin(queued.row); queued.plan != nil {
+				simd.PrefetchValue(&source.Index.groups[queued.row/32])
 			}
 		}
-		if index < 0 {
-			continue
+		if index >= 0 {
+			s.rerankRow(s.queue[index].plan, &pending[index%prefetchRows])
 		}
-		queued := s.queue[index]
-		if entry := (hitEntry{Hit{Source: queued.source, Row: queued.row}, noCodeBound}); queued.plan == nil {
-			s.scoreRow(entry)
-		} else {
-			x := s.sources[queued.source].Index
-			s.rerankRow(queued.plan, &pendingRow{entry, queued.row, x.findList(queued.row), x.refiner})
+		if next := index + prefetchRows; next >= 0 && next < len(s.queue) {
+			queued, row := &s.queue[next], &pending[next%prefetchRows]
+			row.hitEntry, row.refiner = hitEntry{Hit{Source: queued.source, Row: queued.row}, noCodeBound}, nil
+			if source := &s.sources[queued.source]; queued.plan != nil {
+				row.refiner, row.position = source.findRefiner(queued.row)
+				row.list = source.Index.findList(queued.row)
+			}
+			s.prefetchRow(queued.plan, row)
 		}
 	}
 	clear(s.queue)

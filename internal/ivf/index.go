@@ -97,11 +97,13 @@ type Refiner interface {
 	EstimateDistance(query []float32, position uint32) (term, deviation float32)
 }
 
-// Index is an open index file. It is immutable and safe for concurrent use.
+// Index is an open index file, or a merged copy of several. It is immutable and safe for concurrent use.
 type Index struct {
 	codebook *Codebook
 	layout   Layout
 	refiner  Refiner
+	// origins is empty unless the index is merged.
+	origins Origins
 	// groups and filledLists map a position to its list. filledLists has the lists that hold a row.
 	groups      []positionGroup
 	filledLists []uint32
@@ -134,7 +136,11 @@ func NewIndex(codebook *Codebook, layout Layout, refiner Refiner) (*Index, error
 		}
 		seen[row] = true
 	}
-	x := &Index{codebook: codebook, layout: layout, refiner: refiner, groups: make([]positionGroup, rowCount/32+1)}
+	return newIndex(codebook, layout, refiner), nil
+}
+
+func newIndex(codebook *Codebook, layout Layout, refiner Refiner) *Index {
+	x := &Index{codebook: codebook, layout: layout, refiner: refiner, groups: make([]positionGroup, layout.RowCount()/32+1)}
 	for index, end := range layout.Offsets[1:] {
 		if start := layout.Offsets[index]; start < end {
 			x.groups[start/32].starts |= 1 << (start % 32)
@@ -144,7 +150,7 @@ func NewIndex(codebook *Codebook, layout Layout, refiner Refiner) (*Index, error
 	for index, group := range x.groups[:len(x.groups)-1] {
 		x.groups[index+1].previousCount = group.previousCount + uint32(bits.OnesCount32(group.starts))
 	}
-	return x, nil
+	return x
 }
 
 // Codebook returns the codebook that the index was built with.
@@ -157,6 +163,7 @@ func (x *Index) HasRefiner() bool { return x.refiner != nil }
 func (x *Index) VisitMemory(visit func([]byte)) {
 	visit(unsafe.Slice((*byte)(unsafe.Pointer(&x.groups[0])), len(x.groups)*int(unsafe.Sizeof(x.groups[0]))))
 	visit(column.Cast[byte](x.filledLists))
+	visit(column.Cast[byte](x.origins.entries))
 }
 
 // RowCount returns the number of indexed rows.

@@ -76,8 +76,9 @@ type plan struct {
 
 // sourceState is what the handling of a candidate reads about its source.
 type sourceState struct {
-	sketch Sketch
-	filter IndexedFilter
+	// positionSketch is the filter's sketch if a position equals its row.
+	positionSketch Sketch
+	filter         IndexedFilter
 	// isObserved is set if the source's rejected rows count towards the observed depth.
 	isObserved bool
 }
@@ -121,11 +122,6 @@ func (s *Source) getCodebook() *Codebook {
 	}
 }
 
-// isRefinable reports whether a refiner can be addressed by row.
-func (s *Source) isRefinable() bool {
-	return s.Index != nil && s.Index.refiner != nil && len(s.Index.layout.Rows) == 0
-}
-
 // findPlan returns the plan of the codebook that source can use, or nil.
 func (s *Searcher) findPlan(source *Source) *plan {
 	codebook := source.getCodebook()
@@ -167,7 +163,9 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 	filter, isIndexed := source.Filter.(IndexedFilter)
 	if s.states[sourceIndex].filter = filter; isIndexed && filter.EstimateCandidateCount() >= 0 {
 		probed.sketch = filter.GetSketch()
-		s.states[sourceIndex].sketch = probed.sketch
+		if probed.layout != nil && len(probed.layout.Rows) == 0 {
+			s.states[sourceIndex].positionSketch = probed.sketch
+		}
 		if probed.layout == nil || len(probed.layout.Rows) == 0 {
 			probed.filter, probed.candidateCount = filter, float32(filter.EstimateCandidateCount())
 		}
@@ -187,7 +185,9 @@ func (s *Searcher) planSearch() (isProbing bool) {
 	for index := range s.sources {
 		if source := &s.sources[index]; source.Index != nil && source.RowCount > 0 {
 			simd.PrefetchValue(source.Index)
-			simd.PrefetchValue(&source.Vectors.Pages[0])
+			if source.prefetchMembers(); source.Members == nil {
+				simd.PrefetchValue(&source.Vectors.Pages[0])
+			}
 		}
 	}
 	var rowCount, matchCount float32

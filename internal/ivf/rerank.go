@@ -86,7 +86,7 @@ func prefetchVector(vector []float32) {
 
 func (s *Searcher) computeDistance(hit Hit) float32 {
 	s.statistics.ExactRows++
-	return s.scorer.computeDistance(s.sources[hit.Source].Vectors.Row(int(hit.Row)))
+	return s.scorer.computeDistance(s.sources[hit.Source].getVector(hit.Row))
 }
 
 // scoreRow offers a matching row with its exact distance.
@@ -151,7 +151,7 @@ func (s *Searcher) scoreFinalists() {
 		}
 		for ; prefetchedCount < min(index+rerankPrefetchRows, len(s.finalists)); prefetchedCount++ {
 			next := s.finalists[prefetchedCount]
-			prefetchVector(s.sources[next.Source].Vectors.Row(int(next.Row)))
+			prefetchVector(s.sources[next.Source].getVector(next.Row))
 		}
 		entry.Distance = s.computeDistance(entry.Hit)
 		s.addHit(entry)

@@ -3,8 +3,6 @@ package ivf
 import (
 	"math"
 	"sync"
-
-	"github.com/segue-db/segue/internal/simd"
 )
 
 // Searcher holds the scratch memory of a search; the zero value is ready. After a few searches it
@@ -25,9 +23,10 @@ type Searcher struct {
 	// ranker serves Codebook.Rank.
 	ranker ranker
 
-	// The candidates refer to slices, of which the first scannedSlices are scanned.
-	slices, collected []listSlice
-	scannedSlices     int
+	blockBatch
+	// keptCount is the number of candidates that the last rerank has left.
+	keptCount  int
+	nearRanges []positionRange
 	// listedRows holds the filter's candidates in the scanListed sources, and listedLists their lists.
 	listedRows, listedLists, sortedRows, sortedLists []uint32
 	candidates, reordered                            []candidate
@@ -36,7 +35,6 @@ type Searcher struct {
 	rows                           []uint32
 	queue                          []queuedRow
 	rowBitmap                      []uint64
-	bounds                         [simd.ScanRows]float32
 	results                        []Hit
 }
 

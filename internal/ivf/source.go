@@ -53,8 +53,10 @@ type Sketch struct {
 type Source struct {
 	Index  *Index
 	Buffer *Buffer
-	// Vectors holds rows [0, RowCount).
+	// Vectors holds rows [0, RowCount), unless Members is set.
 	Vectors column.Vectors
+	// Members has an entry for each input of a merged Index. An entry may be zero if Filter excludes its rows.
+	Members []Member
 	// RowCount is the number of visible rows. A Buffer holds at least that many.
 	RowCount int
 	// Filter is nil if every row matches.

@@ -47,27 +47,25 @@ func (k *Sketch) mayMatch(row uint32) bool {
 	return int(row) >= len(k.Values) || k.Values[row]-k.Low <= k.High-k.Low
 }
 
-func (k *Sketch) prefetchRows(first, count uint32) {
+func (k *Sketch) prefetchRows(first, end uint32) {
 	if int(first) < len(k.Values) {
-		simd.Prefetch(k.Values[first:min(int(first+count), len(k.Values))])
+		simd.Prefetch(k.Values[first:min(int(end), len(k.Values))])
 	}
 }
 
 // getShare returns the share of the rows that the sketch passes.
 func (k *Sketch) getShare() float32 { return (float32(k.High-k.Low) + 1) / 256 }
 
-// narrowSlice appends the blocks of slice that hold a row that sketch passes.
-func (s *Searcher) narrowSlice(slice *listSlice, sketch *Sketch, rowSize uint32) {
-	for first := uint32(0); first < slice.rowCount; first += simd.ScanRows {
-		mask := sketch.maskRows(slice.firstPosition+first) & (^uint64(0) >> (simd.ScanRows - min(slice.rowCount-first, simd.ScanRows)))
+// collectSketchedBlocks queues the blocks of slice that hold a row that sketch passes.
+func (s *Searcher) collectSketchedBlocks(p *plan, slice *listSlice, sketch *Sketch) {
+	for first := uint32(0); first < slice.rowCount; first += 64 {
+		mask := sketch.maskRows(slice.firstPosition+first) & (^uint64(0) >> (64 - min(slice.rowCount-first, 64)))
 		for mask != 0 {
 			shift := uint32(bits.TrailingZeros64(mask)) &^ (simd.BlockRows - 1)
-			start, blockMask := first+shift, uint16(mask>>shift)
-			mask &^= uint64(blockMask) << shift
-			block := *slice
-			block.rowCount, block.excluded = min(slice.rowCount-start, simd.BlockRows), ^blockMask
-			block.codes, block.firstPosition = slice.codes[start*rowSize:][:block.rowCount*rowSize], slice.firstPosition+start
-			s.slices = append(s.slices, block)
+			rows := uint16(mask >> shift)
+			mask &^= uint64(rows) << shift
+			s.statistics.ScannedCodes += int(min(slice.rowCount-first-shift, simd.BlockRows))
+			s.addBlock(p, slice, first+shift, uint32(rows))
 		}
 	}
 }
@@ -117,7 +115,7 @@ func (s *Searcher) isCorrelated(p *plan) bool {
 	level := p.findLevel(p.limitCount(max(correlationTestRows*listCount/(listedCount+sketchedCount), 4)))
 	var expected float32
 	var observed int
-	s.collected = s.collected[:0]
+	s.nearRanges = s.nearRanges[:0]
 	for index := range p.sources {
 		probed := &p.sources[index]
 		if probed.method == scanSlices || probed.layout == nil {
@@ -134,17 +132,19 @@ func (s *Searcher) isCorrelated(p *plan) bool {
 		}
 		expected += share * float32(s.collectNearRows(p, probed))
 	}
-	for index := range s.collected {
-		slice := &s.collected[index]
-		for first := uint32(0); first < slice.rowCount; first += 64 {
-			observed += bits.OnesCount64(s.states[slice.source].sketch.maskRows(slice.firstPosition+first) << (64 - min(slice.rowCount-first, 64)))
+	for _, near := range s.nearRanges {
+		for first := near.start; first < near.end; first += 64 {
+			observed += bits.OnesCount64(s.states[near.source].positionSketch.maskRows(first) << (64 - min(near.end-first, 64)))
 		}
 	}
 	return float32(observed) < minNearShare*expected
 }
 
+// positionRange is the positions [start, end) of one source.
+type positionRange struct{ source, start, end uint32 }
+
 // collectNearRows counts the rows of a source in the lists of p.masks. For scanSketch, it also
-// appends their positions to collected.
+// appends their positions to nearRanges.
 func (s *Searcher) collectNearRows(p *plan, probed *probedSource) (rowCount uint32) {
 	offsets := probed.layout.Offsets
 	for word := probed.firstList / 64; word < (probed.firstList+probed.listCount+63)/64; word++ {
@@ -153,10 +153,10 @@ func (s *Searcher) collectNearRows(p *plan, probed *probedSource) (rowCount uint
 			if list >= probed.listCount {
 				continue
 			}
-			start, count := offsets[list], offsets[list+1]-offsets[list]
-			if rowCount += count; probed.method == scanSketch {
-				probed.sketch.prefetchRows(start, count)
-				s.collected = append(s.collected, listSlice{source: probed.source, firstPosition: start, rowCount: count})
+			start, end := offsets[list], offsets[list+1]
+			if rowCount += end - start; probed.method == scanSketch {
+				probed.sketch.prefetchRows(start, end)
+				s.nearRanges = append(s.nearRanges, positionRange{probed.source, start, end})
 			}
 		}
 	}
@@ -186,11 +186,8 @@ func (s *Searcher) scanListedRows(p *plan, level int) {
 		} else {
 			s.collectBlocks(p, probed, rows, lists, selected[:count])
 		}
-		if len(s.slices)-s.scannedSlices >= blocksPerBatch {
-			s.scanSlices(p)
-		}
 	}
-	s.scanSlices(p)
+	s.scanBlocks(p)
 	s.scoreQueuedRows()
 }
 
@@ -209,9 +206,9 @@ func (s *Searcher) scanBufferedRows(sourceIndex uint32, rows, selected []uint32)
 	s.queueRows(sourceIndex)
 }
 
-// collectBlocks appends a slice for the block of each selected row. It overwrites selected.
+// collectBlocks queues the block of each selected row. It overwrites selected.
 func (s *Searcher) collectBlocks(p *plan, probed *probedSource, rows, lists, selected []uint32) {
-	layout, rowSize := probed.layout, GetCodeRowSize(p.codebook.codeDimension)
+	layout := probed.layout
 	if len(selected) > layout.RowCount()/64 {
 		// So many rows share blocks that sorting them pays.
 		for index, offset := range selected {
@@ -228,19 +225,19 @@ func (s *Searcher) collectBlocks(p *plan, probed *probedSource, rows, lists, sel
 	for _, offset := range selected {
 		simd.PrefetchValue(&p.codebook.rankOffsets[lists[offset]])
 	}
-	previousStart := ^uint32(0)
+	var slice listSlice
 	for _, offset := range selected {
 		row, list := rows[offset], lists[offset]
-		listStart, listEnd := layout.Offsets[list-probed.firstList], layout.Offsets[list-probed.firstList+1]
-		start := row - (row-listStart)%simd.BlockRows
-		if start != previousStart {
-			rowCount, distance := min(listEnd-start, simd.BlockRows), p.estimateListDistance(list)
-			s.slices = append(s.slices, listSlice{
-				codes: layout.Codes[int(start)*rowSize:][:int(rowCount)*rowSize], rowCount: rowCount, lastStride: uint16(rowCount), excluded: ^uint16(0),
-				source: probed.source, firstPosition: start, list: list, listDistance: distance, listError: p.getListError(distance),
-			})
-			previousStart = start
+		if s.blockCount > 0 {
+			if last := &s.blocks[s.blockCount-1]; last.Source == probed.source && last.List == list && row-last.Position < simd.BlockRows {
+				last.Rows |= 1 << (row - last.Position)
+				continue
+			}
 		}
-		s.slices[len(s.slices)-1].excluded &^= 1 << (row - start)
+		p.startSlice(&slice, list, p.estimateListDistance(list))
+		probed.locateSlice(&slice)
+		first := (row - slice.firstPosition) &^ (simd.BlockRows - 1)
+		s.statistics.ScannedCodes += int(min(slice.rowCount-first, simd.BlockRows))
+		s.addBlock(p, &slice, first, 1<<(row-slice.firstPosition-first))
 	}
 }

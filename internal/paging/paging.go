@@ -2,5 +2,22 @@
 // returns an error. journal/search-memory.md has the measurements.
 package paging
 
+import "github.com/segue-db/segue/internal/column"
+
 // HugePageBytes is the size of a huge page.
 const HugePageBytes = 2 << 20
+
+// Allocate returns count zeros on the heap, in huge pages if they fill at least one. That also
+// saves the faults of the small pages.
+func Allocate[Element column.Number](count int) []Element {
+	values := make([]Element, count)
+	if data := column.Cast[byte](values); len(data) >= HugePageBytes {
+		// The kernel skips a range that has no page yet.
+		for offset := 0; offset < len(data); offset += HugePageBytes {
+			data[offset] = 0
+		}
+		data[len(data)-1] = 0
+		RequestHugePages(data)
+	}
+	return values
+}

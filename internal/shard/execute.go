@@ -92,7 +92,19 @@ func (e *executor) reset() {
 }
 
 func (e *executor) compareKeys(left, right ivf.Hit) int {
-	return column.CompareKeys(e.sources[left.Source].getKeys(), int(left.Row), e.sources[right.Source].getKeys(), int(right.Row))
+	leftPart, leftRow := e.locateHit(left)
+	rightPart, rightRow := e.locateHit(right)
+	return column.CompareKeys(leftPart.getKeys(), leftRow, rightPart.getKeys(), rightRow)
+}
+
+func (e *executor) locateHit(hit ivf.Hit) (*part, int) {
+	part, row := e.sources[hit.Source].locateRow(hit.Row)
+	return part, int(row)
+}
+
+func (e *executor) getValue(hit ivf.Hit, columnIndex int) []byte {
+	part, row := e.locateHit(hit)
+	return part.getValue(columnIndex, row)
 }
 
 func (e *executor) execute(ctx context.Context) (err error) {
@@ -162,24 +174,49 @@ func (e *executor) listOutputs() error {
 	return nil
 }
 
+// findMergedIndex returns the merged index of view that can serve the request, or nil.
+func (e *executor) findMergedIndex(view *View, hasKeys bool) *boundIndex {
+	search, columns := e.request.GetSearch(), e.program.GetColumns()
+	if search == nil || search.GetExact() || hasKeys {
+		return nil
+	}
+	view.replica.merger.recordUse(columns)
+	merged := view.findMergedIndex(filter.GetColumnIndex(e.schema, search.GetFieldId()))
+	if merged == nil || columns&^merged.copiedColumns != 0 {
+		return nil
+	}
+	return merged
+}
+
+func (e *executor) addSource(rowCount, liveRowCount int, hasKeys bool) *source {
+	// Reslicing keeps the scratch memory of an earlier request.
+	e.sources = slices.Grow(e.sources, 1)[:len(e.sources)+1]
+	bound := &e.sources[len(e.sources)-1]
+	bound.rowCount, bound.liveRowCount, bound.hasKeys, bound.hasRows, bound.estimate = rowCount, liveRowCount, hasKeys, hasKeys, -1
+	return bound
+}
+
 func (e *executor) bindSources(hasKeys bool) {
 	for _, view := range e.views {
+		merged, mergedRowCount := e.findMergedIndex(view, hasKeys), 0
 		for index := range view.parts {
-			if view.parts[index].countLiveRows() == 0 {
-				continue
+			part := &view.parts[index]
+			if liveRowCount := part.countLiveRows(); merged != nil && merged.isMember[index] {
+				mergedRowCount += liveRowCount
+			} else if liveRowCount > 0 {
+				bound := e.addSource(part.rowCount, liveRowCount, hasKeys)
+				bound.part = part
+				bound.selection.Bind(e.program, &part.table, part.rowCount)
 			}
-			// Reslicing keeps the scratch memory of an earlier request.
-			e.sources = slices.Grow(e.sources, 1)[:len(e.sources)+1]
-			bound := &e.sources[len(e.sources)-1]
-			bound.part, bound.hasKeys, bound.hasRows, bound.estimate = &view.parts[index], hasKeys, hasKeys, -1
-			simd.PrefetchValue(bound.rowSet)
-			simd.PrefetchValue(bound.deletes.newestCount)
+			simd.PrefetchValue(&part.table)
+			simd.PrefetchValue(part.deletes.newestCount)
+		}
+		if mergedRowCount > 0 {
+			bound := e.addSource(merged.source.RowCount, mergedRowCount, hasKeys)
+			bound.merged, bound.origins, bound.parts = merged, merged.index.Origins(), view.parts
+			bound.selection.Bind(e.program, &merged.table, bound.rowCount)
 		}
 		e.sourceEnds = append(e.sourceEnds, len(e.sources))
-	}
-	for index := range e.sources {
-		bound := &e.sources[index]
-		bound.selection.Bind(e.program, &bound.table)
 	}
 }
 
@@ -213,7 +250,7 @@ func (e *executor) findKeys(keys *column.Column) {
 			first = e.sourceEnds[view-1]
 		}
 		for index := first; index < e.sourceEnds[view]; index++ {
-			if row := e.sources[index].findLiveRow(key, hash); row >= 0 {
+			if row := e.sources[index].part.findLiveRow(key, hash); row >= 0 {
 				if e.sources[index].selection.Matches(uint32(row)) {
 					e.hits = append(e.hits, ivf.Hit{Source: uint32(index), Row: uint32(row)})
 				}
@@ -231,7 +268,7 @@ func (e *executor) executeCount(ctx context.Context, hasKeys bool) error {
 	var scratch []uint32
 	for index := range e.sources {
 		if e.program == nil {
-			e.response.Count += uint64(e.sources[index].countLiveRows())
+			e.response.Count += uint64(e.sources[index].liveRowCount)
 			continue
 		}
 		if err := ctx.Err(); err != nil {
@@ -256,12 +293,12 @@ func (e *executor) copyOutputs() error {
 		values := column.Column{FieldID: layout.FieldID, Width: layout.Width}
 		size := len(e.hits) * values.Width
 		for _, hit := range e.hits[:min(len(e.hits), maxPrefetchedHits)] {
-			value := e.sources[hit.Source].getValue(index, int(hit.Row))
+			value := e.getValue(hit, index)
 			simd.Prefetch(value[:min(len(value), 1)])
 		}
 		if values.Width == 0 {
 			for _, hit := range e.hits {
-				size += len(e.sources[hit.Source].getValue(index, int(hit.Row)))
+				size += len(e.getValue(hit, index))
 			}
 			values.Offsets = make([]uint32, 0, len(e.hits)+1)
 		}
@@ -274,7 +311,8 @@ func (e *executor) copyOutputs() error {
 		data := e.response.Columns[output]
 		values.Data = slices.Grow(data.Data[:0], size)
 		for _, hit := range e.hits {
-			e.sources[hit.Source].copyValue(&values, index, int(hit.Row))
+			part, row := e.locateHit(hit)
+			part.copyValue(&values, index, row)
 		}
 		data.FieldId, data.Width, data.Data, data.Offsets, data.Nulls = values.FieldID, uint32(values.Width), values.Data, values.Offsets, values.Nulls
 	}

@@ -100,8 +100,8 @@ func (x *indexer) expireTargets() {
 	}
 	x.targets.Store(&targets)
 	if view := x.replica.view.Load(); view != nil {
-		for _, part := range view.parts {
-			part.table.Indexes.Retain(retained)
+		for table := range view.listTables {
+			table.Indexes.Retain(retained)
 		}
 	}
 }
@@ -109,7 +109,7 @@ func (x *indexer) expireTargets() {
 // needsIndex reports whether enough rows are outside the index of target. The threshold grows with
 // the table, so that a growing table is sorted a bounded number of times per row.
 func needsIndex(table *filter.Table, target filter.IndexTarget) bool {
-	rowCount := table.Columns.Len()
+	rowCount := table.CountRows(target)
 	return rowCount-table.CountIndexedRows(target) >= max(minIndexedRows, rowCount/16)
 }
 
@@ -123,8 +123,10 @@ func (x *indexer) buildIndexes(table *filter.Table) {
 
 func (x *indexer) needsBuild(view *View) bool {
 	for _, target := range *x.targets.Load() {
-		if slices.ContainsFunc(view.parts, func(p part) bool { return needsIndex(&p.table, target.IndexTarget) }) {
-			return true
+		for table := range view.listTables {
+			if needsIndex(table, target.IndexTarget) {
+				return true
+			}
 		}
 	}
 	return false
@@ -137,8 +139,8 @@ func (x *indexer) scheduleBuild(view *View) {
 	}
 	go func() {
 		if current, isLoaded := x.replica.AcquireView(); isLoaded {
-			for _, part := range current.parts {
-				x.buildIndexes(&part.table)
+			for table := range current.listTables {
+				x.buildIndexes(table)
 			}
 			current.Release()
 		}

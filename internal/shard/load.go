@@ -382,9 +382,11 @@ func (l *loader) trySwap(mustSwap bool) (bool, error) {
 		}
 		l.replay(current)
 		l.next.endSequence = max(l.next.endSequence, current.endSequence)
+		l.next.merged = bindIndexes(current.listMergedIndexes(-1), l.next.segments)
 		defer current.Release()
 	}
 	l.state = l.next
 	l.publishLocked()
+	l.merger.scheduleMerge()
 	return true, nil
 }

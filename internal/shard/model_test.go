@@ -124,8 +124,11 @@ func (c *testCluster) checkRandomReads(random *rand.Rand, views []*View) {
 	c.checkColumns(nearest, response, "exact search "+text)
 	assert.True(c.t, slices.Equal(distances, response.GetDistances()), "distances %v, expected %v", response.GetDistances(), distances)
 
-	// An approximate search returns min(k, matching rows) distinct matching rows.
-	search.Exact, search.Vectors = false, search.Vectors[:4*testDimension]
+	// An approximate search whose limit exceeds the matching rows returns exactly those, in order.
+	search.Exact, search.Vectors = false, search.Vectors[4*testDimension:]
+	c.checkColumns(expected, c.executeRead(views, text, &seguepb.ReadRequest{Limit: modelKeyCount, Search: search}), "complete search "+text)
+
+	// Any other returns min(k, matching rows) distinct matching rows.
 	response = c.executeRead(views, text, &seguepb.ReadRequest{Limit: uint32(limit), Search: search})
 	assert.Equal(c.t, []uint32{uint32(hitCount)}, response.GetHitCounts(), text)
 	serials := column.Cast[int64](response.GetColumns()[1].GetData())
@@ -198,6 +201,9 @@ func TestReplicaAgreesWithLogInAnyOrderOfAppliesAndLoads(t *testing.T) {
 						c.loadRecords(replica, c.history[revisions[index]])
 						c.beforeOpen = nil
 					}
+					if random.IntN(3) == 0 {
+						replica.MergeIndexes()
+					}
 					view, _ := replica.AcquireView()
 					views = append(views, view)
 				}
@@ -207,6 +213,7 @@ func TestReplicaAgreesWithLogInAnyOrderOfAppliesAndLoads(t *testing.T) {
 			// Every view is still the snapshot that it was.
 			for _, view := range heldViews {
 				c.checkAllRows(view)
+				c.checkRandomReads(random, []*View{view})
 				view.Release()
 			}
 		})
@@ -235,6 +242,7 @@ func TestConcurrentReadsSeeWholeChunksDuringAppliesAndLoads(t *testing.T) {
 					<-readStarted
 					<-readStarted
 					assert.NoError(t, replica.LoadManifest(t.Context(), next.collection, next.manifest))
+					replica.MergeIndexes()
 				}
 			})
 			for reader := range uint64(3) {

@@ -46,6 +46,7 @@ type Config struct {
 type Replica struct {
 	config  Config
 	indexer *indexer
+	merger  *merger
 	// view is nil before the first load and after Close.
 	view atomic.Pointer[View]
 
@@ -73,7 +74,7 @@ func NewReplica(config Config) (*Replica, error) {
 		return nil, errors.New("replica config: Codecs must have a codec of each kind")
 	}
 	r := &Replica{config: config}
-	r.indexer = newIndexer(r)
+	r.indexer, r.merger = newIndexer(r), &merger{replica: r}
 	return r, nil
 }
 

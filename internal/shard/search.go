@@ -67,14 +67,14 @@ func (e *executor) executeSearch(ctx context.Context, hasKeys bool) error {
 	e.hits = e.hits[:0]
 	columnIndex := filter.GetColumnIndex(e.schema, search.GetFieldId())
 	for index := range e.sources {
-		simd.PrefetchValue(&e.sources[index].vectors[columnIndex])
+		simd.PrefetchValue(e.sources[index].getVectors(columnIndex))
 	}
 	for index := range e.sources {
 		rows := &e.sources[index]
 		slices.Sort(rows.rows)
-		vectorSource := rows.vectors[columnIndex]
+		vectorSource := *rows.getVectors(columnIndex)
 		vectorSource.RowCount = rows.rowCount
-		if hasKeys || e.program != nil || rows.deletes.count > 0 {
+		if hasKeys || e.program != nil || rows.liveRowCount < rows.rowCount {
 			vectorSource.Filter = rows
 		}
 		e.vectorSources = append(e.vectorSources, vectorSource)

@@ -8,9 +8,15 @@ import (
 	"github.com/segue-db/segue/internal/simd"
 )
 
-// source is the live rows of one part that match one request.
+// source is the live rows of one part, or of one merged index, that match one request.
 type source struct {
-	*part
+	// Either part is set, or merged, its origins and the parts of its view.
+	part                   *part
+	merged                 *boundIndex
+	origins                *ivf.Origins
+	parts                  []part
+	rowCount, liveRowCount int
+
 	selection filter.Selection
 	// rows caches the matching rows if hasRows is set. They are in ascending order if hasKeys is set.
 	rows    []uint32
@@ -29,6 +35,8 @@ var (
 // maxPooledRows bounds the scratch memory that a pooled executor keeps per source.
 const maxPooledRows = 1 << 14
 
+const maxPrefetchedOrigins = 4096
+
 func (s *source) reset() {
 	s.selection.Reset()
 	if cap(s.rows) > maxPooledRows {
@@ -37,18 +45,45 @@ func (s *source) reset() {
 	*s = source{selection: s.selection, rows: s.rows[:0]}
 }
 
+// locateRow returns the part that stores row, and the row in it. The part is nil if the row's
+// segment has left the manifest.
+func (s *source) locateRow(row uint32) (*part, uint32) {
+	if s.part != nil {
+		return s.part, row
+	}
+	member, memberRow := s.origins.Locate(row)
+	if index := s.merged.partIndexes[member]; index >= 0 {
+		return &s.parts[index], memberRow
+	}
+	return nil, 0
+}
+
+func (s *source) getVectors(columnIndex int) *ivf.Source {
+	if s.merged != nil {
+		return &s.merged.source
+	}
+	return &s.part.vectors[columnIndex]
+}
+
+func (s *source) isLive(row uint32) bool {
+	part, partRow := s.locateRow(row)
+	return part != nil && !part.deletes.isDeleted(partRow)
+}
+
 // Matches reports whether row is live and matches the filter.
 func (s *source) Matches(row uint32) bool {
 	if s.hasKeys {
 		_, found := slices.BinarySearch(s.rows, row)
 		return found
 	}
-	return int(row) < s.rowCount && !s.deletes.isDeleted(row) && s.selection.Matches(row)
+	return int(row) < s.rowCount && s.isLive(row) && s.selection.Matches(row)
 }
 
 // PrefetchRow implements ivf.IndexedFilter.
 func (s *source) PrefetchRow(row uint32) {
-	simd.PrefetchValue(&s.deletes.bitmap[row/64])
+	if part, partRow := s.locateRow(row); part != nil {
+		simd.PrefetchValue(&part.deletes.bitmap[partRow/64])
+	}
 	s.selection.PrefetchRow(row)
 }
 
@@ -58,7 +93,7 @@ func (s *source) EstimateCount() int {
 		return len(s.rows)
 	}
 	if s.estimate < 0 {
-		s.estimate = (s.selection.EstimateCount()*s.countLiveRows() + s.rowCount - 1) / s.rowCount
+		s.estimate = (s.selection.EstimateCount()*s.liveRowCount + s.rowCount - 1) / s.rowCount
 	}
 	return s.estimate
 }
@@ -108,11 +143,17 @@ func (s *source) findRows() []uint32 {
 // appendLiveRows evaluates the filter into buffer, which is empty.
 func (s *source) appendLiveRows(buffer []uint32) []uint32 {
 	rows, liveCount := s.selection.AppendRows(buffer), 0
-	if s.deletes.count == 0 {
+	if s.liveRowCount == s.rowCount {
 		return rows
 	}
+	if s.merged != nil {
+		// The loop below would wait for each origin in turn.
+		for _, row := range rows[:min(len(rows), maxPrefetchedOrigins)] {
+			s.origins.Prefetch(row)
+		}
+	}
 	for _, row := range rows {
-		if rows[liveCount] = row; !s.deletes.isDeleted(row) {
+		if rows[liveCount] = row; s.isLive(row) {
 			liveCount++
 		}
 	}

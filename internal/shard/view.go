@@ -63,14 +63,16 @@ type version struct {
 	files      *fileSet
 	// codebookReferences holds, by ID, the codebooks in files.
 	codebookReferences map[uint64]*seguepb.CodebookReference
+	// segments is in the manifest's order. A view reads their deletes through its parts only.
+	segments []liveSegment
+	// merged has at most one index per vector field. MergeIndexes replaces it between loads.
+	merged []*boundIndex
 }
 
 // state is the mutable form of a view. Replica.mutex guards it once it is installed.
 type state struct {
 	version
-	// segments is in the manifest's order.
-	segments []liveSegment
-	tail     *tail
+	tail *tail
 	// Invariant: endSequence >= the manifest's flush sequence.
 	endSequence uint64
 }
@@ -153,3 +155,17 @@ func (v *View) CountLiveRows() int {
 }
 
 func (v *View) getUnflushedPart() *part { return &v.parts[len(v.parts)-1] }
+
+// listTables yields every table that can have scalar indexes.
+func (v *View) listTables(yield func(*filter.Table) bool) {
+	for index := range v.parts {
+		if !yield(&v.parts[index].table) {
+			return
+		}
+	}
+	for _, bound := range v.merged {
+		if !yield(&bound.table) {
+			return
+		}
+	}
+}

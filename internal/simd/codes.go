@@ -3,6 +3,8 @@ package simd
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
+	"unsafe"
 )
 
 // A block holds the 1-bit codes of up to 16 rows as columns of `stride` 4-byte words: one column
@@ -11,11 +13,32 @@ import (
 const (
 	// BlockRows is the number of rows in a full block.
 	BlockRows = 16
-	// ScanRows is the most rows that one Scan reads.
-	ScanRows = 64
 	// ScanPadding is the number of readable bytes that must follow the last block.
 	ScanPadding = 64
+	// prefetchBytes is how far the prefetch of Scan runs ahead.
+	prefetchBytes = 8192
 )
+
+// CodeBlock selects rows of one block for Scan. The kernels depend on the offsets of its fields.
+type CodeBlock struct {
+	data         *byte
+	Base, Margin float32
+	columnBytes  uint16
+	// Rows has a bit for each selected row.
+	Rows uint16
+	// These identify the block to the caller of Scan.
+	Source, List, Position uint32
+}
+
+// SetData points the block to the start of data, whose capacity includes ScanPadding. rowSize is
+// the bytes per row of the table that scans the block.
+func (b *CodeBlock) SetData(data []byte, stride, rowSize int) {
+	b.data, b.columnBytes = &data[:stride*rowSize+ScanPadding][0], uint16(4*stride)
+}
+
+func (b *CodeBlock) getData(wordCount int) []byte {
+	return unsafe.Slice(b.data, int(b.columnBytes)*(wordCount+2))
+}
 
 // CodeTable is a quantized query, as one 16-entry lookup table for each 4 dimensions.
 type CodeTable struct {
@@ -75,53 +98,36 @@ func (t *CodeTable) GetErrorVariance() float32 {
 	return t.step * t.step * float32(len(t.entries)/4) / 12
 }
 
-// CodeScan holds the parameters of Scan that are constant within a list.
-type CodeScan struct {
-	Base, Margin, Threshold float32
+// Scan sets bounds[BlockRows*i + row] to Base + bias - scale * (<s, query> + Margin) for each
+// selected row of blocks[i], and returns the lowest bound. A bound is clamped to the finite range,
+// and NaN becomes its lower end. The other rows get +Inf. blocks is not empty.
+func (t *CodeTable) Scan(blocks []CodeBlock, bounds []float32) (minimum float32) {
+	return activeLevel.scanCodes(t, blocks, bounds[:BlockRows*len(blocks)])
 }
 
-// Scan sets bounds[row] to Base + bias - scale * (<s, query> + Margin) for 1 to ScanRows rows of
-// data, and returns one bit for each row whose bound is not greater than Threshold. lastStride is
-// the stride of a final block of fewer than 16 rows. cap(data) includes ScanPadding.
-func (t *CodeTable) Scan(data []byte, rowCount, lastStride int, scan *CodeScan, bounds *[ScanRows]float32) uint64 {
-	return activeLevel.scanCodes(t, data, rowCount, lastStride, scan, bounds)
-}
-
-// GetScale returns the scale of a row of the data of a Scan.
-func (t *CodeTable) GetScale(data []byte, row, rowCount, lastStride int) float32 {
-	wordCount, blockStart, stride := len(t.entries)/128, row&^(BlockRows-1), BlockRows
-	if rowCount-blockStart < BlockRows {
-		stride = lastStride
+func scanCodesPortable(table *CodeTable, blocks []CodeBlock, bounds []float32) float32 {
+	wordCount, minimum := len(table.entries)/128, float32(math.Inf(1))
+	for index := range bounds {
+		bounds[index] = minimum
 	}
-	return math.Float32frombits(binary.LittleEndian.Uint32(data[4*(blockStart*(wordCount+2)+(wordCount+1)*stride+row-blockStart):]))
-}
-
-func scanCodesPortable(table *CodeTable, data []byte, rowCount, lastStride int, scan *CodeScan, bounds *[ScanRows]float32) (mask uint64) {
-	wordCount := len(table.entries) / 128
-	for first := 0; first < rowCount; first += BlockRows {
-		stride, blockRows := 4*BlockRows, min(rowCount-first, BlockRows)
-		if blockRows < BlockRows {
-			stride = 4 * lastStride
-		}
-		var sums [BlockRows]int32
-		for word := range wordCount {
-			entries := (*[128]byte)(table.entries[word*128:])
-			for row := range blockRows {
-				code := binary.LittleEndian.Uint32(data[4*row:])
-				sums[row] += int32(entries[code&15]+entries[64+code>>4&15]) + int32(entries[16+code>>8&15]+entries[80+code>>12&15]) +
+	for index, block := range blocks {
+		for rows, stride := block.Rows, int(block.columnBytes); rows != 0; rows &= rows - 1 {
+			row := bits.TrailingZeros16(rows)
+			data, sum := block.getData(wordCount)[4*row:], int32(0)
+			for word := range wordCount {
+				entries, code := (*[128]byte)(table.entries[word*128:]), binary.LittleEndian.Uint32(data[word*stride:])
+				sum += int32(entries[code&15]+entries[64+code>>4&15]) + int32(entries[16+code>>8&15]+entries[80+code>>12&15]) +
 					int32(entries[32+code>>16&15]+entries[96+code>>20&15]) + int32(entries[48+code>>24&15]+entries[112+code>>28])
 			}
-			data = data[stride:]
-		}
-		for row := range blockRows {
-			bias := math.Float32frombits(binary.LittleEndian.Uint32(data[4*row:]))
-			scale := math.Float32frombits(binary.LittleEndian.Uint32(data[stride+4*row:]))
-			bounds[first+row] = scan.Base + bias + scale*(-2*table.step*float32(sums[row])+(table.total-scan.Margin))
-			if !(bounds[first+row] > scan.Threshold) {
-				mask |= 1 << (first + row)
+			bias := math.Float32frombits(binary.LittleEndian.Uint32(data[wordCount*stride:]))
+			scale := math.Float32frombits(binary.LittleEndian.Uint32(data[(wordCount+1)*stride:]))
+			bound := block.Base + bias + scale*(-2*table.step*float32(sum)+(table.total-block.Margin))
+			if !(bound > -math.MaxFloat32) {
+				bound = -math.MaxFloat32
 			}
+			bounds[BlockRows*index+row] = min(bound, math.MaxFloat32)
+			minimum = min(minimum, bound, math.MaxFloat32)
 		}
-		data = data[2*stride:]
 	}
-	return mask
+	return minimum
 }

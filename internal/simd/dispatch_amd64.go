@@ -114,22 +114,20 @@ func (l level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[
 	}
 }
 
-func (l level) scanCodes(table *CodeTable, data []byte, rowCount, lastStride int, scan *CodeScan, bounds *[ScanRows]float32) (mask uint64) {
-	wordCount, storedRows := len(table.entries)/128, rowCount
-	if rowCount%BlockRows != 0 {
-		storedRows += lastStride - rowCount%BlockRows
+func (l level) scanCodes(table *CodeTable, blocks []CodeBlock, bounds []float32) float32 {
+	if l == levelPortable {
+		return scanCodesPortable(table, blocks, bounds)
 	}
-	_, data = bounds[rowCount-1], data[:storedRows*4*(wordCount+2)+ScanPadding]
-	multiplier, addend := -2*table.step, table.total-scan.Margin
-	switch l {
-	case levelAVX512:
-		mask = scanCodesAVX512(&data[0], &table.entries[0], wordCount, rowCount, lastStride, multiplier, addend, scan.Base, scan.Threshold, &bounds[0])
-	case levelAVX2:
-		mask = scanCodesAVX2(&data[0], &table.entries[0], wordCount, rowCount, lastStride, multiplier, addend, scan.Base, scan.Threshold, &bounds[0])
-	default:
-		return scanCodesPortable(table, data, rowCount, lastStride, scan, bounds)
+	wordCount := len(table.entries) / 128
+	lookahead := min(prefetchBytes/(4*BlockRows*(wordCount+2))+1, len(blocks))
+	for index := range blocks[:lookahead] {
+		Prefetch(blocks[index].getData(wordCount))
 	}
-	return mask & (^uint64(0) >> (uint(ScanRows-rowCount) % 64))
+	first := (*byte)(unsafe.Pointer(&blocks[0]))
+	if l == levelAVX512 {
+		return scanCodesAVX512(first, &table.entries[0], len(blocks), lookahead, wordCount, -2*table.step, table.total, &bounds[0])
+	}
+	return scanCodesAVX2(first, &table.entries[0], len(blocks), lookahead, wordCount, -2*table.step, table.total, &bounds[0])
 }
 
 func (l level) maskRange(values []byte, masks []uint64, low, width byte) int {

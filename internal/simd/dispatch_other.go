@@ -27,8 +27,8 @@ func (level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[Ti
 	return scoreTilePortable(tile, query, multiplier, scores)
 }
 
-func (level) scanCodes(table *CodeTable, data []byte, rowCount, lastStride int, scan *CodeScan, bounds *[ScanRows]float32) uint64 {
-	return scanCodesPortable(table, data, rowCount, lastStride, scan, bounds)
+func (level) scanCodes(table *CodeTable, blocks []CodeBlock, bounds []float32) float32 {
+	return scanCodesPortable(table, blocks, bounds)
 }
 
 func (level) maskRange(values []byte, masks []uint64, low, width byte) int {

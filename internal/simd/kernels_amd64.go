@@ -39,10 +39,10 @@ func scoreTileAVX512(words *int8, sums *int32, scales *float32, biases *float32,
 func maskAtMostAVX512(values *float32, masks *uint64, maskCount int, threshold float32) int
 
 //go:noescape
-func scanCodesAVX2(data *byte, table *byte, wordCount int, rowCount int, lastStride int, multiplier float32, addend float32, base float32, threshold float32, bounds *float32) uint64
+func scanCodesAVX2(blocks *byte, table *byte, blockCount int, lookahead int, wordCount int, multiplier float32, total float32, bounds *float32) float32
 
 //go:noescape
-func scanCodesAVX512(data *byte, table *byte, wordCount int, rowCount int, lastStride int, multiplier float32, addend float32, base float32, threshold float32, bounds *float32) uint64
+func scanCodesAVX512(blocks *byte, table *byte, blockCount int, lookahead int, wordCount int, multiplier float32, total float32, bounds *float32) float32
 
 //go:noescape
 func transformHadamardAVX2(values *float32, factors *float32, count int)

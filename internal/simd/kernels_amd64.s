@@ -951,9 +951,9 @@ DATA transposeIndexes<>+8(SB)/8, $0x0f0b07030e0a0602
 DATA transposeIndexes<>+16(SB)/8, $0x0703050106020400
 GLOBL transposeIndexes<>(SB), RODATA|NOPTR, $24
 
-// func scanCodesAVX2(data *byte, table *byte, wordCount int, rowCount int, lastStride int, multiplier float32, addend float32, base float32, threshold float32, bounds *float32) uint64
-// Requires: AVX, AVX2, BMI2, CMOV, FMA3
-TEXT ·scanCodesAVX2(SB), NOSPLIT, $0-72
+// func scanCodesAVX2(blocks *byte, table *byte, blockCount int, lookahead int, wordCount int, multiplier float32, total float32, bounds *float32) float32
+// Requires: AVX, AVX2, CMOV, FMA3, MMX+
+TEXT ·scanCodesAVX2(SB), NOSPLIT, $0-60
 	VBROADCASTI128 transposeIndexes<>+0(SB), Y0
 	VPMOVZXBD      transposeIndexes<>+16(SB), Y1
 	MOVL           $0x0f0f0f0f, AX
@@ -962,115 +962,173 @@ TEXT ·scanCodesAVX2(SB), NOSPLIT, $0-72
 	MOVL           $0x01010101, AX
 	VMOVD          AX, X3
 	VPBROADCASTD   X3, Y3
-	MOVQ           data+0(FP), AX
-	MOVQ           bounds+56(FP), CX
-	MOVQ           rowCount+24(FP), DX
-	MOVQ           lastStride+32(FP), BX
-	SHLQ           $0x02, BX
-	XORQ           SI, SI
-	XORQ           DI, DI
+	MOVQ           blocks+0(FP), AX
+	MOVQ           bounds+48(FP), CX
+	MOVQ           blockCount+16(FP), DX
+	MOVQ           lookahead+24(FP), BX
+	IMUL3Q         $0x20, DX, DX
+	ADDQ           AX, DX
+	IMUL3Q         $0x20, BX, BX
+	ADDQ           AX, BX
+	SUBQ           $0x20, DX
+	VBROADCASTSS   boundLimitsAVX2<>+8(SB), Y4
 
 block:
-	MOVQ    $0x00000040, R8
-	CMPQ    DX, $0x10
-	CMOVQLT BX, R8
-	MOVQ    table+8(FP), R9
-	MOVQ    wordCount+16(FP), R10
-	VXORPS  Y4, Y4, Y4
+	CMPQ    BX, DX
+	CMOVQHI DX, BX
+	MOVQ    (AX), SI
+	MOVWQZX 16(AX), DI
+	MOVQ    (BX), R8
+	MOVWQZX 16(BX), R9
+	MOVQ    table+8(FP), R10
+	MOVQ    wordCount+32(FP), R11
 	VXORPS  Y5, Y5, Y5
+	VXORPS  Y6, Y6, Y6
 
 group:
-	VXORPS Y6, Y6, Y6
 	VXORPS Y7, Y7, Y7
+	VXORPS Y8, Y8, Y8
 
 word:
-	VMOVDQU (AX), Y8
-	VPSHUFB Y0, Y8, Y8
-	VPERMD  Y8, Y1, Y8
-	VMOVDQU 32(AX), Y9
+	VMOVDQU (SI), Y9
 	VPSHUFB Y0, Y9, Y9
 	VPERMD  Y9, Y1, Y9
+	VMOVDQU 32(SI), Y10
+	VPSHUFB Y0, Y10, Y10
+	VPERMD  Y10, Y1, Y10
 
 	// The lanes become bytes 0 and 1 of the word, and bytes 2 and 3.
-	VPUNPCKLQDQ Y9, Y8, Y10
-	VPUNPCKHQDQ Y9, Y8, Y9
-	VPSRLW      $0x04, Y10, Y8
-	VPAND       Y2, Y10, Y10
-	VMOVDQU     (R9), Y11
-	VPSHUFB     Y10, Y11, Y10
-	VPAND       Y2, Y8, Y8
-	VMOVDQU     64(R9), Y11
-	VPSHUFB     Y8, Y11, Y8
-	VPADDB      Y8, Y10, Y10
-	VPSRLW      $0x04, Y9, Y8
+	VPUNPCKLQDQ Y10, Y9, Y11
+	VPUNPCKHQDQ Y10, Y9, Y10
+	VPSRLW      $0x04, Y11, Y9
+	VPAND       Y2, Y11, Y11
+	VMOVDQU     (R10), Y12
+	VPSHUFB     Y11, Y12, Y11
 	VPAND       Y2, Y9, Y9
-	VMOVDQU     32(R9), Y11
-	VPSHUFB     Y9, Y11, Y9
-	VPAND       Y2, Y8, Y8
-	VMOVDQU     96(R9), Y11
-	VPSHUFB     Y8, Y11, Y8
-	VPADDB      Y8, Y9, Y9
-	VPUNPCKLBW  Y9, Y10, Y8
-	VPUNPCKHBW  Y9, Y10, Y9
-	VPMADDUBSW  Y3, Y8, Y8
-	VPADDW      Y8, Y6, Y6
+	VMOVDQU     64(R10), Y12
+	VPSHUFB     Y9, Y12, Y9
+	VPADDB      Y9, Y11, Y11
+	VPSRLW      $0x04, Y10, Y9
+	VPAND       Y2, Y10, Y10
+	VMOVDQU     32(R10), Y12
+	VPSHUFB     Y10, Y12, Y10
+	VPAND       Y2, Y9, Y9
+	VMOVDQU     96(R10), Y12
+	VPSHUFB     Y9, Y12, Y9
+	VPADDB      Y9, Y10, Y10
+	VPUNPCKLBW  Y10, Y11, Y9
+	VPUNPCKHBW  Y10, Y11, Y10
 	VPMADDUBSW  Y3, Y9, Y9
 	VPADDW      Y9, Y7, Y7
-	ADDQ        R8, AX
-	SUBQ        $-128, R9
-	DECQ        R10
+	VPMADDUBSW  Y3, Y10, Y10
+	VPADDW      Y10, Y8, Y8
+	PREFETCHT0  (R8)
+	ADDQ        DI, SI
+	ADDQ        R9, R8
+	SUBQ        $-128, R10
+	DECQ        R11
 
 	// The 16-bit sums hold at most 64 words.
-	TESTQ        $0x0000003f, R10
+	TESTQ        $0x0000003f, R11
 	JNZ          word
-	VEXTRACTI128 $0x01, Y6, X8
-	VPADDW       X6, X8, X8
-	VPMOVZXWD    X8, Y8
-	VPADDD       Y8, Y4, Y4
-	VEXTRACTI128 $0x01, Y7, X6
-	VPADDW       X7, X6, X6
-	VPMOVZXWD    X6, Y6
-	VPADDD       Y6, Y5, Y5
-	TESTQ        R10, R10
+	VEXTRACTI128 $0x01, Y7, X9
+	VPADDW       X7, X9, X9
+	VPMOVZXWD    X9, Y9
+	VPADDD       Y9, Y5, Y5
+	VEXTRACTI128 $0x01, Y8, X7
+	VPADDW       X8, X7, X7
+	VPMOVZXWD    X7, Y7
+	VPADDD       Y7, Y6, Y6
+	TESTQ        R11, R11
 	JNZ          group
-	VCVTDQ2PS    Y4, Y4
-	VBROADCASTSS multiplier+40(FP), Y6
-	VBROADCASTSS addend+44(FP), Y7
-	VFMADD132PS  Y6, Y7, Y4
-	VBROADCASTSS base+48(FP), Y6
-	VADDPS       (AX), Y6, Y6
-	VFMADD231PS  (AX)(R8*1), Y4, Y6
-	VMOVUPS      Y6, (CX)(DI*4)
-	VBROADCASTSS threshold+52(FP), Y4
-	VCMPPS       $0x1a, Y4, Y6, Y4
-	VMOVMSKPS    Y4, R9
-	SHLXQ        DI, R9, R9
-	ORQ          R9, SI
-	ADDQ         $0x08, DI
+	PREFETCHT0   (R8)
+	PREFETCHT0   (R8)(R9*1)
+	PREFETCHT0   -1(R8)(R9*2)
+	VBROADCASTSS total+44(FP), Y7
+	VBROADCASTSS 8(AX), Y8
+	VBROADCASTSS 12(AX), Y9
+	VSUBPS       Y9, Y7, Y7
 	VCVTDQ2PS    Y5, Y5
-	VBROADCASTSS multiplier+40(FP), Y4
-	VBROADCASTSS addend+44(FP), Y6
-	VFMADD132PS  Y4, Y6, Y5
-	VBROADCASTSS base+48(FP), Y4
-	VADDPS       32(AX), Y4, Y4
-	VFMADD231PS  32(AX)(R8*1), Y5, Y4
-	VMOVUPS      Y4, (CX)(DI*4)
-	VBROADCASTSS threshold+52(FP), Y5
-	VCMPPS       $0x1a, Y5, Y4, Y4
-	VMOVMSKPS    Y4, R9
-	SHLXQ        DI, R9, R9
-	ORQ          R9, SI
-	ADDQ         $0x08, DI
-	LEAQ         (AX)(R8*2), AX
-	SUBQ         $0x10, DX
-	JG           block
-	MOVQ         SI, ret+64(FP)
+	VBROADCASTSS multiplier+40(FP), Y9
+	VFMADD132PS  Y9, Y7, Y5
+	VADDPS       (SI), Y8, Y8
+	VFMADD231PS  (SI)(DI*1), Y5, Y8
+
+	// NaN becomes the lowest value.
+	VBROADCASTSS boundLimitsAVX2<>+0(SB), Y5
+	VMAXPS       Y5, Y8, Y8
+	VBROADCASTSS boundLimitsAVX2<>+4(SB), Y5
+	VMINPS       Y5, Y8, Y8
+	VBROADCASTSS boundLimitsAVX2<>+8(SB), Y5
+	VPBROADCASTW 18(AX), Y7
+	VPSLLVD      rowShifts0<>+0(SB), Y7, Y7
+	VBLENDVPS    Y7, Y8, Y5, Y8
+	VMOVUPS      Y8, (CX)
+	VMINPS       Y8, Y4, Y4
+	VBROADCASTSS total+44(FP), Y5
+	VBROADCASTSS 8(AX), Y7
+	VBROADCASTSS 12(AX), Y8
+	VSUBPS       Y8, Y5, Y5
+	VCVTDQ2PS    Y6, Y6
+	VBROADCASTSS multiplier+40(FP), Y8
+	VFMADD132PS  Y8, Y5, Y6
+	VADDPS       32(SI), Y7, Y7
+	VFMADD231PS  32(SI)(DI*1), Y6, Y7
+
+	// NaN becomes the lowest value.
+	VBROADCASTSS boundLimitsAVX2<>+0(SB), Y5
+	VMAXPS       Y5, Y7, Y7
+	VBROADCASTSS boundLimitsAVX2<>+4(SB), Y5
+	VMINPS       Y5, Y7, Y7
+	VBROADCASTSS boundLimitsAVX2<>+8(SB), Y5
+	VPBROADCASTW 18(AX), Y6
+	VPSLLVD      rowShifts1<>+0(SB), Y6, Y6
+	VBLENDVPS    Y6, Y7, Y5, Y7
+	VMOVUPS      Y7, 32(CX)
+	VMINPS       Y7, Y4, Y4
+	ADDQ         $0x40, CX
+	ADDQ         $0x20, BX
+	ADDQ         $0x20, AX
+	CMPQ         AX, DX
+	JLS          block
+	VEXTRACTF128 $0x01, Y4, X0
+	VMINPS       X0, X4, X4
+	VPERMILPS    $0x4e, X4, X0
+	VMINPS       X0, X4, X4
+	VMOVSHDUP    X4, X0
+	VMINPS       X0, X4, X4
+	VMOVSS       X4, ret+56(FP)
 	VZEROUPPER
 	RET
 
-// func scanCodesAVX512(data *byte, table *byte, wordCount int, rowCount int, lastStride int, multiplier float32, addend float32, base float32, threshold float32, bounds *float32) uint64
-// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, BMI2, CMOV
-TEXT ·scanCodesAVX512(SB), NOSPLIT, $0-72
+DATA boundLimitsAVX2<>+0(SB)/4, $0xff7fffff
+DATA boundLimitsAVX2<>+4(SB)/4, $0x7f7fffff
+DATA boundLimitsAVX2<>+8(SB)/4, $0x7f800000
+GLOBL boundLimitsAVX2<>(SB), RODATA|NOPTR, $12
+
+DATA rowShifts0<>+0(SB)/4, $0x0000001f
+DATA rowShifts0<>+4(SB)/4, $0x0000001e
+DATA rowShifts0<>+8(SB)/4, $0x0000001d
+DATA rowShifts0<>+12(SB)/4, $0x0000001c
+DATA rowShifts0<>+16(SB)/4, $0x0000001b
+DATA rowShifts0<>+20(SB)/4, $0x0000001a
+DATA rowShifts0<>+24(SB)/4, $0x00000019
+DATA rowShifts0<>+28(SB)/4, $0x00000018
+GLOBL rowShifts0<>(SB), RODATA|NOPTR, $32
+
+DATA rowShifts1<>+0(SB)/4, $0x00000017
+DATA rowShifts1<>+4(SB)/4, $0x00000016
+DATA rowShifts1<>+8(SB)/4, $0x00000015
+DATA rowShifts1<>+12(SB)/4, $0x00000014
+DATA rowShifts1<>+16(SB)/4, $0x00000013
+DATA rowShifts1<>+20(SB)/4, $0x00000012
+DATA rowShifts1<>+24(SB)/4, $0x00000011
+DATA rowShifts1<>+28(SB)/4, $0x00000010
+GLOBL rowShifts1<>(SB), RODATA|NOPTR, $32
+
+// func scanCodesAVX512(blocks *byte, table *byte, blockCount int, lookahead int, wordCount int, multiplier float32, total float32, bounds *float32) float32
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, CMOV, MMX+
+TEXT ·scanCodesAVX512(SB), NOSPLIT, $0-60
 	MOVL         $0x0f0f0f0f, AX
 	VMOVD        AX, X0
 	VPBROADCASTD X0, Z0
@@ -1080,55 +1138,87 @@ TEXT ·scanCodesAVX512(SB), NOSPLIT, $0-72
 	MOVL         $0x01010101, AX
 	VMOVD        AX, X2
 	VPBROADCASTD X2, Z2
-	MOVQ         data+0(FP), AX
-	MOVQ         bounds+56(FP), CX
-	MOVQ         rowCount+24(FP), DX
-	MOVQ         lastStride+32(FP), BX
-	SHLQ         $0x02, BX
-	XORQ         SI, SI
-	XORQ         DI, DI
+	MOVQ         blocks+0(FP), AX
+	MOVQ         bounds+48(FP), CX
+	MOVQ         blockCount+16(FP), DX
+	MOVQ         lookahead+24(FP), BX
+	IMUL3Q       $0x20, DX, DX
+	ADDQ         AX, DX
+	IMUL3Q       $0x20, BX, BX
+	ADDQ         AX, BX
+	SUBQ         $0x20, DX
+	VBROADCASTSS boundLimitsAVX512<>+8(SB), Z3
 
 block:
-	MOVQ    $0x00000040, R8
-	CMPQ    DX, $0x10
-	CMOVQLT BX, R8
-	MOVQ    table+8(FP), R9
-	MOVQ    wordCount+16(FP), R10
-	VXORPS  Z3, Z3, Z3
+	CMPQ    BX, DX
+	CMOVQHI DX, BX
+	MOVQ    (AX), SI
+	MOVWQZX 16(AX), DI
+	MOVQ    (BX), R8
+	MOVWQZX 16(BX), R9
+	MOVQ    table+8(FP), R10
+	MOVQ    wordCount+32(FP), R11
+	VXORPS  Z4, Z4, Z4
 
 word:
-	VMOVDQU32    (AX), Z4
-	VPSRLD       $0x04, Z4, Z5
-	VPTERNLOGD   $0xea, Z1, Z0, Z4
+	VMOVDQU32    (SI), Z5
+	VPSRLD       $0x04, Z5, Z6
 	VPTERNLOGD   $0xea, Z1, Z0, Z5
-	VPERMB       (R9), Z4, Z4
-	VPERMB       64(R9), Z5, Z5
-	VPADDB       Z4, Z5, Z4
-	VPDPBUSD     Z2, Z4, Z3
-	ADDQ         R8, AX
-	SUBQ         $-128, R9
-	DECQ         R10
+	VPTERNLOGD   $0xea, Z1, Z0, Z6
+	VPERMB       (R10), Z5, Z5
+	VPERMB       64(R10), Z6, Z6
+	VPADDB       Z5, Z6, Z5
+	VPDPBUSD     Z2, Z5, Z4
+	PREFETCHT0   (R8)
+	ADDQ         DI, SI
+	ADDQ         R9, R8
+	SUBQ         $-128, R10
+	DECQ         R11
 	JNZ          word
-	VCVTDQ2PS    Z3, Z3
-	VBROADCASTSS multiplier+40(FP), Z4
-	VBROADCASTSS addend+44(FP), Z5
-	VFMADD132PS  Z4, Z5, Z3
-	VBROADCASTSS base+48(FP), Z4
-	VADDPS       (AX), Z4, Z4
-	VFMADD231PS  (AX)(R8*1), Z3, Z4
-	VMOVUPS      Z4, (CX)(DI*4)
-	VBROADCASTSS threshold+52(FP), Z3
-	VCMPPS       $0x1a, Z3, Z4, K1
-	KMOVW        K1, R9
-	SHLXQ        DI, R9, R9
-	ORQ          R9, SI
-	ADDQ         $0x10, DI
-	LEAQ         (AX)(R8*2), AX
-	SUBQ         $0x10, DX
-	JG           block
-	MOVQ         SI, ret+64(FP)
+	PREFETCHT0   (R8)
+	PREFETCHT0   (R8)(R9*1)
+	PREFETCHT0   -1(R8)(R9*2)
+	VBROADCASTSS total+44(FP), Z5
+	VBROADCASTSS 8(AX), Z6
+	VBROADCASTSS 12(AX), Z7
+	VSUBPS       Z7, Z5, Z5
+	VCVTDQ2PS    Z4, Z4
+	VBROADCASTSS multiplier+40(FP), Z7
+	VFMADD132PS  Z7, Z5, Z4
+	VADDPS       (SI), Z6, Z6
+	VFMADD231PS  (SI)(DI*1), Z4, Z6
+
+	// NaN becomes the lowest value.
+	VBROADCASTSS  boundLimitsAVX512<>+0(SB), Z4
+	VMAXPS        Z4, Z6, Z6
+	VBROADCASTSS  boundLimitsAVX512<>+4(SB), Z4
+	VMINPS        Z4, Z6, Z6
+	VBROADCASTSS  boundLimitsAVX512<>+8(SB), Z4
+	KMOVW         18(AX), K1
+	VBLENDMPS     Z6, Z4, K1, Z6
+	VMOVUPS       Z6, (CX)
+	VMINPS        Z6, Z3, Z3
+	ADDQ          $0x40, CX
+	ADDQ          $0x20, BX
+	ADDQ          $0x20, AX
+	CMPQ          AX, DX
+	JLS           block
+	VEXTRACTF64X4 $0x01, Z3, Y0
+	VMINPS        Y0, Y3, Y3
+	VEXTRACTF128  $0x01, Y3, X0
+	VMINPS        X0, X3, X3
+	VPERMILPS     $0x4e, X3, X0
+	VMINPS        X0, X3, X3
+	VMOVSHDUP     X3, X0
+	VMINPS        X0, X3, X3
+	VMOVSS        X3, ret+56(FP)
 	VZEROUPPER
 	RET
+
+DATA boundLimitsAVX512<>+0(SB)/4, $0xff7fffff
+DATA boundLimitsAVX512<>+4(SB)/4, $0x7f7fffff
+DATA boundLimitsAVX512<>+8(SB)/4, $0x7f800000
+GLOBL boundLimitsAVX512<>(SB), RODATA|NOPTR, $12
 
 // func transformHadamardAVX2(values *float32, factors *float32, count int)
 // Requires: AVX

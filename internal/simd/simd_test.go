@@ -5,7 +5,9 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 )
@@ -105,11 +107,11 @@ func TestScoreTileMatchesIntegerDotProducts(t *testing.T) {
 }
 
 func TestScanCodesEstimatesSignedSums(t *testing.T) {
+	require.EqualValues(t, 32, unsafe.Sizeof(CodeBlock{}))
 	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
 		for trial := range 100 {
-			wordCount, rowCount := []int{1, 4, 24, 65, 1024}[trial%5], 1+random.IntN(ScanRows)
-			lastStride := rowCount%BlockRows + random.IntN(BlockRows+1-rowCount%BlockRows)
-			query, data := generateFloats(random, 32*wordCount), make([]byte, ScanRows*4*(wordCount+2)+ScanPadding)
+			wordCount := []int{1, 4, 24, 65, 1024}[trial%5]
+			query, blocks := generateFloats(random, 32*wordCount), make([]CodeBlock, 1+random.IntN(1+200/wordCount))
 			if trial%2 == 0 {
 				// Equal magnitudes give the largest table entries.
 				for index := range query {
@@ -118,33 +120,50 @@ func TestScanCodesEstimatesSignedSums(t *testing.T) {
 			}
 			var table CodeTable
 			table.Build(query)
-			scan, expected := CodeScan{Base: 3, Margin: 1, Threshold: 2}, make([]float64, rowCount)
-			for row := range rowCount {
-				stride, sum := BlockRows, 0.0
-				if row >= rowCount&^15 {
-					stride = lastStride
-				}
-				block := data[(row&^15)*4*(wordCount+2)+4*(row&15):]
-				for word := range wordCount {
-					code := random.Uint32() | uint32(-(row % 2))
-					binary.LittleEndian.PutUint32(block[4*word*stride:], code)
-					for bit := range 32 {
-						sum += float64(query[32*word+bit]) * (2*float64(code>>bit&1) - 1)
+			expected := make([]float64, BlockRows*len(blocks))
+			for index := range blocks {
+				stride := 1 + random.IntN(BlockRows)
+				data := make([]byte, stride*4*(wordCount+2)+ScanPadding)
+				blocks[index] = CodeBlock{Base: float32(index), Margin: 1, Rows: uint16(random.Uint32()) >> (BlockRows - stride)}
+				blocks[index].SetData(data, stride, 4*(wordCount+2))
+				for row := range stride {
+					sum := 0.0
+					for word := range wordCount {
+						code := random.Uint32() | uint32(-(row % 2))
+						binary.LittleEndian.PutUint32(data[4*(word*stride+row):], code)
+						for bit := range 32 {
+							sum += float64(query[32*word+bit]) * (2*float64(code>>bit&1) - 1)
+						}
 					}
+					binary.LittleEndian.PutUint32(data[4*(wordCount*stride+row):], math.Float32bits(float32(row)))
+					binary.LittleEndian.PutUint32(data[4*((wordCount+1)*stride+row):], math.Float32bits(2))
+					expected[BlockRows*index+row] = float64(index+row) - 2*(sum+1)
 				}
-				binary.LittleEndian.PutUint32(block[4*wordCount*stride:], math.Float32bits(float32(row)))
-				binary.LittleEndian.PutUint32(block[4*(wordCount+1)*stride:], math.Float32bits(2))
-				expected[row] = 3 + float64(row) - 2*(sum+1)
 			}
-			var bounds, portableBounds [ScanRows]float32
-			mask := l.scanCodes(&table, data, rowCount, lastStride, &scan, &bounds)
-			scanCodesPortable(&table, data, rowCount, lastStride, &scan, &portableBounds)
-			require.InDeltaSlice(t, portableBounds[:rowCount], bounds[:rowCount], 1e-4*float64(wordCount))
-			require.Zero(t, mask>>rowCount)
-			for row := range rowCount {
-				require.InDelta(t, expected[row], bounds[row], 10*math.Sqrt(float64(table.GetErrorVariance()))+0.01*math.Abs(expected[row]))
-				require.Equal(t, bounds[row] <= 2, mask>>row&1 == 1)
+			bounds, portableBounds := make([]float32, len(expected)), make([]float32, len(expected))
+			minimum := l.scanCodes(&table, blocks, bounds)
+			scanCodesPortable(&table, blocks, portableBounds)
+			require.Equal(t, slices.Min(bounds), minimum)
+			for index, bound := range bounds {
+				if blocks[index/BlockRows].Rows>>(index%BlockRows)&1 == 0 {
+					require.True(t, math.IsInf(float64(bound), 1))
+					continue
+				}
+				require.InDelta(t, portableBounds[index], bound, 1e-4*float64(wordCount))
+				require.InDelta(t, expected[index], bound, 10*math.Sqrt(float64(table.GetErrorVariance()))+0.01*math.Abs(expected[index]))
 			}
+		}
+	})
+}
+
+func TestScanCodesClampsBoundsToTheFiniteRange(t *testing.T) {
+	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
+		var table CodeTable
+		table.Build(generateFloats(random, 32))
+		for base, expected := range map[float64]float32{math.NaN(): -math.MaxFloat32, math.Inf(-1): -math.MaxFloat32, math.Inf(1): math.MaxFloat32} {
+			blocks := []CodeBlock{{Base: float32(base), Rows: 1}}
+			blocks[0].SetData(make([]byte, 12+ScanPadding), 1, 12)
+			require.Equal(t, expected, l.scanCodes(&table, blocks, make([]float32, BlockRows)))
 		}
 	})
 }
@@ -152,14 +171,19 @@ func TestScanCodesEstimatesSignedSums(t *testing.T) {
 func BenchmarkKernels(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var table CodeTable
-	var bounds [ScanRows]float32
+	var blocks [64]CodeBlock
+	var bounds [BlockRows * len(blocks)]float32
 	var scores [TileRows]float32
 	table.Build(generateFloats(random, 128))
-	data, tile, query := make([]byte, ScanRows*24+ScanPadding), &NewTiles(TileRows, 128)[0], generateInt8(random, 128)
+	data, tile, query := make([]byte, len(bounds)*24+ScanPadding), &NewTiles(TileRows, 128)[0], generateInt8(random, 128)
+	for index := range blocks {
+		blocks[index].Rows = math.MaxUint16
+		blocks[index].SetData(data[index*BlockRows*24:], BlockRows, 24)
+	}
 	for l := levelPortable; l <= activeLevel; l++ {
-		b.Run("scan64rows/"+l.String(), func(b *testing.B) {
+		b.Run("scan1024rows/"+l.String(), func(b *testing.B) {
 			for b.Loop() {
-				l.scanCodes(&table, data, ScanRows, 0, &CodeScan{}, &bounds)
+				l.scanCodes(&table, blocks[:], bounds[:])
 			}
 		})
 		b.Run("score128centroids/"+l.String(), func(b *testing.B) {

@@ -274,12 +274,23 @@ func (c *collection) loadShard(shardIndex int, collectionRecord *seguepb.Collect
 	for part := range slices.Chunk(rows[int(ends[len(ends)-1]*float64(len(rows))):], 1000) {
 		require.NoError(c.b, replica.Apply(c.makeChunk(replica.GetEndSequence(), record.Insert, part)))
 	}
+	// The deleted rows stay in the merged index, as they do between its rebuilds.
+	replica.MergeIndexes()
 	for part := range slices.Chunk(slices.DeleteFunc(rows, func(row int) bool { return !c.isDeleted(row) }), 10_000) {
 		require.NoError(c.b, replica.Apply(c.makeChunk(replica.GetEndSequence(), record.Delete, part)))
 	}
 	c.replicas[shardIndex] = replica
 	c.views[shardIndex], _ = replica.AcquireView()
-	c.b.Cleanup(c.views[shardIndex].Release)
+	c.b.Cleanup(func() { c.views[shardIndex].Release() })
+}
+
+// refreshViews waits for the merges that the searches so far have requested.
+func (c *collection) refreshViews() {
+	runParallel(c.shardCount, func(shardIndex int) {
+		c.replicas[shardIndex].MergeIndexes()
+		c.views[shardIndex].Release()
+		c.views[shardIndex], _ = c.replicas[shardIndex].AcquireView()
+	})
 }
 
 func newCollection(b *testing.B, config collectionConfig) *collection {

@@ -238,6 +238,8 @@ func (c *collection) runCases(cases []searchCase) {
 		var rankTime, shardTime, recall float64
 		c.b.Run(s.name, func(b *testing.B) {
 			if recall == 0 {
+				c.measureRecall(s, expected[caseIndex][:1])
+				c.refreshViews()
 				recall = c.measureRecall(s, expected[caseIndex])
 			}
 			requests := make([]*seguepb.ReadRequest, (b.N+max(s.vectorCount, 1)-1)/max(s.vectorCount, 1))
