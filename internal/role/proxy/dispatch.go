@@ -43,7 +43,7 @@ func (r *read) dispatchCalls(now time.Duration) (wakeTime time.Duration, err err
 			}
 			wakeTime = min(wakeTime, r.scheduleRetry(now))
 		case node == nil:
-			wakeTime = min(wakeTime, r.scheduleRetry(now))
+			wakeTime = min(wakeTime, max(r.scheduleRetry(now), latest.getNextCheckTime(now)))
 		case latest == nil:
 			shard.chosenNode = node
 			// Without another replica, only newer routing could allow a hedge.
@@ -57,11 +57,15 @@ func (r *read) dispatchCalls(now time.Duration) (wakeTime time.Duration, err err
 				shard.chosenNode = node
 				r.reader.metrics.hedges.Inc()
 			}
-			wakeTime = min(wakeTime, now+hedgeDelay)
+			wakeTime = min(wakeTime, max(now+hedgeDelay, latest.getNextCheckTime(now)))
 		}
 	}
 	return min(wakeTime, r.deadline) + r.startCalls(now) - now, nil
 }
+
+// getNextCheckTime spaces the checks of a slow call geometrically. At a fixed interval, a backlog of thousands
+// of reads would use the processors that must drain it.
+func (c *call) getNextCheckTime(now time.Duration) time.Duration { return now + (now-c.startTime)/2 }
 
 // shouldHedge reports whether to repeat slow on node. If node is about as slow, so is the cluster, and a
 // hedge would only add load.

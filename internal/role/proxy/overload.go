@@ -8,17 +8,18 @@ import (
 
 const (
 	overloadWindow = 100 * time.Millisecond
-	// Shedding starts after enterWindowCount congested windows in a row. In such a window nearly every read
-	// has queued for longer than standingDelay, or the proxy's fixed limit has refused reads while others
-	// were slow. A stall completes no read, and its backlog drains sooner or is a real overload.
-	enterWindowCount = 5
+	// Shedding starts after enterWindowCount congested windows in a row, unless the backlog shrinks by an eighth
+	// meanwhile. In such a window nearly every read has queued for longer than standingDelay, or the proxy's
+	// fixed limit has refused reads while others were slow. A stall completes no read, so it is one window.
+	enterWindowCount = 15
 	standingDelay    = 100 * time.Millisecond
 	// Shedding ends after exitWindowCount windows without a refusal.
 	exitWindowCount = 10
-	// targetDelay is the median queue delay while shedding.
-	targetDelay = 5 * time.Millisecond
-	// minReadLimit keeps the nodes busy when the delay has another cause, such as a busy host.
-	minReadLimit = 96
+	// targetDelay is the median queue delay while shedding, as far as minThroughputShare of the throughput
+	// without a limit remains. On a busy host, no limit achieves the target.
+	targetDelay        = 5 * time.Millisecond
+	minThroughputShare = 0.85
+	minReadLimit       = 8
 	// strongLimitFactor times the limit applies to strong reads, so that other reads cannot starve them.
 	strongLimitFactor = 2
 )
@@ -28,12 +29,19 @@ const (
 type overloadController struct {
 	// readLimit is 0 unless the controller is shedding. It is written under mutex.
 	readLimit atomic.Int64
+	// readWeight is the collection's share of the reads in progress.
+	readWeight atomic.Int64
 
 	mutex       sync.Mutex
 	windowStart time.Duration
 	window      overloadCounts
 	// streakCount is the number of consecutive windows that call for a start or an end of shedding.
 	streakCount int
+	// peakWeight is the highest readWeight of the streak.
+	peakWeight int64
+	// throughput is a moving average of the completed reads per second. fullThroughput is its value when the
+	// reads last queued for standingDelay.
+	throughput, fullThroughput float64
 	// baseDelay is the part of every delay that is not queueing, such as the round trip. It follows the
 	// lowest delay of each window: down at once, and up slowly and only without congestion.
 	baseDelay time.Duration
@@ -48,13 +56,13 @@ type overloadCounts struct {
 
 func (o *overloadController) isShedding() bool { return o.readLimit.Load() > 0 }
 
-// canAdmit reports whether a read may start while readCount others are in progress.
-func (o *overloadController) canAdmit(readCount int64, isStrong bool) bool {
+// canAdmit reports whether a read may start.
+func (o *overloadController) canAdmit(isStrong bool) bool {
 	limit := o.readLimit.Load()
 	if isStrong {
 		limit *= strongLimitFactor
 	}
-	return limit == 0 || readCount < limit
+	return limit == 0 || o.readWeight.Load() < limit
 }
 
 func (o *overloadController) recordRefusal(now time.Duration) {
@@ -88,25 +96,31 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 		return
 	}
 	o.windowStart, o.window = now, overloadCounts{}
-	isSlow := 2*counts.slowCount > counts.completedCount
+	o.throughput += (float64(counts.completedCount)/elapsed.Seconds() - o.throughput) / 4
+	isSlow, weight := 2*counts.slowCount > counts.completedCount, o.readWeight.Load()
+	isStanding := 10*counts.standingCount > 9*counts.completedCount
 	extendsStreak := counts.refusedCount == 0
 	if limit == 0 {
-		extendsStreak = 10*counts.standingCount > 9*counts.completedCount || isSlow && counts.refusedCount > 0
+		extendsStreak = (isStanding || isSlow && counts.refusedCount > 0) && 8*weight >= 7*o.peakWeight
 	}
-	if o.streakCount++; !extendsStreak {
-		o.streakCount = 0
+	if o.streakCount, o.peakWeight = o.streakCount+1, max(o.peakWeight, weight); !extendsStreak {
+		o.streakCount, o.peakWeight = 0, 0
 	}
-	if limit == 0 && o.streakCount == 0 && counts.completedCount > 0 {
+	if limit == 0 && !isStanding && o.streakCount == 0 && counts.completedCount > 0 {
 		o.baseDelay += (counts.minDelay - o.baseDelay) / 64
+	}
+	if limit == 0 || 2*counts.standingCount > counts.completedCount {
+		o.fullThroughput = o.throughput
 	}
 	switch {
 	case elapsed > exitWindowCount*overloadWindow || limit > 0 && o.streakCount >= exitWindowCount:
-		limit, o.streakCount = 0, 0
+		limit, o.streakCount, o.peakWeight = 0, 0, 0
 	case limit == 0 && o.streakCount >= enterWindowCount:
-		// By Little's law, this limit keeps the throughput at a latency of twice the target.
-		limit, o.streakCount = max(int64(time.Duration(counts.completedCount)*2*targetDelay/elapsed), minReadLimit), 0
-	case limit == 0 || counts.refusedCount == 0:
-	case isSlow:
+		// By Little's law, this limit keeps the throughput at a queue delay of twice the target.
+		limit, o.streakCount = max(int64(o.throughput*(o.baseDelay+2*targetDelay).Seconds()), minReadLimit), 0
+	case limit == 0 || counts.refusedCount == 0 || weight > strongLimitFactor*limit:
+		// The limit has no effect, or the backlog from before it is still draining.
+	case isSlow && o.throughput >= minThroughputShare*o.fullThroughput:
 		limit = max(limit-limit/8, minReadLimit)
 	default:
 		limit += limit / 8

@@ -26,7 +26,7 @@ func (s *queueSimulation) runFor(duration time.Duration, arrivalCount, serviceCo
 	for end := s.now + duration; s.now < end; s.now += time.Millisecond {
 		for index := range arrivalCount {
 			isStrong := index == arrivalCount-1
-			if s.controller.canAdmit(int64(len(s.queue)), isStrong) {
+			if s.controller.readWeight.Store(int64(len(s.queue))); s.controller.canAdmit(isStrong) {
 				s.queue = append(s.queue, s.now)
 				continue
 			}
@@ -49,7 +49,7 @@ func (s *queueSimulation) runFor(duration time.Duration, arrivalCount, serviceCo
 
 func TestOverloadIsShedAtFullThroughputAndLowDelayAndEndsByItself(t *testing.T) {
 	var simulation queueSimulation
-	simulation.runFor(4*time.Second, 60, 20)
+	simulation.runFor(8*time.Second, 60, 20)
 	overloaded := simulation.runFor(5*time.Second, 60, 20)
 	assert.Equal(t, 5000*20, overloaded.completedCount)
 	assert.LessOrEqual(t, overloaded.maxDelay, 2*targetDelay)
@@ -69,6 +69,27 @@ func TestStallOrBurstAtNormalLoadRefusesNoRead(t *testing.T) {
 	}
 }
 
+func TestBacklogThatDrainsSlowlyRefusesNoRead(t *testing.T) {
+	var simulation queueSimulation
+	for _, arrivalCount := range []int{16, 30} {
+		// A stall, or a burst at 1.5 times the capacity.
+		assert.Zero(t, simulation.runFor(time.Second, arrivalCount, arrivalCount/30*20).refusedCount)
+		assert.Zero(t, simulation.runFor(9*time.Second, 16, 20).refusedCount)
+		assert.Empty(t, simulation.queue)
+	}
+}
+
+func TestSheddingKeepsTheThroughputIfNoLimitAchievesTheTargetDelay(t *testing.T) {
+	simulation := queueSimulation{roundTrip: 10 * targetDelay}
+	simulation.runFor(15*time.Second, 60, 20)
+	overloaded := simulation.runFor(10*time.Second, 60, 20)
+	assert.Greater(t, overloaded.completedCount, 10_000*20*3/4)
+	assert.Less(t, overloaded.maxDelay, standingDelay)
+
+	simulation.runFor(5*time.Second, 12, 20)
+	assert.False(t, simulation.controller.isShedding())
+}
+
 func TestSheddingEndsAlthoughTheRoundTripExceedsTheTargetDelay(t *testing.T) {
 	simulation := queueSimulation{roundTrip: 4 * targetDelay}
 	simulation.runFor(time.Minute, 10, 20)
@@ -79,10 +100,19 @@ func TestSheddingEndsAlthoughTheRoundTripExceedsTheTargetDelay(t *testing.T) {
 
 func TestWriteIsRefusedOnlyBehindALargeAndOldQueue(t *testing.T) {
 	var queue writeQueue
-	oldest := queue.tryAddWrite(0, 0)
-	assert.NotNil(t, queue.tryAddWrite(maxWriteAge, 10*minQueuedWriteBytes), "a burst")
-	assert.NotNil(t, queue.tryAddWrite(2*maxWriteAge, minQueuedWriteBytes), "a stall")
-	assert.Nil(t, queue.tryAddWrite(2*maxWriteAge, 2*minQueuedWriteBytes))
-	queue.removeWrite(oldest)
-	assert.NotNil(t, queue.tryAddWrite(2*maxWriteAge, 2*minQueuedWriteBytes))
+	queue.tryAddWrite(0, 0)
+	assert.NotNil(t, queue.tryAddWrite(maxWriteAge, 10*maxStalledWriteBytes), "a burst")
+	assert.NotNil(t, queue.tryAddWrite(2*maxWriteAge, maxStalledWriteBytes), "a stall")
+	assert.Nil(t, queue.tryAddWrite(2*maxWriteAge, 2*maxStalledWriteBytes))
+}
+
+func TestWriteLimitFollowsTheDurationOfWritesAndEndsByItself(t *testing.T) {
+	var queue writeQueue
+	slow, now := queue.tryAddWrite(0, 0), 2*maxWriteAge
+	assert.Nil(t, queue.tryAddWrite(now, 2*maxStalledWriteBytes))
+	queue.removeWrite(slow, now, 4*maxStalledWriteBytes)
+	assert.Nil(t, queue.tryAddWrite(now, 2*minWriteLimitBytes), "a slow write lowers the limit")
+	queue.removeWrite(queue.tryAddWrite(now, 0), now, 4*minWriteLimitBytes)
+	assert.NotNil(t, queue.tryAddWrite(now, 2*minWriteLimitBytes), "a fast write raises it")
+	assert.NotNil(t, queue.tryAddWrite(now+2*writeSheddingTimeout, maxStalledWriteBytes))
 }

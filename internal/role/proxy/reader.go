@@ -17,6 +17,8 @@ import (
 const (
 	// maxLightRowCount is the largest result of a read that is not a heavyRead.
 	maxLightRowCount = 256
+	// bytesPerReadWeight of request and result count as one more read.
+	bytesPerReadWeight = 128 << 10
 	// variableWidthBytes is the assumed size of a string, JSON or array value.
 	variableWidthBytes = 64
 	// A filter query whose limit permits a large result first runs with a limit of firstResultBytes, which
@@ -130,7 +132,7 @@ func (p *readPlan) getRowBytes() int {
 
 // getWeight returns the read's share of Config.MaxConcurrentReads.
 func (p *readPlan) getWeight() int {
-	return 1 + (p.requestBytes+min(p.getRowBytes()*p.getMaxRowCount(), milvusapi.MaxResultBytes))>>20
+	return 1 + (p.requestBytes+min(p.getRowBytes()*p.getMaxRowCount(), milvusapi.MaxResultBytes))/bytesPerReadWeight
 }
 
 // executeRead admits a read and passes its answers, which cover every needed hash range exactly once, to
@@ -141,17 +143,17 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 		return err
 	}
 	startTime, weight := readClock(), plan.getWeight()
-	if !target.overload.canAdmit(target.readWeight.Load(), plan.options.Strong) {
+	if !target.overload.canAdmit(plan.options.Strong) {
 		target.overload.recordRefusal(startTime)
 		metrics.overloaded.Inc()
 		return errQueueDelay
 	}
-	if !r.inFlight.tryAcquireShare(target.readWeight, weight) {
+	if !r.inFlight.tryAcquireShare(&target.overload.readWeight, weight) {
 		target.overload.recordRefusal(startTime)
 		metrics.overloaded.Inc()
 		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: collection %q has its share of the limit of %d concurrent reads", collection.GetName(), r.config.MaxConcurrentReads)
 	}
-	defer r.inFlight.releaseShare(target.readWeight, weight)
+	defer r.inFlight.releaseShare(&target.overload.readWeight, weight)
 	operation := acquireRead(r, plan, startTime+r.config.ReadTimeout)
 	defer operation.release()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {

@@ -34,8 +34,6 @@ type route struct {
 	codebooks  []*codebookEntry
 	// latencies is shared by all the routes of the collection.
 	latencies *[readClassCount]latencyQuantile
-	// readWeight is the collection's share of the reads in progress. All its routes share it.
-	readWeight *atomic.Int64
 	// overload is shared likewise.
 	overload *overloadController
 	// isComplete reports that the shards partition the hash space. Reads and writes require it.
@@ -103,9 +101,9 @@ func (r *router) buildRoute(collection *milvusapi.Collection, previous *route) *
 	record := collection.GetCollection()
 	built := &route{collection: collection, codebooks: r.codebooks.listActive(record), isComplete: coversHashSpace(record.GetShards())}
 	if previous != nil {
-		built.latencies, built.readWeight, built.overload = previous.latencies, previous.readWeight, previous.overload
+		built.latencies, built.overload = previous.latencies, previous.overload
 	} else {
-		built.latencies, built.readWeight, built.overload = new([readClassCount]latencyQuantile), new(atomic.Int64), &overloadController{}
+		built.latencies, built.overload = new([readClassCount]latencyQuantile), &overloadController{}
 	}
 	for index, shard := range record.GetShards() {
 		var addresses *seguepb.ShardRoute

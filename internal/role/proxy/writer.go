@@ -67,9 +67,9 @@ func (w *writer) Write(ctx context.Context, collection *milvusapi.Collection, mu
 	queued := w.queue.tryAddWrite(readClock(), w.inFlight.used.Load())
 	if queued == nil {
 		w.metrics.write.overloaded.Inc()
-		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: no row was written, because earlier writes have waited for over %v", maxWriteAge)
+		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: no row was written, because earlier writes are queueing; retry after a backoff")
 	}
-	defer w.queue.removeWrite(queued)
+	defer func() { w.queue.removeWrite(queued, readClock(), weight) }()
 	if !w.inFlight.tryAcquire(weight) {
 		w.metrics.write.overloaded.Inc()
 		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: the proxy is at its limit of %d bytes of concurrent writes", w.config.MaxWriteBytes)
