@@ -23,7 +23,7 @@ type Buffer struct {
 }
 
 // bufferList holds one list's rows. The first rowCount are immutable; a full list is replaced by a
-// larger copy. Its capacity, len(rows), is below 16 or a multiple of 16.
+// larger copy. Its capacity, len(rows), is a multiple of simd.GroupRows.
 type bufferList struct {
 	rowCount atomic.Uint32
 	codes    []byte
@@ -31,7 +31,7 @@ type bufferList struct {
 }
 
 // initialListCapacity is small because most lists of a buffer hold a few rows.
-const initialListCapacity = 4
+const initialListCapacity = simd.GroupRows
 
 // An append uses several goroutines if each gets minValuesPerWorker vector components. One core indexes
 // fewer 768-d rows than a log accepts (journal/log-throughput.md).
@@ -106,7 +106,7 @@ func (b *Buffer) encodeRows(encoder *rowEncoder, vectors column.Vectors, firstRo
 			b.lists[listNumber].Store(list)
 		}
 		count := list.rowCount.Load()
-		encoder.encodeRow(vectors.Row(firstRow+index), listNumber, list.codes, int(count), len(list.rows))
+		encoder.encodeRow(vectors.Row(firstRow+index), listNumber, list.codes, count)
 		list.rows[count] = uint32(firstRow + index)
 		list.rowCount.Store(count + 1)
 	}
@@ -123,12 +123,6 @@ func (b *Buffer) growList(full *bufferList) *bufferList {
 	memory := make([]byte, 4*capacity+GetCodesSize(capacity, dimension))
 	list := &bufferList{rows: column.Cast[uint32](memory[:4*capacity]), codes: memory[4*capacity:]}
 	list.rowCount.Store(uint32(copy(list.rows, full.rows)))
-	if count >= simd.BlockRows {
-		copy(list.codes, full.codes[:count*GetCodeRowSize(dimension)])
-		return list
-	}
-	for word := range GetCodeRowSize(dimension) / 4 {
-		copy(list.codes[4*word*capacity:], full.codes[4*word*count:4*(word+1)*count])
-	}
+	copy(list.codes, full.codes)
 	return list
 }

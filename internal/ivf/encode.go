@@ -7,8 +7,8 @@ import (
 	"github.com/segue-db/segue/internal/simd"
 )
 
-// GetCodeRowSize returns the bytes of one row's code, bias and scale.
-func GetCodeRowSize(dimension int) int { return GetCodeDimension(dimension)/8 + 8 }
+// GetCodeRowSize returns the bytes of one row's code and factors.
+func GetCodeRowSize(dimension int) int { return GetCodeDimension(dimension)/8 + 4 }
 
 // Residual is a row in the estimate space. With q the transformed query, the row's estimate-space
 // distance is |q - Centroid|^2 + Constant - 2 * <q - Centroid, Values>.
@@ -33,17 +33,15 @@ func newRowEncoder(c *Codebook) *rowEncoder {
 	}
 }
 
-// encodeRow writes vector as row `row` of the blocks in data, which have room for capacity rows.
-func (e *rowEncoder) encodeRow(vector []float32, list uint32, data []byte, row, capacity int) {
+// encodeRow writes vector at a position of codes.
+func (e *rowEncoder) encodeRow(vector []float32, list uint32, codes []byte, position uint32) {
 	values, centroid := e.residual.Values, e.residual.Centroid
 	if list != e.list {
 		e.list = list
 		e.codebook.decodeCentroid(list, centroid)
 	}
 	normTerm := e.codebook.transformRow(vector, values)
-	blockStart := row &^ (simd.BlockRows - 1)
-	stride := 4 * min(simd.BlockRows, capacity-blockStart)
-	data = data[blockStart*GetCodeRowSize(len(values))+4*(row-blockStart):]
+	data := codes[4*simd.GetRowOffset(position, GetCodeRowSize(len(values))/4):]
 	for start := 0; start < len(values); start += 32 {
 		wordValues, wordCentroid, signs := (*[32]float32)(values[start:]), (*[32]float32)(centroid[start:]), (*[32]int8)(e.signs[start:])
 		var negatives uint32
@@ -53,14 +51,13 @@ func (e *rowEncoder) encodeRow(vector []float32, list uint32, data []byte, row, 
 			wordValues[bit], signs[bit], negatives = value, int8(int32(signBit)>>31|1), negatives>>1|signBit
 		}
 		binary.LittleEndian.PutUint32(data, ^negatives)
-		data = data[stride:]
+		data = data[4*simd.GroupRows:]
 	}
 	// RaBitQ's unbiased estimate of 2 * <y, residual> is scale * <y, signs>.
 	squaredNorm, scale := simd.Dot(values, values), float32(0)
 	if absoluteSum := simd.DotInt8(values, e.signs); absoluteSum != 0 {
-		scale = 2 * squaredNorm / absoluteSum
+		scale = simd.RoundScale(2 * squaredNorm / absoluteSum)
 	}
 	e.residual.Constant = squaredNorm - normTerm
-	binary.LittleEndian.PutUint32(data, math.Float32bits(e.residual.Constant+scale*simd.DotInt8(centroid, e.signs)))
-	binary.LittleEndian.PutUint32(data[stride:], math.Float32bits(scale))
+	binary.LittleEndian.PutUint32(data, simd.PackFactors(e.residual.Constant+scale*simd.DotInt8(centroid, e.signs), scale))
 }

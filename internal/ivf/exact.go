@@ -1,11 +1,6 @@
 package ivf
 
-import (
-	"math/bits"
-	"slices"
-
-	"github.com/segue-db/segue/internal/simd"
-)
+import "github.com/segue-db/segue/internal/simd"
 
 // exactRowsPerBatch bounds the rows that are queued for an exact scan.
 const exactRowsPerBatch = 4096
@@ -83,23 +78,4 @@ func (s *Searcher) scoreQueuedRows() {
 	}
 	clear(s.queue)
 	s.queue = s.queue[:0]
-}
-
-// sortRows sorts distinct rows below rowCount in place, which groups them by list.
-func (s *Searcher) sortRows(rows []uint32, rowCount int) []uint32 {
-	if len(rows) < rowCount/2048 || slices.IsSorted(rows) {
-		slices.Sort(rows)
-		return rows
-	}
-	s.rowBitmap = resetBitmap(s.rowBitmap, rowCount)
-	for _, row := range rows {
-		setBit(s.rowBitmap, row)
-	}
-	rows = rows[:0]
-	for word, mask := range s.rowBitmap {
-		for ; mask != 0; mask &= mask - 1 {
-			rows = append(rows, uint32(64*word+bits.TrailingZeros64(mask)))
-		}
-	}
-	return rows
 }

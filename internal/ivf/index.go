@@ -18,7 +18,7 @@ type Layout struct {
 	Offsets []uint32
 	// Rows maps a position to its row. It is empty if the two are equal.
 	Rows []uint32
-	// Codes holds each list's blocks without padding, then simd.ScanPadding bytes.
+	// Codes holds the positions in groups of simd.GroupRows, regardless of their lists.
 	Codes []byte
 }
 
@@ -34,7 +34,7 @@ func (l *Layout) getRow(position uint32) uint32 {
 
 // GetCodesSize returns the length of Layout.Codes.
 func GetCodesSize(rowCount, dimension int) int {
-	return rowCount*GetCodeRowSize(dimension) + simd.ScanPadding
+	return (rowCount + simd.GroupRows - 1) &^ (simd.GroupRows - 1) * GetCodeRowSize(dimension)
 }
 
 // PlanLayout validates input and returns its layout without Codes.
@@ -75,12 +75,11 @@ func PlanLayout(input BuildInput) (Layout, error) {
 // EncodeCodes fills Codes, which the caller has allocated, for the input of PlanLayout. If visit is
 // not nil, it receives each position's residual, which is valid during the call.
 func (l *Layout) EncodeCodes(input BuildInput, visit func(position int, residual *Residual)) {
-	encoder, rowSize := newRowEncoder(input.Codebook), GetCodeRowSize(input.Codebook.Dimension())
+	encoder := newRowEncoder(input.Codebook)
 	for index, end := range l.Offsets[1:] {
-		start := l.Offsets[index]
-		for position := start; position < end; position++ {
+		for position := l.Offsets[index]; position < end; position++ {
 			vector := input.Vectors.Row(int(l.getRow(position)))
-			encoder.encodeRow(vector, l.FirstList+uint32(index), l.Codes[int(start)*rowSize:], int(position-start), int(end-start))
+			encoder.encodeRow(vector, l.FirstList+uint32(index), l.Codes, position)
 			if visit != nil {
 				visit(int(position), &encoder.residual)
 			}
@@ -201,7 +200,6 @@ func (x *Index) prefetchLists(positions []uint32) {
 	}
 	if len(positions) > len(x.filledLists)/(4*listsPerLine) {
 		simd.Prefetch(column.Cast[byte](x.filledLists))
-		simd.Prefetch(column.Cast[byte](x.layout.Offsets))
 	}
 }
 

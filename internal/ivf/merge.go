@@ -47,36 +47,12 @@ func CountMergeable(inputs []MergeInput) int {
 	return len(inputs)
 }
 
-// codeCursor addresses the rows of one list's blocks in units of 4 bytes.
-type codeCursor struct {
-	words               []uint32
-	rowCount, wordCount uint32
-}
-
-// locateRow returns the words from a row's first on, and the distance between its words.
-func (c *codeCursor) locateRow(row uint32) (words []uint32, stride uint32) {
-	blockStart := row &^ (simd.BlockRows - 1)
-	return c.words[int(blockStart)*int(c.wordCount)+int(row-blockStart):], min(c.rowCount-blockStart, simd.BlockRows)
-}
-
-func (c *codeCursor) copyRow(row uint32, source *codeCursor, sourceRow uint32) {
-	to, toStride := c.locateRow(row)
-	from, fromStride := source.locateRow(sourceRow)
-	for word := range c.wordCount {
-		to[word*toStride] = from[word*fromStride]
-	}
-}
-
 // getListRange returns the positions of a list, which may be outside the layout's range.
 func (l *Layout) getListRange(list uint32) (start, end uint32) {
 	if index := list - l.FirstList; int(index) < len(l.Offsets)-1 {
 		return l.Offsets[index], l.Offsets[index+1]
 	}
 	return 0, 0
-}
-
-func (l *Layout) getCursor(start, end, wordCount uint32) codeCursor {
-	return codeCursor{column.Cast[uint32](l.Codes)[int(start)*int(wordCount):], end - start, wordCount}
 }
 
 // MergeIndexes copies the codes of the live rows of inputs into one index, in which each list is
@@ -88,37 +64,24 @@ func MergeIndexes(inputs []MergeInput) *Index {
 	}
 	layout := Layout{Offsets: make([]uint32, codebook.ListCount()+1), Codes: paging.Allocate[byte](GetCodesSize(rowCount, codebook.Dimension()))}
 	origins := Origins{paging.Allocate[uint32](rowCount)[:0], uint32(shift)}
-	wordCount := uint32(GetCodeRowSize(codebook.Dimension()) / 4)
-	// The live rows of the current list are sourceRows, and those of each member end at its rowEnd.
-	type memberSlice struct {
-		codeCursor
-		rowEnd int
-	}
-	var memberSlices []memberSlice
-	var sourceRows []uint32
+	words, rowWords := column.Cast[uint32](layout.Codes), GetCodeRowSize(codebook.Dimension())/4
 	for list := range uint32(codebook.ListCount()) {
-		memberSlices, sourceRows = memberSlices[:0], sourceRows[:0]
 		for member, input := range inputs {
 			source := &input.Index.layout
 			start, end := source.getListRange(list)
-			if start == end {
-				continue
-			}
-			sourceRows = slices.Grow(sourceRows, int(end-start))
 			for position := start; position < end; position++ {
-				if row := source.getRow(position); !input.IsDeleted(row) {
-					sourceRows, origins.entries = append(sourceRows, position-start), append(origins.entries, uint32(member)<<shift|row)
+				row := source.getRow(position)
+				if input.IsDeleted(row) {
+					continue
 				}
+				to, from := words[simd.GetRowOffset(uint32(len(origins.entries)), rowWords):], column.Cast[uint32](source.Codes)[simd.GetRowOffset(position, rowWords):]
+				for word := 0; word < rowWords*simd.GroupRows; word += simd.GroupRows {
+					to[word] = from[word]
+				}
+				origins.entries = append(origins.entries, uint32(member)<<shift|row)
 			}
-			memberSlices = append(memberSlices, memberSlice{source.getCursor(start, end, wordCount), len(sourceRows)})
 		}
 		layout.Offsets[list+1] = uint32(len(origins.entries))
-		target, row := layout.getCursor(layout.Offsets[list], layout.Offsets[list+1], wordCount), 0
-		for index := range memberSlices {
-			for source := &memberSlices[index]; row < source.rowEnd; row++ {
-				target.copyRow(uint32(row), &source.codeCursor, sourceRows[row])
-			}
-		}
 	}
 	merged := newIndex(codebook, layout, nil)
 	merged.origins = origins

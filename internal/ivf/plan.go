@@ -288,7 +288,7 @@ func (s *Searcher) selectMethods(p *plan, totalRowCount float32, allowsSparse bo
 // selectSparseMethod returns the cheapest method for a source, given the cost of scanSlices.
 func (p *plan) selectSparseMethod(probed *probedSource, probeCount, slicesCost float32) (method scanMethod, cost float32) {
 	listShare := min(probeCount/float32(p.codebook.ListCount()), 1)
-	rowCost := blockCost + simd.BlockRows*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension))
+	rowCost := blockCost + simd.GroupRows*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension))
 	if probed.layout == nil {
 		rowCost = exactRowCost + exactDimensionCost*float32(p.codebook.codeDimension)
 	}

@@ -22,8 +22,7 @@ const (
 	blocksPerBatch = 256
 )
 
-// blockBatch holds the code blocks that await a scan. A block's Position is that of its first row
-// in an Index, or the row's offset in its list in a Buffer.
+// blockBatch holds the code blocks that await a scan. In a Buffer, a position is a row's offset in its list.
 type blockBatch struct {
 	blocks     [blocksPerBatch]simd.CodeBlock
 	blockCount int
@@ -117,31 +116,28 @@ func (p *plan) prefetchLookups(probes []probe) {
 	}
 }
 
-// listSlice is the part of one list in one source.
+// listSlice is the positions [start, end) of codes, which are the part of one list in one source.
 type listSlice struct {
-	codes []byte
-	// capacity is the number of rows that codes is laid out for.
-	rowCount, capacity, rowSize uint32
-	source, list, firstPosition uint32
+	codes                    []byte
+	rowSize                  int
+	source, list, start, end uint32
 	// base and margin are those of its blocks.
 	base, margin float32
 }
 
 func (p *plan) startSlice(slice *listSlice, list uint32, distance float32) {
-	slice.rowSize = uint32(GetCodeRowSize(p.codebook.codeDimension))
+	slice.rowSize = GetCodeRowSize(p.codebook.codeDimension)
 	slice.list, slice.base, slice.margin = list, distance-p.roundingError, p.getListError(distance)
 }
 
-// locateSlice sets the rows of slice to those of its list in the source.
+// locateSlice sets the positions of slice to those of its list in the source.
 func (r *probedSource) locateSlice(slice *listSlice) {
-	slice.source, slice.rowCount = r.source, 0
-	if r.buffer != nil {
-		if buffered := r.buffer.lists[slice.list].Load(); buffered != nil {
-			slice.codes, slice.firstPosition, slice.rowCount, slice.capacity = buffered.codes, 0, buffered.rowCount.Load(), uint32(len(buffered.rows))
-		}
-	} else if list := slice.list - r.firstList; list < r.listCount {
-		start, end := r.layout.Offsets[list], r.layout.Offsets[list+1]
-		slice.codes, slice.firstPosition, slice.rowCount, slice.capacity = r.layout.Codes[int(start)*int(slice.rowSize):], start, end-start, end-start
+	slice.source, slice.start, slice.end = r.source, 0, 0
+	if r.buffer == nil {
+		slice.codes = r.layout.Codes
+		slice.start, slice.end = r.layout.getListRange(slice.list)
+	} else if buffered := r.buffer.lists[slice.list].Load(); buffered != nil {
+		slice.codes, slice.end = buffered.codes, buffered.rowCount.Load()
 	}
 }
 
@@ -164,24 +160,26 @@ func (s *Searcher) collectSlices(p *plan, probes []probe) {
 				s.collectSketchedBlocks(p, &slice, &probed.sketch)
 				continue
 			}
-			s.statistics.ScannedCodes += int(slice.rowCount)
-			for first := uint32(0); first < slice.rowCount; first += simd.BlockRows {
-				s.addBlock(p, &slice, first, 1<<min(slice.rowCount-first, simd.BlockRows)-1)
+			s.statistics.ScannedCodes += int(slice.end - slice.start)
+			for start := slice.start; start < slice.end; {
+				position := start &^ (simd.GroupRows - 1)
+				end := min(position+simd.BlockRows, slice.end)
+				s.addBlock(p, &slice, position, uint16(1<<((end-position)%32)-uint32(1)<<(start%simd.GroupRows)))
+				start = end
 			}
 		}
 	}
 }
 
-// addBlock queues the given rows of the block that starts at row first of slice.
-func (s *Searcher) addBlock(p *plan, slice *listSlice, first, rows uint32) {
+// addBlock queues rows of slice from position on, which is the start of a group.
+func (s *Searcher) addBlock(p *plan, slice *listSlice, position uint32, rows uint16) {
 	if s.blockCount == blocksPerBatch {
 		s.scanBlocks(p)
 	}
 	block := &s.blocks[s.blockCount]
 	s.blockCount++
-	block.SetData(slice.codes[int(first)*int(slice.rowSize):], int(min(slice.capacity-first, simd.BlockRows)), int(slice.rowSize))
-	block.Base, block.Margin, block.Rows = slice.base, slice.margin, uint16(rows)
-	block.Source, block.List, block.Position = slice.source, slice.list, slice.firstPosition+first
+	block.SetRows(slice.codes, slice.rowSize, position, rows)
+	block.Base, block.Margin, block.Source, block.List = slice.base, slice.margin, slice.source, slice.list
 }
 
 // scanBlocks turns the queued blocks into candidates.

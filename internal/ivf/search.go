@@ -28,13 +28,12 @@ type Searcher struct {
 	keptCount  int
 	nearRanges []positionRange
 	// listedRows holds the filter's candidates in the scanListed sources, and listedLists their lists.
-	listedRows, listedLists, sortedRows, sortedLists []uint32
-	candidates, reordered                            []candidate
+	listedRows, listedLists []uint32
+	candidates, reordered   []candidate
 	// acceptedBounds and rejectedBounds hold the bounds of the candidates that the filters tested.
 	acceptedBounds, rejectedBounds []float32
 	rows                           []uint32
 	queue                          []queuedRow
-	rowBitmap                      []uint64
 	results                        []Hit
 }
 

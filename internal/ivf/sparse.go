@@ -58,15 +58,18 @@ func (k *Sketch) getShare() float32 { return (float32(k.High-k.Low) + 1) / 256 }
 
 // collectSketchedBlocks queues the blocks of slice that hold a row that sketch passes.
 func (s *Searcher) collectSketchedBlocks(p *plan, slice *listSlice, sketch *Sketch) {
-	for first := uint32(0); first < slice.rowCount; first += 64 {
-		mask := sketch.maskRows(slice.firstPosition+first) & (^uint64(0) >> (64 - min(slice.rowCount-first, 64)))
+	for start := slice.start; start < slice.end; {
+		first := start &^ (simd.GroupRows - 1)
+		end := min(first+64, slice.end)
+		mask := sketch.maskRows(first) & (^uint64(0) >> (64 - (end - first))) & (^uint64(0) << (start - first))
+		s.statistics.ScannedCodes += bits.OnesCount64(mask)
 		for mask != 0 {
-			shift := uint32(bits.TrailingZeros64(mask)) &^ (simd.BlockRows - 1)
+			shift := uint32(bits.TrailingZeros64(mask)) &^ (simd.GroupRows - 1)
 			rows := uint16(mask >> shift)
 			mask &^= uint64(rows) << shift
-			s.statistics.ScannedCodes += int(min(slice.rowCount-first-shift, simd.BlockRows))
-			s.addBlock(p, slice, first+shift, uint32(rows))
+			s.addBlock(p, slice, first+shift, rows)
 		}
+		start = end
 	}
 }
 
@@ -206,38 +209,16 @@ func (s *Searcher) scanBufferedRows(sourceIndex uint32, rows, selected []uint32)
 	s.queueRows(sourceIndex)
 }
 
-// collectBlocks queues the block of each selected row. It overwrites selected.
+// collectBlocks queues the block of each selected row.
 func (s *Searcher) collectBlocks(p *plan, probed *probedSource, rows, lists, selected []uint32) {
-	layout := probed.layout
-	if len(selected) > layout.RowCount()/64 {
-		// So many rows share blocks that sorting them pays.
-		for index, offset := range selected {
-			selected[index] = rows[offset]
-		}
-		s.sortedRows = append(s.sortedRows[:0], s.sortRows(selected, layout.RowCount())...)
-		s.sortedLists = append(s.sortedLists[:0], s.sortedRows...)
-		s.sources[probed.source].Index.convertToLists(s.sortedLists)
-		rows, lists, selected = s.sortedRows, s.sortedLists, selected[:len(s.sortedRows)]
-		for index := range selected {
-			selected[index] = uint32(index)
-		}
-	}
 	for _, offset := range selected {
 		simd.PrefetchValue(&p.codebook.rankOffsets[lists[offset]])
 	}
-	var slice listSlice
+	s.statistics.ScannedCodes += len(selected)
+	slice := listSlice{codes: probed.layout.Codes, source: probed.source}
 	for _, offset := range selected {
 		row, list := rows[offset], lists[offset]
-		if s.blockCount > 0 {
-			if last := &s.blocks[s.blockCount-1]; last.Source == probed.source && last.List == list && row-last.Position < simd.BlockRows {
-				last.Rows |= 1 << (row - last.Position)
-				continue
-			}
-		}
 		p.startSlice(&slice, list, p.estimateListDistance(list))
-		probed.locateSlice(&slice)
-		first := (row - slice.firstPosition) &^ (simd.BlockRows - 1)
-		s.statistics.ScannedCodes += int(min(slice.rowCount-first, simd.BlockRows))
-		s.addBlock(p, &slice, first, 1<<(row-slice.firstPosition-first))
+		s.addBlock(p, &slice, row&^(simd.GroupRows-1), 1<<(row%simd.GroupRows))
 	}
 }

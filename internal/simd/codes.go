@@ -7,37 +7,61 @@ import (
 	"unsafe"
 )
 
-// A block holds the 1-bit codes of up to 16 rows as columns of `stride` 4-byte words: one column
-// for each 32 dimensions, then the float32 biases, then the float32 scales. A full block has
-// stride 16; the last block of a sequence may have any stride that is at least its row count.
+// Codes are stored in groups of 4 rows, as columns of one 4-byte word per row: a column for each 32
+// dimensions, then one of factors. So one row lies in few cache lines, and a column in one register.
 const (
-	// BlockRows is the number of rows in a full block.
+	// GroupRows is the number of rows in a group.
+	GroupRows = 4
+	// BlockRows is the number of consecutive rows that a kernel scans at once.
 	BlockRows = 16
-	// ScanPadding is the number of readable bytes that must follow the last block.
-	ScanPadding = 64
 	// prefetchBytes is how far the prefetch of Scan runs ahead.
 	prefetchBytes = 8192
+	// A factor word, read as a float32, is the bias. Its low scaleBits are the exponent and the highest
+	// mantissa bits of the scale.
+	scaleBits  = 13
+	scaleShift = 31 - scaleBits
 )
 
-// CodeBlock selects rows of one block for Scan. The kernels depend on the offsets of its fields.
+// RoundScale returns the nearest value that PackFactors can store. scale is not negative.
+func RoundScale(scale float32) float32 {
+	return math.Float32frombits((math.Float32bits(scale) + 1<<(scaleShift-1)) >> scaleShift % (1 << scaleBits) << scaleShift)
+}
+
+// PackFactors returns the factor word of a result of RoundScale. It rounds bias down by up to 0.1%.
+func PackFactors(bias, scale float32) uint32 {
+	const step = 1 << scaleBits
+	word := math.Float32bits(bias)&^(step-1) | math.Float32bits(scale)>>scaleShift
+	switch rounded := math.Float32frombits(word); {
+	case rounded > bias && bias < 0:
+		return word + step
+	case rounded > bias && word >= step:
+		return word - step
+	default:
+		return word
+	}
+}
+
+// GetRowOffset returns the index of a row's first word. Its other words follow at a stride of GroupRows.
+func GetRowOffset(row uint32, rowWords int) int {
+	return int(row-row%GroupRows)*rowWords + int(row%GroupRows)
+}
+
+// CodeBlock selects rows for Scan. The kernels depend on the offsets of its fields.
 type CodeBlock struct {
 	data         *byte
 	Base, Margin float32
-	columnBytes  uint16
-	// Rows has a bit for each selected row.
-	Rows uint16
+	// Rows has a bit for each selected row from Position on. Scan reads only their groups.
+	Rows     uint16
+	Position uint32
 	// These identify the block to the caller of Scan.
-	Source, List, Position uint32
+	Source, List uint32
 }
 
-// SetData points the block to the start of data, whose capacity includes ScanPadding. rowSize is
-// the bytes per row of the table that scans the block.
-func (b *CodeBlock) SetData(data []byte, stride, rowSize int) {
-	b.data, b.columnBytes = &data[:stride*rowSize+ScanPadding][0], uint16(4*stride)
-}
-
-func (b *CodeBlock) getData(wordCount int) []byte {
-	return unsafe.Slice(b.data, int(b.columnBytes)*(wordCount+2))
+// SetRows selects at least one row of codes. position is a multiple of GroupRows, and rowSize is the
+// bytes per row of the table that scans the block.
+func (b *CodeBlock) SetRows(codes []byte, rowSize int, position uint32, rows uint16) {
+	rowCount := (bits.Len16(rows) + GroupRows - 1) &^ (GroupRows - 1)
+	b.data, b.Position, b.Rows = &codes[int(position)*rowSize:][:rowCount*rowSize][0], position, rows
 }
 
 // CodeTable is a quantized query, as one 16-entry lookup table for each 4 dimensions.
@@ -111,16 +135,18 @@ func scanCodesPortable(table *CodeTable, blocks []CodeBlock, bounds []float32) f
 		bounds[index] = minimum
 	}
 	for index, block := range blocks {
-		for rows, stride := block.Rows, int(block.columnBytes); rows != 0; rows &= rows - 1 {
-			row := bits.TrailingZeros16(rows)
-			data, sum := block.getData(wordCount)[4*row:], int32(0)
+		for rows := block.Rows; rows != 0; rows &= rows - 1 {
+			const stride = 4 * GroupRows
+			row, sum := bits.TrailingZeros16(rows), int32(0)
+			offset := 4 * GetRowOffset(uint32(row), wordCount+1)
+			data := unsafe.Slice(block.data, offset+wordCount*stride+4)[offset:]
 			for word := range wordCount {
 				entries, code := (*[128]byte)(table.entries[word*128:]), binary.LittleEndian.Uint32(data[word*stride:])
 				sum += int32(entries[code&15]+entries[64+code>>4&15]) + int32(entries[16+code>>8&15]+entries[80+code>>12&15]) +
 					int32(entries[32+code>>16&15]+entries[96+code>>20&15]) + int32(entries[48+code>>24&15]+entries[112+code>>28])
 			}
-			bias := math.Float32frombits(binary.LittleEndian.Uint32(data[wordCount*stride:]))
-			scale := math.Float32frombits(binary.LittleEndian.Uint32(data[(wordCount+1)*stride:]))
+			factors := binary.LittleEndian.Uint32(data[wordCount*stride:])
+			bias, scale := math.Float32frombits(factors), math.Float32frombits(factors%(1<<scaleBits)<<scaleShift)
 			bound := block.Base + bias + scale*(-2*table.step*float32(sum)+(table.total-block.Margin))
 			if !(bound > -math.MaxFloat32) {
 				bound = -math.MaxFloat32

@@ -119,10 +119,7 @@ func (l level) scanCodes(table *CodeTable, blocks []CodeBlock, bounds []float32)
 		return scanCodesPortable(table, blocks, bounds)
 	}
 	wordCount := len(table.entries) / 128
-	lookahead := min(prefetchBytes/(4*BlockRows*(wordCount+2))+1, len(blocks))
-	for index := range blocks[:lookahead] {
-		Prefetch(blocks[index].getData(wordCount))
-	}
+	lookahead := min(prefetchBytes/(4*BlockRows*(wordCount+1))+1, len(blocks))
 	first := (*byte)(unsafe.Pointer(&blocks[0]))
 	if l == levelAVX512 {
 		return scanCodesAVX512(first, &table.entries[0], len(blocks), lookahead, wordCount, -2*table.step, table.total, &bounds[0])

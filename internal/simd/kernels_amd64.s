@@ -965,23 +965,108 @@ TEXT ·scanCodesAVX2(SB), NOSPLIT, $0-60
 	MOVQ           blocks+0(FP), AX
 	MOVQ           bounds+48(FP), CX
 	MOVQ           blockCount+16(FP), DX
-	MOVQ           lookahead+24(FP), BX
+	MOVQ           wordCount+32(FP), BX
+	INCQ           BX
+	IMUL3Q         $0x10, BX, BX
+	MOVQ           blocks+0(FP), SI
+	MOVQ           lookahead+24(FP), DI
 	IMUL3Q         $0x20, DX, DX
 	ADDQ           AX, DX
-	IMUL3Q         $0x20, BX, BX
-	ADDQ           AX, BX
-	SUBQ           $0x20, DX
-	VBROADCASTSS   boundLimitsAVX2<>+8(SB), Y4
+	IMUL3Q         $0x20, DI, DI
+	ADDQ           AX, DI
+
+first:
+	MOVQ    (SI), R8
+	MOVQ    R8, R9
+	MOVWLZX 16(SI), R10
+	ADDQ    BX, R9
+	MOVQ    R8, R11
+	TESTL   $0x000000f0, R10
+	CMOVQNE R9, R11
+	ADDQ    BX, R9
+	MOVQ    R8, R12
+	TESTL   $0x00000f00, R10
+	CMOVQNE R9, R12
+	ADDQ    BX, R9
+	MOVQ    R8, R13
+	TESTL   $0x0000f000, R10
+	CMOVQNE R9, R13
+	XORQ    R9, R9
+	ADDQ    $0x10, R9
+
+firstLine:
+	PREFETCHT0   -16(R8)(R9*1)
+	PREFETCHT0   -16(R11)(R9*1)
+	PREFETCHT0   -16(R12)(R9*1)
+	PREFETCHT0   -16(R13)(R9*1)
+	ADDQ         $0x40, R9
+	CMPQ         R9, BX
+	JB           firstLine
+	MOVQ         BX, R9
+	PREFETCHT0   -16(R8)(R9*1)
+	PREFETCHT0   -16(R11)(R9*1)
+	PREFETCHT0   -16(R12)(R9*1)
+	PREFETCHT0   -16(R13)(R9*1)
+	ADDQ         $0x20, SI
+	CMPQ         SI, DI
+	JB           first
+	VBROADCASTSS boundLimitsAVX2<>+8(SB), Y4
 
 block:
-	CMPQ    BX, DX
-	CMOVQHI DX, BX
-	MOVQ    (AX), SI
-	MOVWQZX 16(AX), DI
-	MOVQ    (BX), R8
-	MOVWQZX 16(BX), R9
-	MOVQ    table+8(FP), R10
-	MOVQ    wordCount+32(FP), R11
+	CMPQ    SI, DX
+	JAE     scan
+	MOVQ    (SI), DI
+	MOVQ    DI, R8
+	MOVWLZX 16(SI), R9
+	ADDQ    BX, R8
+	MOVQ    DI, R10
+	TESTL   $0x000000f0, R9
+	CMOVQNE R8, R10
+	ADDQ    BX, R8
+	MOVQ    DI, R11
+	TESTL   $0x00000f00, R9
+	CMOVQNE R8, R11
+	ADDQ    BX, R8
+	MOVQ    DI, R12
+	TESTL   $0x0000f000, R9
+	CMOVQNE R8, R12
+	XORQ    R8, R8
+	ADDQ    $0x10, R8
+
+line:
+	PREFETCHT0 -16(DI)(R8*1)
+	PREFETCHT0 -16(R10)(R8*1)
+	PREFETCHT0 -16(R11)(R8*1)
+	PREFETCHT0 -16(R12)(R8*1)
+	ADDQ       $0x40, R8
+	CMPQ       R8, BX
+	JB         line
+	MOVQ       BX, R8
+	PREFETCHT0 -16(DI)(R8*1)
+	PREFETCHT0 -16(R10)(R8*1)
+	PREFETCHT0 -16(R11)(R8*1)
+	PREFETCHT0 -16(R12)(R8*1)
+	ADDQ       $0x20, SI
+
+scan:
+	MOVQ    (AX), DI
+	MOVQ    DI, R8
+	MOVWLZX 16(AX), R9
+	ADDQ    BX, R8
+	MOVQ    DI, R10
+	TESTL   $0x000000f0, R9
+	CMOVQNE R8, R10
+	ADDQ    BX, R8
+	MOVQ    DI, R11
+	TESTL   $0x00000f00, R9
+	CMOVQNE R8, R11
+	ADDQ    BX, R8
+	MOVQ    DI, R12
+	TESTL   $0x0000f000, R9
+	CMOVQNE R8, R12
+	XORQ    R8, R8
+	MOVQ    table+8(FP), R9
+	MOVQ    wordCount+32(FP), R13
 	VXORPS  Y5, Y5, Y5
 	VXORPS  Y6, Y6, Y6
 
@@ -990,31 +1075,33 @@ group:
 	VXORPS Y8, Y8, Y8
 
 word:
-	VMOVDQU (SI), Y9
-	VPSHUFB Y0, Y9, Y9
-	VPERMD  Y9, Y1, Y9
-	VMOVDQU 32(SI), Y10
-	VPSHUFB Y0, Y10, Y10
-	VPERMD  Y10, Y1, Y10
+	VMOVDQU     (DI)(R8*1), X9
+	VINSERTI128 $0x01, (R10)(R8*1), Y9, Y9
+	VMOVDQU     (R11)(R8*1), X10
+	VINSERTI128 $0x01, (R12)(R8*1), Y10, Y10
+	VPSHUFB     Y0, Y9, Y9
+	VPERMD      Y9, Y1, Y9
+	VPSHUFB     Y0, Y10, Y10
+	VPERMD      Y10, Y1, Y10
 
 	// The lanes become bytes 0 and 1 of the word, and bytes 2 and 3.
 	VPUNPCKLQDQ Y10, Y9, Y11
 	VPUNPCKHQDQ Y10, Y9, Y10
 	VPSRLW      $0x04, Y11, Y9
 	VPAND       Y2, Y11, Y11
-	VMOVDQU     (R10), Y12
-	VPSHUFB     Y11, Y12, Y11
+	VMOVDQU     (R9), Y14
+	VPSHUFB     Y11, Y14, Y11
 	VPAND       Y2, Y9, Y9
-	VMOVDQU     64(R10), Y12
-	VPSHUFB     Y9, Y12, Y9
+	VMOVDQU     64(R9), Y14
+	VPSHUFB     Y9, Y14, Y9
 	VPADDB      Y9, Y11, Y11
 	VPSRLW      $0x04, Y10, Y9
 	VPAND       Y2, Y10, Y10
-	VMOVDQU     32(R10), Y12
-	VPSHUFB     Y10, Y12, Y10
+	VMOVDQU     32(R9), Y14
+	VPSHUFB     Y10, Y14, Y10
 	VPAND       Y2, Y9, Y9
-	VMOVDQU     96(R10), Y12
-	VPSHUFB     Y9, Y12, Y9
+	VMOVDQU     96(R9), Y14
+	VPSHUFB     Y9, Y14, Y9
 	VPADDB      Y9, Y10, Y10
 	VPUNPCKLBW  Y10, Y11, Y9
 	VPUNPCKHBW  Y10, Y11, Y10
@@ -1022,37 +1109,36 @@ word:
 	VPADDW      Y9, Y7, Y7
 	VPMADDUBSW  Y3, Y10, Y10
 	VPADDW      Y10, Y8, Y8
-	PREFETCHT0  (R8)
-	ADDQ        DI, SI
-	ADDQ        R9, R8
-	SUBQ        $-128, R10
-	DECQ        R11
+	ADDQ        $0x10, R8
+	SUBQ        $-128, R9
+	DECQ        R13
 
 	// The 16-bit sums hold at most 64 words.
-	TESTQ        $0x0000003f, R11
+	TESTQ        $0x0000003f, R13
 	JNZ          word
-	VEXTRACTI128 $0x01, Y7, X9
-	VPADDW       X7, X9, X9
-	VPMOVZXWD    X9, Y9
-	VPADDD       Y9, Y5, Y5
+	VEXTRACTI128 $0x01, Y7, X11
+	VPADDW       X7, X11, X11
+	VPMOVZXWD    X11, Y11
+	VPADDD       Y11, Y5, Y5
 	VEXTRACTI128 $0x01, Y8, X7
 	VPADDW       X8, X7, X7
 	VPMOVZXWD    X7, Y7
 	VPADDD       Y7, Y6, Y6
-	TESTQ        R11, R11
+	TESTQ        R13, R13
 	JNZ          group
-	PREFETCHT0   (R8)
-	PREFETCHT0   (R8)(R9*1)
-	PREFETCHT0   -1(R8)(R9*2)
 	VBROADCASTSS total+44(FP), Y7
 	VBROADCASTSS 8(AX), Y8
-	VBROADCASTSS 12(AX), Y9
-	VSUBPS       Y9, Y7, Y7
+	VBROADCASTSS 12(AX), Y11
+	VSUBPS       Y11, Y7, Y7
 	VCVTDQ2PS    Y5, Y5
-	VBROADCASTSS multiplier+40(FP), Y9
-	VFMADD132PS  Y9, Y7, Y5
-	VADDPS       (SI), Y8, Y8
-	VFMADD231PS  (SI)(DI*1), Y5, Y8
+	VBROADCASTSS multiplier+40(FP), Y11
+	VFMADD132PS  Y11, Y7, Y5
+	VMOVDQU      (DI)(R8*1), X12
+	VINSERTI128  $0x01, (R10)(R8*1), Y12, Y12
+	VADDPS       Y12, Y8, Y8
+	VPSLLD       $0x13, Y12, Y12
+	VPSRLD       $0x01, Y12, Y12
+	VFMADD231PS  Y12, Y5, Y8
 
 	// NaN becomes the lowest value.
 	VBROADCASTSS boundLimitsAVX2<>+0(SB), Y5
@@ -1060,7 +1146,7 @@ word:
 	VBROADCASTSS boundLimitsAVX2<>+4(SB), Y5
 	VMINPS       Y5, Y8, Y8
 	VBROADCASTSS boundLimitsAVX2<>+8(SB), Y5
-	VPBROADCASTW 18(AX), Y7
+	VPBROADCASTW 16(AX), Y7
 	VPSLLVD      rowShifts0<>+0(SB), Y7, Y7
 	VBLENDVPS    Y7, Y8, Y5, Y8
 	VMOVUPS      Y8, (CX)
@@ -1072,8 +1158,12 @@ word:
 	VCVTDQ2PS    Y6, Y6
 	VBROADCASTSS multiplier+40(FP), Y8
 	VFMADD132PS  Y8, Y5, Y6
-	VADDPS       32(SI), Y7, Y7
-	VFMADD231PS  32(SI)(DI*1), Y6, Y7
+	VMOVDQU      (R11)(R8*1), X13
+	VINSERTI128  $0x01, (R12)(R8*1), Y13, Y13
+	VADDPS       Y13, Y7, Y7
+	VPSLLD       $0x13, Y13, Y13
+	VPSRLD       $0x01, Y13, Y13
+	VFMADD231PS  Y13, Y6, Y7
 
 	// NaN becomes the lowest value.
 	VBROADCASTSS boundLimitsAVX2<>+0(SB), Y5
@@ -1081,16 +1171,15 @@ word:
 	VBROADCASTSS boundLimitsAVX2<>+4(SB), Y5
 	VMINPS       Y5, Y7, Y7
 	VBROADCASTSS boundLimitsAVX2<>+8(SB), Y5
-	VPBROADCASTW 18(AX), Y6
+	VPBROADCASTW 16(AX), Y6
 	VPSLLVD      rowShifts1<>+0(SB), Y6, Y6
 	VBLENDVPS    Y6, Y7, Y5, Y7
 	VMOVUPS      Y7, 32(CX)
 	VMINPS       Y7, Y4, Y4
 	ADDQ         $0x40, CX
-	ADDQ         $0x20, BX
 	ADDQ         $0x20, AX
 	CMPQ         AX, DX
-	JLS          block
+	JB           block
 	VEXTRACTF128 $0x01, Y4, X0
 	VMINPS       X0, X4, X4
 	VPERMILPS    $0x4e, X4, X0
@@ -1127,7 +1216,7 @@ DATA rowShifts1<>+28(SB)/4, $0x00000010
 GLOBL rowShifts1<>(SB), RODATA|NOPTR, $32
 
 // func scanCodesAVX512(blocks *byte, table *byte, blockCount int, lookahead int, wordCount int, multiplier float32, total float32, bounds *float32) float32
-// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, CMOV, MMX+
+// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, CMOV, MMX+
 TEXT ·scanCodesAVX512(SB), NOSPLIT, $0-60
 	MOVL         $0x0f0f0f0f, AX
 	VMOVD        AX, X0
@@ -1141,68 +1230,156 @@ TEXT ·scanCodesAVX512(SB), NOSPLIT, $0-60
 	MOVQ         blocks+0(FP), AX
 	MOVQ         bounds+48(FP), CX
 	MOVQ         blockCount+16(FP), DX
-	MOVQ         lookahead+24(FP), BX
+	MOVQ         wordCount+32(FP), BX
+	INCQ         BX
+	IMUL3Q       $0x10, BX, BX
+	MOVQ         blocks+0(FP), SI
+	MOVQ         lookahead+24(FP), DI
 	IMUL3Q       $0x20, DX, DX
 	ADDQ         AX, DX
-	IMUL3Q       $0x20, BX, BX
-	ADDQ         AX, BX
-	SUBQ         $0x20, DX
+	IMUL3Q       $0x20, DI, DI
+	ADDQ         AX, DI
+
+first:
+	MOVQ    (SI), R8
+	MOVQ    R8, R9
+	MOVWLZX 16(SI), R10
+	ADDQ    BX, R9
+	MOVQ    R8, R11
+	TESTL   $0x000000f0, R10
+	CMOVQNE R9, R11
+	ADDQ    BX, R9
+	MOVQ    R8, R12
+	TESTL   $0x00000f00, R10
+	CMOVQNE R9, R12
+	ADDQ    BX, R9
+	MOVQ    R8, R13
+	TESTL   $0x0000f000, R10
+	CMOVQNE R9, R13
+	XORQ    R9, R9
+	ADDQ    $0x10, R9
+
+firstLine:
+	PREFETCHT0   -16(R8)(R9*1)
+	PREFETCHT0   -16(R11)(R9*1)
+	PREFETCHT0   -16(R12)(R9*1)
+	PREFETCHT0   -16(R13)(R9*1)
+	ADDQ         $0x40, R9
+	CMPQ         R9, BX
+	JB           firstLine
+	MOVQ         BX, R9
+	PREFETCHT0   -16(R8)(R9*1)
+	PREFETCHT0   -16(R11)(R9*1)
+	PREFETCHT0   -16(R12)(R9*1)
+	PREFETCHT0   -16(R13)(R9*1)
+	ADDQ         $0x20, SI
+	CMPQ         SI, DI
+	JB           first
 	VBROADCASTSS boundLimitsAVX512<>+8(SB), Z3
 
 block:
-	CMPQ    BX, DX
-	CMOVQHI DX, BX
-	MOVQ    (AX), SI
-	MOVWQZX 16(AX), DI
-	MOVQ    (BX), R8
-	MOVWQZX 16(BX), R9
-	MOVQ    table+8(FP), R10
-	MOVQ    wordCount+32(FP), R11
+	CMPQ    SI, DX
+	JAE     scan
+	MOVQ    (SI), DI
+	MOVQ    DI, R8
+	MOVWLZX 16(SI), R9
+	ADDQ    BX, R8
+	MOVQ    DI, R10
+	TESTL   $0x000000f0, R9
+	CMOVQNE R8, R10
+	ADDQ    BX, R8
+	MOVQ    DI, R11
+	TESTL   $0x00000f00, R9
+	CMOVQNE R8, R11
+	ADDQ    BX, R8
+	MOVQ    DI, R12
+	TESTL   $0x0000f000, R9
+	CMOVQNE R8, R12
+	XORQ    R8, R8
+	ADDQ    $0x10, R8
+
+line:
+	PREFETCHT0 -16(DI)(R8*1)
+	PREFETCHT0 -16(R10)(R8*1)
+	PREFETCHT0 -16(R11)(R8*1)
+	PREFETCHT0 -16(R12)(R8*1)
+	ADDQ       $0x40, R8
+	CMPQ       R8, BX
+	JB         line
+	MOVQ       BX, R8
+	PREFETCHT0 -16(DI)(R8*1)
+	PREFETCHT0 -16(R10)(R8*1)
+	PREFETCHT0 -16(R11)(R8*1)
+	PREFETCHT0 -16(R12)(R8*1)
+	ADDQ       $0x20, SI
+
+scan:
+	MOVQ    (AX), DI
+	MOVQ    DI, R8
+	MOVWLZX 16(AX), R9
+	ADDQ    BX, R8
+	MOVQ    DI, R10
+	TESTL   $0x000000f0, R9
+	CMOVQNE R8, R10
+	ADDQ    BX, R8
+	MOVQ    DI, R11
+	TESTL   $0x00000f00, R9
+	CMOVQNE R8, R11
+	ADDQ    BX, R8
+	MOVQ    DI, R12
+	TESTL   $0x0000f000, R9
+	CMOVQNE R8, R12
+	XORQ    R8, R8
+	MOVQ    table+8(FP), R9
+	MOVQ    wordCount+32(FP), R13
 	VXORPS  Z4, Z4, Z4
 
 word:
-	VMOVDQU32    (SI), Z5
-	VPSRLD       $0x04, Z5, Z6
-	VPTERNLOGD   $0xea, Z1, Z0, Z5
+	VMOVDQU      (DI)(R8*1), X6
+	VINSERTI128  $0x01, (R10)(R8*1), Y6, Y6
+	VINSERTI32X4 $0x02, (R11)(R8*1), Z6, Z6
+	VINSERTI32X4 $0x03, (R12)(R8*1), Z6, Z6
+	VPSRLD       $0x04, Z6, Z5
 	VPTERNLOGD   $0xea, Z1, Z0, Z6
-	VPERMB       (R10), Z5, Z5
-	VPERMB       64(R10), Z6, Z6
-	VPADDB       Z5, Z6, Z5
-	VPDPBUSD     Z2, Z5, Z4
-	PREFETCHT0   (R8)
-	ADDQ         DI, SI
-	ADDQ         R9, R8
-	SUBQ         $-128, R10
-	DECQ         R11
+	VPTERNLOGD   $0xea, Z1, Z0, Z5
+	VPERMB       (R9), Z6, Z6
+	VPERMB       64(R9), Z5, Z5
+	VPADDB       Z6, Z5, Z6
+	VPDPBUSD     Z2, Z6, Z4
+	ADDQ         $0x10, R8
+	SUBQ         $-128, R9
+	DECQ         R13
 	JNZ          word
-	PREFETCHT0   (R8)
-	PREFETCHT0   (R8)(R9*1)
-	PREFETCHT0   -1(R8)(R9*2)
 	VBROADCASTSS total+44(FP), Z5
-	VBROADCASTSS 8(AX), Z6
-	VBROADCASTSS 12(AX), Z7
-	VSUBPS       Z7, Z5, Z5
+	VBROADCASTSS 8(AX), Z8
+	VBROADCASTSS 12(AX), Z9
+	VSUBPS       Z9, Z5, Z5
 	VCVTDQ2PS    Z4, Z4
-	VBROADCASTSS multiplier+40(FP), Z7
-	VFMADD132PS  Z7, Z5, Z4
-	VADDPS       (SI), Z6, Z6
-	VFMADD231PS  (SI)(DI*1), Z4, Z6
+	VBROADCASTSS multiplier+40(FP), Z9
+	VFMADD132PS  Z9, Z5, Z4
+	VMOVDQU      (DI)(R8*1), X7
+	VINSERTI128  $0x01, (R10)(R8*1), Y7, Y7
+	VINSERTI32X4 $0x02, (R11)(R8*1), Z7, Z7
+	VINSERTI32X4 $0x03, (R12)(R8*1), Z7, Z7
+	VADDPS       Z7, Z8, Z8
+	VPSLLD       $0x13, Z7, Z7
+	VPSRLD       $0x01, Z7, Z7
+	VFMADD231PS  Z7, Z4, Z8
 
 	// NaN becomes the lowest value.
 	VBROADCASTSS  boundLimitsAVX512<>+0(SB), Z4
-	VMAXPS        Z4, Z6, Z6
+	VMAXPS        Z4, Z8, Z8
 	VBROADCASTSS  boundLimitsAVX512<>+4(SB), Z4
-	VMINPS        Z4, Z6, Z6
+	VMINPS        Z4, Z8, Z8
 	VBROADCASTSS  boundLimitsAVX512<>+8(SB), Z4
-	KMOVW         18(AX), K1
-	VBLENDMPS     Z6, Z4, K1, Z6
-	VMOVUPS       Z6, (CX)
-	VMINPS        Z6, Z3, Z3
+	KMOVW         16(AX), K1
+	VBLENDMPS     Z8, Z4, K1, Z8
+	VMOVUPS       Z8, (CX)
+	VMINPS        Z8, Z3, Z3
 	ADDQ          $0x40, CX
-	ADDQ          $0x20, BX
 	ADDQ          $0x20, AX
 	CMPQ          AX, DX
-	JLS           block
+	JB            block
 	VEXTRACTF64X4 $0x01, Z3, Y0
 	VMINPS        Y0, Y3, Y3
 	VEXTRACTF128  $0x01, Y3, X0

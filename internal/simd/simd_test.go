@@ -122,21 +122,20 @@ func TestScanCodesEstimatesSignedSums(t *testing.T) {
 			table.Build(query)
 			expected := make([]float64, BlockRows*len(blocks))
 			for index := range blocks {
-				stride := 1 + random.IntN(BlockRows)
-				data := make([]byte, stride*4*(wordCount+2)+ScanPadding)
-				blocks[index] = CodeBlock{Base: float32(index), Margin: 1, Rows: uint16(random.Uint32()) >> (BlockRows - stride)}
-				blocks[index].SetData(data, stride, 4*(wordCount+2))
-				for row := range stride {
-					sum := 0.0
+				rowCount := GroupRows * (1 + random.IntN(BlockRows/GroupRows))
+				data := make([]byte, rowCount*4*(wordCount+1))
+				blocks[index] = CodeBlock{Base: float32(index), Margin: 1}
+				blocks[index].SetRows(data, 4*(wordCount+1), 0, max(uint16(random.Uint32()&random.Uint32())>>(BlockRows-rowCount), 1))
+				for row := range rowCount {
+					sum, words := 0.0, data[4*GetRowOffset(uint32(row), wordCount+1):]
 					for word := range wordCount {
 						code := random.Uint32() | uint32(-(row % 2))
-						binary.LittleEndian.PutUint32(data[4*(word*stride+row):], code)
+						binary.LittleEndian.PutUint32(words[4*GroupRows*word:], code)
 						for bit := range 32 {
 							sum += float64(query[32*word+bit]) * (2*float64(code>>bit&1) - 1)
 						}
 					}
-					binary.LittleEndian.PutUint32(data[4*(wordCount*stride+row):], math.Float32bits(float32(row)))
-					binary.LittleEndian.PutUint32(data[4*((wordCount+1)*stride+row):], math.Float32bits(2))
+					binary.LittleEndian.PutUint32(words[4*GroupRows*wordCount:], PackFactors(float32(row), 2))
 					expected[BlockRows*index+row] = float64(index+row) - 2*(sum+1)
 				}
 			}
@@ -156,13 +155,25 @@ func TestScanCodesEstimatesSignedSums(t *testing.T) {
 	})
 }
 
+func TestPackFactorsKeepsTheScaleAndRoundsTheBiasDown(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10_000 {
+		bias, scale := float32(random.NormFloat64()*math.Exp(20*random.NormFloat64()/4)), float32(math.Exp(40*random.Float64()-20))
+		require.InEpsilon(t, scale, RoundScale(scale), 1.0/64)
+		word := PackFactors(bias, RoundScale(scale))
+		require.Equal(t, RoundScale(scale), math.Float32frombits(word%(1<<scaleBits)<<scaleShift))
+		require.LessOrEqual(t, math.Float32frombits(word), bias)
+		require.InEpsilon(t, bias, math.Float32frombits(word), 0.001)
+	}
+}
+
 func TestScanCodesClampsBoundsToTheFiniteRange(t *testing.T) {
 	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
 		var table CodeTable
 		table.Build(generateFloats(random, 32))
 		for base, expected := range map[float64]float32{math.NaN(): -math.MaxFloat32, math.Inf(-1): -math.MaxFloat32, math.Inf(1): math.MaxFloat32} {
-			blocks := []CodeBlock{{Base: float32(base), Rows: 1}}
-			blocks[0].SetData(make([]byte, 12+ScanPadding), 1, 12)
+			blocks := []CodeBlock{{Base: float32(base)}}
+			blocks[0].SetRows(make([]byte, 8*GroupRows), 8, 0, 1)
 			require.Equal(t, expected, l.scanCodes(&table, blocks, make([]float32, BlockRows)))
 		}
 	})
@@ -175,10 +186,9 @@ func BenchmarkKernels(b *testing.B) {
 	var bounds [BlockRows * len(blocks)]float32
 	var scores [TileRows]float32
 	table.Build(generateFloats(random, 128))
-	data, tile, query := make([]byte, len(bounds)*24+ScanPadding), &NewTiles(TileRows, 128)[0], generateInt8(random, 128)
+	data, tile, query := make([]byte, len(bounds)*20), &NewTiles(TileRows, 128)[0], generateInt8(random, 128)
 	for index := range blocks {
-		blocks[index].Rows = math.MaxUint16
-		blocks[index].SetData(data[index*BlockRows*24:], BlockRows, 24)
+		blocks[index].SetRows(data, 20, uint32(index*BlockRows), math.MaxUint16)
 	}
 	for l := levelPortable; l <= activeLevel; l++ {
 		b.Run("scan1024rows/"+l.String(), func(b *testing.B) {

@@ -19,7 +19,7 @@ import (
 //	4 * (list count + 1)   list offsets
 //	4 * row map length     the row of each position
 //	                       zeros to a multiple of 64 bytes in the file
-//	ivf.GetCodesSize       code blocks
+//	ivf.GetCodesSize       code groups
 const codeHeaderSize = 20
 
 func getCodesOffset(listCount, rowMapLength int) int {

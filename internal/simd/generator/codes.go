@@ -8,30 +8,67 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-// The layout of simd.CodeBlock.
+// The layout of simd.CodeBlock and of its codes.
 const (
-	blockBaseOffset, blockMarginOffset = 8, 12
-	blockStrideOffset, blockRowsOffset = 16, 18
-	blockSize                          = 32
+	blockBaseOffset, blockMarginOffset, blockRowsOffset = 8, 12, 16
+	blockSize                                           = 32
+	columnBytes                                         = 16
+	scaleBits                                           = 13
 )
 
-// blockCursor walks the columns of one block, and prefetches those of a later block.
+// blockCursor addresses one column of each of a block's four groups.
 type blockCursor struct {
-	data, upcoming         Mem
-	stride, upcomingStride reg.Register
+	groups [4]Mem
+	offset reg.Register
 }
 
-func (c blockCursor) advanceColumn() {
-	PREFETCHT0(c.upcoming)
-	ADDQ(c.stride, c.data.Base)
-	ADDQ(c.upcomingStride, c.upcoming.Base)
+// newBlockCursor starts at the first column. The first group stands in for one without a selected row.
+func newBlockCursor(block Mem, groupBytes reg.Register) blockCursor {
+	first, next, rows, cursor := GP64(), GP64(), GP32(), blockCursor{offset: GP64()}
+	MOVQ(block, first)
+	MOVQ(first, next)
+	MOVWLZX(block.Offset(blockRowsOffset), rows)
+	cursor.groups[0] = Mem{Base: first}.Idx(cursor.offset, 1)
+	for index := 1; index < len(cursor.groups); index++ {
+		group := GP64()
+		ADDQ(groupBytes, next)
+		MOVQ(first, group)
+		TESTL(U32(15<<(4*index)), rows)
+		CMOVQNE(next, group)
+		cursor.groups[index] = Mem{Base: group}.Idx(cursor.offset, 1)
+	}
+	XORQ(cursor.offset, cursor.offset)
+	return cursor
 }
 
-func loadBlock(block reg.Register) (data Mem, stride reg.Register) {
-	data, stride = Mem{Base: GP64()}, GP64()
-	MOVQ(Mem{Base: block}, data.Base)
-	MOVWQZX(Mem{Base: block, Disp: blockStrideOffset}, stride)
-	return data, stride
+// loadColumn returns vector number index of the current column.
+func (t target) loadColumn(cursor blockCursor, index int) reg.VecVirtual {
+	vector, groups := t.newVector(), cursor.groups[index*t.width/columnBytes:]
+	VMOVDQU(groups[0], vector.AsX())
+	VINSERTI128(U8(1), groups[1], vector.AsY(), vector.AsY())
+	if t == avx512 {
+		VINSERTI32X4(U8(2), groups[2], vector, vector)
+		VINSERTI32X4(U8(3), groups[3], vector, vector)
+	}
+	return vector
+}
+
+// prefetchBlock touches each cache line of the selected groups, which are aligned to a column.
+func prefetchBlock(label string, block Mem, groupBytes reg.Register) {
+	cursor := newBlockCursor(block, groupBytes)
+	prefetchColumn := func() {
+		for _, group := range cursor.groups {
+			PREFETCHT0(group.Offset(-columnBytes))
+		}
+	}
+	ADDQ(U8(columnBytes), cursor.offset)
+	Label(label)
+	prefetchColumn()
+	ADDQ(U8(64), cursor.offset)
+	CMPQ(cursor.offset, groupBytes)
+	JB(LabelRef(label))
+	MOVQ(groupBytes, cursor.offset)
+	prefetchColumn()
 }
 
 func (t target) broadcastMemory(address Mem) reg.VecVirtual {
@@ -51,30 +88,37 @@ func (t target) emitScanCodes(prepare func(), sumWords func(cursor blockCursor, 
 	}
 	lowest, highest, infinity := limits, limits.Offset(4), limits.Offset(8)
 	prepare()
-	block, bounds, last, upcomingBlock := loadPointer("blocks"), loadPointer("bounds"), loadInteger("blockCount"), loadInteger("lookahead")
-	for _, count := range []reg.Register{last, upcomingBlock} {
+	block, bounds, end, groupBytes := loadPointer("blocks"), loadPointer("bounds"), loadInteger("blockCount"), loadInteger("wordCount")
+	INCQ(groupBytes)
+	IMUL3Q(U8(columnBytes), groupBytes, groupBytes)
+	upcoming, firstEnd := loadPointer("blocks"), loadInteger("lookahead")
+	for _, count := range []reg.Register{end, firstEnd} {
 		IMUL3Q(U8(blockSize), count, count)
 		ADDQ(block.Base, count)
 	}
-	SUBQ(U8(blockSize), last)
+	Label("first")
+	prefetchBlock("firstLine", upcoming, groupBytes)
+	ADDQ(U8(blockSize), upcoming.Base)
+	CMPQ(upcoming.Base, firstEnd)
+	JB(LabelRef("first"))
 	minimum := t.broadcastMemory(infinity)
 	Label("block")
-	CMPQ(upcomingBlock, last)
-	CMOVQHI(last, upcomingBlock)
-	var cursor blockCursor
-	cursor.data, cursor.stride = loadBlock(block.Base)
-	cursor.upcoming, cursor.upcomingStride = loadBlock(upcomingBlock)
-	sums := sumWords(cursor, loadPointer("table"), loadInteger("wordCount"))
-	PREFETCHT0(cursor.upcoming)
-	PREFETCHT0(cursor.upcoming.Idx(cursor.upcomingStride, 1))
-	PREFETCHT0(cursor.upcoming.Idx(cursor.upcomingStride, 2).Offset(-1))
-	for index, sum := range sums {
+	CMPQ(upcoming.Base, end)
+	JAE(LabelRef("scan"))
+	prefetchBlock("line", upcoming, groupBytes)
+	ADDQ(U8(blockSize), upcoming.Base)
+	Label("scan")
+	cursor := newBlockCursor(block, groupBytes)
+	for index, sum := range sumWords(cursor, loadPointer("table"), loadInteger("wordCount")) {
 		offset, addend, bound := index*t.width, t.broadcastFloat("total"), t.broadcastMemory(block.Offset(blockBaseOffset))
 		VSUBPS(t.broadcastMemory(block.Offset(blockMarginOffset)), addend, addend)
 		VCVTDQ2PS(sum, sum)
 		VFMADD132PS(t.broadcastFloat("multiplier"), addend, sum)
-		VADDPS(cursor.data.Offset(offset), bound, bound)
-		VFMADD231PS(cursor.data.Idx(cursor.stride, 1).Offset(offset), sum, bound)
+		factors := t.loadColumn(cursor, index)
+		VADDPS(factors, bound, bound)
+		VPSLLD(U8(32-scaleBits), factors, factors)
+		VPSRLD(U8(1), factors, factors)
+		VFMADD231PS(factors, sum, bound)
 		Comment("NaN becomes the lowest value.")
 		VMAXPS(t.broadcastMemory(lowest), bound, bound)
 		VMINPS(t.broadcastMemory(highest), bound, bound)
@@ -83,10 +127,9 @@ func (t target) emitScanCodes(prepare func(), sumWords func(cursor blockCursor, 
 		VMINPS(bound, minimum, minimum)
 	}
 	ADDQ(U8(64), bounds.Base)
-	ADDQ(U8(blockSize), upcomingBlock)
 	ADDQ(U8(blockSize), block.Base)
-	CMPQ(block.Base, last)
-	JLS(LabelRef("block"))
+	CMPQ(block.Base, end)
+	JB(LabelRef("block"))
 	storeFloat(t.reduceLanes(minimum, VMINPS), 0)
 	emitReturn()
 }
@@ -118,9 +161,9 @@ func emitScanCodesAVX512() {
 		nibbleMask, positions, ones = avx512.broadcastConstant(0x0f0f0f0f), avx512.broadcastConstant(0x30201000), avx512.broadcastConstant(0x01010101)
 	}, func(cursor blockCursor, table Mem, wordCount reg.Register) []reg.VecVirtual {
 		const andThenOr = U8(0xea)
-		sum, low, high := avx512.newZero(), ZMM(), ZMM()
+		sum, high := avx512.newZero(), ZMM()
 		Label("word")
-		VMOVDQU32(cursor.data, low)
+		low := avx512.loadColumn(cursor, 0)
 		VPSRLD(U8(4), low, high)
 		VPTERNLOGD(andThenOr, positions, nibbleMask, low)
 		VPTERNLOGD(andThenOr, positions, nibbleMask, high)
@@ -128,7 +171,7 @@ func emitScanCodesAVX512() {
 		VPERMB(table.Offset(64), high, high)
 		VPADDB(low, high, low)
 		VPDPBUSD(ones, low, sum)
-		cursor.advanceColumn()
+		ADDQ(U8(columnBytes), cursor.offset)
 		SUBQ(I8(-128), table.Base)
 		DECQ(wordCount)
 		JNZ(LabelRef("word"))
@@ -154,9 +197,8 @@ func emitScanCodesAVX2() {
 		Label("group")
 		partialSums := []reg.VecVirtual{avx2.newZero(), avx2.newZero()}
 		Label("word")
-		halves, entries := []reg.VecVirtual{YMM(), YMM()}, []reg.VecVirtual{YMM(), YMM()}
-		for index, half := range halves {
-			VMOVDQU(cursor.data.Offset(index*32), half)
+		halves, entries := []reg.VecVirtual{avx2.loadColumn(cursor, 0), avx2.loadColumn(cursor, 1)}, []reg.VecVirtual{YMM(), YMM()}
+		for _, half := range halves {
 			VPSHUFB(byteOrder, half, half)
 			VPERMD(half, wordOrder, half)
 		}
@@ -179,7 +221,7 @@ func emitScanCodesAVX2() {
 			VPMADDUBSW(ones, half, half)
 			VPADDW(half, partialSums[index], partialSums[index])
 		}
-		cursor.advanceColumn()
+		ADDQ(U8(columnBytes), cursor.offset)
 		SUBQ(I8(-128), table.Base)
 		DECQ(wordCount)
 		Comment("The 16-bit sums hold at most 64 words.")
