@@ -12,6 +12,8 @@ type Calibration struct {
 	// A query's difficulty is (MedianContrast / its contrast) ^ ContrastExponent, times the cube
 	// of the factor by which its centroid distance exceeds TypicalDistance.
 	MedianContrast, ContrastExponent, TypicalDistance float32
+	// Of L lists, the n best are sought in the groups that hold about GroupFactor * sqrt(n * L).
+	GroupFactor float32
 	// Curve is not empty, and ascends in NeighborCount.
 	Curve []CurvePoint
 }
@@ -31,6 +33,9 @@ const (
 func (c *Calibration) validate() error {
 	if c.RowCount == 0 || len(c.Curve) == 0 || len(c.Curve) > maxCurvePoints || !isFinite(c.MedianContrast+c.ContrastExponent+c.TypicalDistance) {
 		return fmt.Errorf("calibration with %d rows, %d points, contrast %g and exponent %g is out of range", c.RowCount, len(c.Curve), c.MedianContrast, c.ContrastExponent)
+	}
+	if !(c.GroupFactor > 0) || !isFinite(c.GroupFactor) {
+		return fmt.Errorf("calibration has the group factor %g, expected a positive one", c.GroupFactor)
 	}
 	previous := CurvePoint{NeighborCount: 1, ProbeCount: 1}
 	for _, point := range c.Curve {
@@ -83,4 +88,10 @@ func (c *Codebook) getProbeCount(neighborCount float32) float32 {
 	}
 	// The lists must hold several times the neighbors even for the easiest query.
 	return max(count, 4*neighborCount*float32(c.ListCount())/float32(calibration.RowCount))
+}
+
+// getScoredGroupCount returns how many of the best groups are scored to find the count best lists.
+func (c *Codebook) getScoredGroupCount(count int) int {
+	share := min(c.parameters.Calibration.GroupFactor*computeSqrt(float32(count)/float32(c.ListCount())), 1)
+	return max(int(math.Ceil(float64(share)*float64(c.getGroupCount()))), 1)
 }

@@ -31,6 +31,8 @@ type Parameters struct {
 	// The centroid of a list is exactly its scale times its GetCodeDimension(Dimension) codes.
 	CentroidCodes  []int8
 	CentroidScales []float32
+	// GroupSizes divides the lists into groups of consecutive ones.
+	GroupSizes []uint32
 	// RankBiases is added to each list's score when lists are ranked for a query.
 	RankBiases  []float32
 	Calibration Calibration
@@ -48,8 +50,9 @@ type Codebook struct {
 	fingerprint   uint32
 	rotation      rotation
 	squaredNorms  []float32
-	// assignTiles score by L2 distance; rankTiles by the metric and RankBiases.
-	assignTiles, rankTiles []simd.Tile
+	groupTable
+	// ranking scores by the metric and RankBiases.
+	ranking scoreBiases
 	// A list's score is its squared centroid distance, plus its rank offset, less the squared query norm.
 	rankOffsets []float32
 }
@@ -79,6 +82,9 @@ func (p *Parameters) validate() error {
 	if isInvalid(p.QueryNorm) || p.QueryNorm <= 0 || slices.ContainsFunc(slices.Concat(p.Mean, p.CentroidScales, p.RankBiases), isInvalid) || slices.Contains(p.CentroidCodes, -128) {
 		return fmt.Errorf("the query norm %g, the mean or a centroid is out of range", p.QueryNorm)
 	}
+	if err := validateGroupSizes(p.GroupSizes, listCount); err != nil {
+		return err
+	}
 	return p.Calibration.validate()
 }
 
@@ -88,10 +94,13 @@ func NewCodebook(parameters Parameters) (*Codebook, error) {
 		return nil, err
 	}
 	c := newTransform(parameters)
-	c.setCentroids(parameters.CentroidCodes, parameters.CentroidScales)
+	c.resetGroups()
+	for group := range parameters.GroupSizes {
+		c.buildGroup(group)
+	}
 	c.setRankBiases(parameters.RankBiases)
 	c.fingerprint = format.Checksum(column.Cast[byte]([]uint64{uint64(parameters.Dimension), uint64(parameters.Metric), parameters.RotationSeed}))
-	for _, part := range [][]byte{column.Cast[byte](parameters.Mean), column.Cast[byte](parameters.CentroidScales), column.Cast[byte](parameters.CentroidCodes)} {
+	for _, part := range [][]byte{column.Cast[byte](parameters.Mean), column.Cast[byte](parameters.CentroidScales), column.Cast[byte](parameters.CentroidCodes), column.Cast[byte](parameters.GroupSizes)} {
 		c.fingerprint = format.UpdateChecksum(c.fingerprint, part)
 	}
 	return c, nil
@@ -103,33 +112,22 @@ func newTransform(parameters Parameters) *Codebook {
 	return &Codebook{parameters: parameters, codeDimension: codeDimension, rotation: newRotation(codeDimension, parameters.RotationSeed)}
 }
 
-func (c *Codebook) setCentroids(codes []int8, scales []float32) {
-	c.parameters.CentroidCodes, c.parameters.CentroidScales = codes, scales
-	c.squaredNorms = make([]float32, len(scales))
-	c.assignTiles = simd.NewTiles(len(scales), c.codeDimension)
-	centroid := make([]float32, c.codeDimension)
-	for list, scale := range scales {
-		c.decodeCentroid(uint32(list), centroid)
-		c.squaredNorms[list] = simd.Dot(centroid, centroid)
-		c.assignTiles[list/simd.TileRows].SetRow(list%simd.TileRows, c.getCentroidCodes(uint32(list)), scale, c.squaredNorms[list])
-	}
+// getNegatedMean returns the transform of the zero vector.
+func (c *Codebook) getNegatedMean() []float32 {
+	negatedMean := make([]float32, c.codeDimension)
+	c.transformVector(make([]float32, c.Dimension()), 1, negatedMean)
+	return negatedMean
 }
 
 func (c *Codebook) setRankBiases(biases []float32) {
-	c.parameters.RankBiases, c.rankTiles = biases, simd.NewTiles(len(biases), c.codeDimension)
-	c.rankOffsets = make([]float32, len(biases))
-	negatedMean := make([]float32, c.codeDimension)
-	c.transformVector(make([]float32, c.Dimension()), 1, negatedMean)
-	for list, bias := range biases {
-		codes, scale := c.getCentroidCodes(uint32(list)), c.parameters.CentroidScales[list]
-		if c.Metric() == seguepb.Metric_METRIC_INNER_PRODUCT {
-			bias += 2 * scale * simd.DotInt8(negatedMean, codes)
-		} else {
-			bias += c.squaredNorms[list]
+	c.parameters.RankBiases, c.rankOffsets = biases, slices.Clone(biases)
+	if c.Metric() == seguepb.Metric_METRIC_INNER_PRODUCT {
+		negatedMean := c.getNegatedMean()
+		for list, scale := range c.parameters.CentroidScales {
+			c.rankOffsets[list] += 2*scale*simd.DotInt8(negatedMean, c.getCentroidCodes(uint32(list))) - c.squaredNorms[list]
 		}
-		c.rankOffsets[list] = bias - c.squaredNorms[list]
-		c.rankTiles[list/simd.TileRows].SetRow(list%simd.TileRows, codes, scale, bias)
 	}
+	c.ranking = c.shiftBiases(c.rankOffsets)
 }
 
 // Parameters returns the stored state. The caller must not modify its slices.
@@ -144,7 +142,7 @@ func (c *Codebook) Metric() seguepb.Metric { return c.parameters.Metric }
 // ListCount returns the number of centroids.
 func (c *Codebook) ListCount() int { return len(c.parameters.CentroidScales) }
 
-// Fingerprint is a checksum of everything that stored codes depend on.
+// Fingerprint is a checksum of everything that stored codes and encoded probes depend on.
 func (c *Codebook) Fingerprint() uint32 { return c.fingerprint }
 
 func (c *Codebook) getCentroidCodes(list uint32) []int8 {
@@ -194,53 +192,4 @@ func (c *Codebook) transformRow(row, output []float32) (normTerm float32) {
 	}
 	c.transformVector(row, scale, output)
 	return normTerm
-}
-
-// Assign sets lists[i] to the list of row firstRow+i, on the calling goroutine.
-func (c *Codebook) Assign(vectors column.Vectors, firstRow int, lists []uint32) {
-	var batch assignBatch
-	transformed := make([]float32, c.codeDimension)
-	for start := 0; start < len(lists); start += assignBatchRows {
-		batch.reset(min(assignBatchRows, len(lists)-start), c.codeDimension)
-		for index := range batch.scales {
-			c.transformRow(vectors.Row(firstRow+start+index), transformed)
-			batch.setRow(index, transformed)
-		}
-		batch.findLists(c, lists[start:])
-	}
-}
-
-// assignBatchRows rows are scored against each tile while it is in the cache.
-const assignBatchRows = 64
-
-// assignBatch finds the nearest centroids of up to assignBatchRows transformed rows.
-type assignBatch struct {
-	codes  []int8
-	scales []float32
-}
-
-func (b *assignBatch) reset(rowCount, codeDimension int) {
-	b.codes, b.scales = resize(b.codes, rowCount*codeDimension), resize(b.scales, rowCount)
-}
-
-func (b *assignBatch) setRow(index int, transformed []float32) {
-	b.scales[index] = QuantizeVector(transformed, b.codes[index*len(transformed):][:len(transformed)])
-}
-
-func (b *assignBatch) findLists(c *Codebook, lists []uint32) {
-	var scores [simd.TileRows]float32
-	var bestScores [assignBatchRows]float32
-	var bestTiles [assignBatchRows]int
-	for tile := range c.assignTiles {
-		for index, scale := range b.scales {
-			if score := c.assignTiles[tile].Score(b.codes[index*c.codeDimension:], -2*scale, &scores); tile == 0 || score < bestScores[index] {
-				bestScores[index], bestTiles[index] = score, tile
-			}
-		}
-	}
-	for index, scale := range b.scales {
-		score := c.assignTiles[bestTiles[index]].Score(b.codes[index*c.codeDimension:], -2*scale, &scores)
-		// Scores that overflowed may select no row, or an unused one.
-		lists[index] = uint32(min(bestTiles[index]*simd.TileRows+max(slices.Index(scores[:], score), 0), c.ListCount()-1))
-	}
 }

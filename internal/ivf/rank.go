@@ -3,7 +3,6 @@ package ivf
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -11,21 +10,15 @@ import (
 )
 
 // Encoded probes are little-endian: the codebook's fingerprint (uint32), the query's difficulty
-// (float32), the probe count (uint32), and the levelTable's minScore and scale (float32). Then a
-// list (uint32) and its squared centroid distance (float32) per probe, best first; then the levels, if any.
+// (float32) and the probe count (uint32). Then a list (uint32) and its squared centroid distance
+// (float32) per probe, best first; then the encoded levels, if any.
 const (
-	probesHeaderSize = 20
+	probesHeaderSize = 12
 	probeSize        = 8
-	// These bound a request; a node that needs more ranks by itself.
+	// maxEncodedProbes bounds a request; a node that needs more ranks by itself.
 	maxEncodedProbes = 1024
-	maxEncodedLevels = 1 << 15
-)
-
-// Rank sends this multiple of the default probe count, for deleted rows, and for a filter if it
-// sends no levels.
-const (
-	spareFactor         = 1.1
-	filteredSpareFactor = 4
+	// Rank sends this multiple of the default probe count, for deleted rows.
+	spareFactor = 1.1
 )
 
 type probe struct {
@@ -44,18 +37,21 @@ type ranker struct {
 	difficulty float32
 	probes     []probe
 
-	// scores is empty until the centroids are scored.
-	scores []float32
+	listScorer
 	levelTable
-	levelBuffer []byte
-	codes       []int8
-	masks       []uint64
-	keys        []uint64
+	codes     []int8
+	keys      []uint64
+	rowLevels []byte
+}
+
+func (r *ranker) resetRanker(c *Codebook) {
+	r.codebook, r.query, r.probes, r.intercept, r.slope, r.difficulty = c, resize(r.query, c.codeDimension), r.probes[:0], 0, 1, 1
+	r.resetScorer(&c.groupTable, &c.ranking)
+	r.levelTable = levelTable{levelBuffer: r.levelBuffer}
 }
 
 func (r *ranker) setQuery(c *Codebook, query []float32) {
-	r.codebook, r.query, r.scores, r.probes = c, resize(r.query, c.codeDimension), r.scores[:0], r.probes[:0]
-	r.intercept, r.slope, r.difficulty, r.levels = 0, 1, 1, nil
+	r.resetRanker(c)
 	scale := 1.0
 	if c.Metric() != seguepb.Metric_METRIC_L2 {
 		// Scaling the query to the rows' norm keeps the order and minimizes the estimate's error.
@@ -76,56 +72,42 @@ func (r *ranker) computeListDistance(list uint32) float32 {
 	return max(r.squaredNorm+c.squaredNorms[list]-2*c.parameters.CentroidScales[list]*simd.DotInt8(r.query, c.getCentroidCodes(list)), 0)
 }
 
-func (r *ranker) scoreCentroids() {
-	tiles := r.codebook.rankTiles
-	r.codes, r.scores = resize(r.codes, len(r.query)), resize(r.scores, len(tiles)*simd.TileRows)
-	r.masks = resize(r.masks, len(r.scores)/64)
-	multiplier := -2 * QuantizeVector(r.query, r.codes)
-	r.minScore, r.levels = infinity, nil
-	for index := range tiles {
-		r.minScore = min(r.minScore, tiles[index].Score(r.codes, multiplier, (*[simd.TileRows]float32)(r.scores[index*simd.TileRows:])))
+// scoreLists covers groupCount groups, and more if they do not hold clearly more than listCount lists.
+func (r *ranker) scoreLists(groupCount, listCount int) {
+	for groupCount > r.coveredGroupCount || r.coveredListCount < min(listCount+listCount/2, r.codebook.ListCount()) {
+		if len(r.centerScores) == 0 {
+			r.codes = resize(r.codes, len(r.query))
+			r.setCodes(r.codes, QuantizeVector(r.query, r.codes))
+			for tile := range r.biases.centerTiles {
+				r.scoreCenterTile(tile)
+			}
+		}
+		r.scoreGroups(groupCount)
+		if r.coveredListCount < min(listCount+listCount/2, r.codebook.ListCount()) {
+			groupCount = min(groupCount+groupCount/2+1, r.codebook.getGroupCount())
+		}
 	}
 }
 
-// sortLists sets keys to at least the count best lists in order; a key's low 32 bits are its list.
-func (r *ranker) sortLists(count int) {
-	if len(r.scores) == 0 {
-		r.scoreCentroids()
-	}
-	listCount := r.codebook.ListCount()
-	// Bisect for a threshold that selects about count lists. A pass costs under 1 ns per 32 lists.
-	low, high := r.minScore, slices.Max(r.scores[:min(listCount, 8)])
-	if simd.MaskAtMost(r.scores, r.masks, high) < count || !isFinite(high-low) {
-		high = infinity
-	}
-	for pass := 0; pass < 20 && high != infinity; pass++ {
-		middle := low + (high-low)/2
-		selected := simd.MaskAtMost(r.scores, r.masks, middle)
-		if selected < count {
-			low = middle
-			continue
-		}
-		if high = middle; selected <= count+count/8 {
-			break
-		}
-	}
-	simd.MaskAtMost(r.scores, r.masks, high)
+// sortLists sets keys to at least the count best lists of groupCount groups, in order; a key's low 32 bits are its list.
+func (r *ranker) sortLists(groupCount, count int) {
+	r.scoreLists(groupCount, count)
+	r.selectLowest(r.scores, r.minScore, count)
 	r.keys = r.keys[:0]
-	for word, mask := range r.masks {
-		for ; mask != 0; mask &= mask - 1 {
-			if list := 64*word + bits.TrailingZeros64(mask); list < listCount {
-				scoreBits := math.Float32bits(r.scores[list])
-				r.keys = append(r.keys, uint64(scoreBits^(uint32(int32(scoreBits)>>31)|1<<31))<<32|uint64(list))
-			}
+	for index := range iterateBits(r.masks) {
+		if list, isList := r.getList(index); isList {
+			scoreBits := math.Float32bits(r.scores[index])
+			r.keys = append(r.keys, uint64(scoreBits^(uint32(int32(scoreBits)>>31)|1<<31))<<32|uint64(list))
 		}
 	}
 	slices.Sort(r.keys)
 }
 
-// The contrast of a query compares the lists of these ranks.
+// The contrast of a query compares the lists of these ranks in its best groups.
 const (
-	contrastNearRank = 3
-	contrastFarRank  = 31
+	contrastGroupCount = 20
+	contrastNearRank   = 3
+	contrastFarRank    = 31
 )
 
 // queryShape predicts over how many lists a query's neighbors are spread.
@@ -136,32 +118,42 @@ type queryShape struct {
 	distance float32
 }
 
-// measureShape needs sorted keys. It returns zeros for a codebook with few lists.
+// measureShape must be the first to score lists. It returns zeros for a codebook with few lists.
 func (r *ranker) measureShape() queryShape {
+	r.sortLists(min(contrastGroupCount, r.codebook.getGroupCount()), contrastFarRank+1)
 	if len(r.keys) <= contrastFarRank {
 		return queryShape{}
 	}
-	near, far := uint32(r.keys[contrastNearRank]), uint32(r.keys[contrastFarRank])
-	distance := r.computeListDistance(near)
-	return queryShape{(r.scores[far] - r.scores[near]) / distance, distance}
+	near, far := r.keys[contrastNearRank], r.keys[contrastFarRank]
+	distance := r.computeListDistance(uint32(near))
+	return queryShape{(getKeyScore(far) - getKeyScore(near)) / distance, distance}
+}
+
+func getKeyScore(key uint64) float32 {
+	orderedBits := uint32(key >> 32)
+	return math.Float32frombits(orderedBits ^ (uint32(int32(^orderedBits)>>31) | 1<<31))
 }
 
 // rankLists sets difficulty, and sets probes to the best lists: count of them, times the
 // difficulty if isAdaptive.
 func (r *ranker) rankLists(count float32, isAdaptive bool) {
-	r.sortLists(max(r.limitCount(count), contrastFarRank+1))
 	r.difficulty = r.codebook.parameters.Calibration.getDifficulty(r.measureShape())
 	if isAdaptive {
 		count *= r.difficulty
 	}
 	probeCount := r.limitCount(count)
-	if probeCount > len(r.keys) {
-		r.sortLists(probeCount)
+	if groupCount := r.codebook.getScoredGroupCount(probeCount); groupCount > r.coveredGroupCount || probeCount > len(r.keys) {
+		r.sortLists(groupCount, probeCount)
 	}
 	keys := r.keys[:min(probeCount, len(r.keys))]
 	r.probes = r.probes[:0]
 	for _, key := range keys {
-		r.probes = append(r.probes, probe{uint32(key), r.computeListDistance(uint32(key))})
+		list := uint32(key)
+		r.codebook.prefetchCentroid(list)
+		r.probes = append(r.probes, probe{list: list})
+	}
+	for index := range r.probes {
+		r.probes[index].distance = r.computeListDistance(r.probes[index].list)
 	}
 }
 
@@ -180,40 +172,44 @@ func (c *Codebook) Rank(probes []byte, query []float32, options RankOptions) []b
 	if options.ProbeCount <= 0 {
 		count = c.getProbeCount(float32(options.K))
 	}
-	hasLevels := options.Filtered && c.ListCount() <= maxEncodedLevels
-	if options.Filtered && !hasLevels {
-		count *= filteredSpareFactor
-	} else {
-		count *= spareFactor
-	}
-	r.rankLists(min(count, maxEncodedProbes), options.ProbeCount <= 0)
+	r.rankLists(min(count*spareFactor, maxEncodedProbes), options.ProbeCount <= 0)
 	ranked := r.probes[:min(len(r.probes), maxEncodedProbes)]
-	if hasLevels {
-		r.ensureLevels()
+	size := probesHeaderSize + probeSize*len(ranked)
+	if options.Filtered {
+		size += r.prepareLevels()
 	}
-	probes = slices.Grow(probes, probesHeaderSize+probeSize*len(ranked)+len(r.levels))
-	for _, word := range []uint32{c.fingerprint, math.Float32bits(r.difficulty), uint32(len(ranked)), math.Float32bits(r.minScore), math.Float32bits(r.scale)} {
+	probes = slices.Grow(probes, size)
+	for _, word := range []uint32{c.fingerprint, math.Float32bits(r.difficulty), uint32(len(ranked))} {
 		probes = binary.LittleEndian.AppendUint32(probes, word)
 	}
 	for _, probe := range ranked {
 		probes = binary.LittleEndian.AppendUint64(probes, uint64(probe.list)|uint64(math.Float32bits(probe.distance))<<32)
 	}
-	r.codebook = nil
-	return append(probes, r.levels...)
+	if options.Filtered {
+		probes = r.appendLevels(probes)
+	}
+	r.releaseRanker()
+	return probes
 }
+
+// releaseRanker keeps a pooled ranker from retaining a codebook or a request.
+func (r *ranker) releaseRanker() {
+	r.codebook, r.table, r.biases, r.encodedLevels = nil, nil, nil, nil
+}
+
+func readFloat(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
 
 // decodeProbes adopts the result of Rank, if it is well formed and of this codebook. It retains encoded.
 func (r *ranker) decodeProbes(encoded []byte) bool {
 	if len(encoded) <= probesHeaderSize || binary.LittleEndian.Uint32(encoded) != r.codebook.fingerprint {
 		return false
 	}
-	readFloat := func(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
 	difficulty, probeCount, body := readFloat(encoded[4:]), int(binary.LittleEndian.Uint32(encoded[8:])), encoded[probesHeaderSize:]
-	levelCount := len(body) - probeSize*probeCount
-	if !(difficulty >= minDifficulty && difficulty <= maxDifficulty) || probeCount == 0 || levelCount != 0 && levelCount != len(r.codebook.rankTiles)*simd.TileRows {
+	levelsSize := len(body) - probeSize*probeCount
+	if !(difficulty >= minDifficulty && difficulty <= maxDifficulty) || probeCount == 0 || levelsSize < 0 {
 		return false
 	}
-	for ; len(body) > levelCount; body = body[probeSize:] {
+	for ; len(body) > levelsSize; body = body[probeSize:] {
 		decoded := probe{binary.LittleEndian.Uint32(body), readFloat(body[4:])}
 		if int(decoded.list) >= r.codebook.ListCount() || !(decoded.distance >= 0) {
 			r.probes = r.probes[:0]
@@ -221,6 +217,6 @@ func (r *ranker) decodeProbes(encoded []byte) bool {
 		}
 		r.probes = append(r.probes, decoded)
 	}
-	r.difficulty, r.levelTable = difficulty, levelTable{body, readFloat(encoded[12:]), readFloat(encoded[16:])}
+	r.difficulty, r.encodedLevels = difficulty, body
 	return true
 }

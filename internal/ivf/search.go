@@ -97,7 +97,7 @@ func (s *Searcher) dropReferences() {
 	s.query, s.sources, s.scorer, s.hits.compareTies = Query{}, nil, exactScorer{}, nil
 	clear(s.states)
 	for index := range s.plans {
-		s.plans[index].codebook, s.plans[index].levels = nil, nil
+		s.plans[index].releaseRanker()
 		clear(s.plans[index].sources[:cap(s.plans[index].sources)])
 	}
 }

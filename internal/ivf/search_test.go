@@ -371,7 +371,7 @@ func FuzzProbes(f *testing.F) {
 	probes := codebook.Rank(nil, rows[:8], ivf.RankOptions{K: 10})
 	f.Add(probes)
 	f.Add(codebook.Rank(nil, rows[:8], ivf.RankOptions{K: 10, Filtered: true}))
-	f.Add(slices.Concat(probes[:8], []byte{40, 0, 0, 0}, probes[12:20], slices.Repeat(probes[20:28], 40)))
+	f.Add(slices.Concat(probes[:8], []byte{40, 0, 0, 0}, slices.Repeat(probes[12:20], 40)))
 	f.Fuzz(func(t *testing.T, probes []byte) {
 		for _, sources := range [][]ivf.Source{sources, filtered} {
 			measureRecall(t, ivf.Query{Metric: metricL2, K: 300, Probes: probes}, [][]float32{rows[:8]}, sources)

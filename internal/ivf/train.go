@@ -1,7 +1,6 @@
 package ivf
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -19,62 +18,79 @@ import (
 )
 
 const (
-	// A collection of n rows gets listsPerRootRow * sqrt(n) lists of at least minRowsPerList rows.
-	listsPerRootRow = 2.5
+	// A collection of n rows gets listsPerRootRow * sqrt(n) lists. A list has at least minRowsPerList
+	// rows, plus minRowsPerShard for each shard, because each shard pays for each probe.
+	listsPerRootRow = 5
 	minRowsPerList  = 128
+	minRowsPerShard = 48
 
-	sampleRowsPerList    = 80
+	sampleRowsPerList    = 64
 	minSampleRowsPerList = 24
 	minSampleRows        = 32768
-	maxSampleBytes       = 1 << 30
-
-	// The first k-means iterations use half of the sample.
-	halfSampleIterations = 6
-	totalIterations      = 9
+	// maxSampleBytes bounds the sample's memory: one byte per element, and sampleRowOverhead per row.
+	maxSampleBytes    = 4 << 30
+	sampleRowOverhead = 64
 )
 
-// TrainConfig configures Train.
+// TrainConfig configures a Trainer.
 type TrainConfig struct {
 	Dimension int
 	Metric    seguepb.Metric
 	// CollectionRowCount is the number of rows that the sample was drawn from.
 	CollectionRowCount int
-	Seed               uint64
+	// ShardCount is the number of parts of each list; 0 means 1.
+	ShardCount int
+	Seed       uint64
 	// Parallelism is the goroutine count; 0 means GOMAXPROCS. It does not affect the result.
 	Parallelism int
 	// Go starts each goroutine, for example on a low-priority thread. Nil means the go statement.
 	Go func(run func())
 }
 
-func getListCount(rowCount int) int {
-	return max(min(int(listsPerRootRow*math.Sqrt(float64(rowCount))), rowCount/minRowsPerList, MaxListCount), 1)
+func getListCount(rowCount, shardCount int) int {
+	return max(min(int(listsPerRootRow*math.Sqrt(float64(rowCount))), rowCount/(minRowsPerList+minRowsPerShard*max(shardCount, 1)), MaxListCount), 1)
 }
 
-// GetSampleRowCount returns how many uniformly sampled rows Train needs. Fewer rows give fewer lists.
+// GetSampleRowCount returns how many uniformly sampled rows training needs. Fewer rows give fewer lists.
 func GetSampleRowCount(collectionRowCount, dimension int) int {
-	return min(collectionRowCount, max(getListCount(collectionRowCount)*sampleRowsPerList, minSampleRows), maxSampleBytes/(4*GetCodeDimension(max(dimension, 1))))
+	return min(collectionRowCount, max(getListCount(collectionRowCount, 1)*sampleRowsPerList, minSampleRows), maxSampleBytes/(GetCodeDimension(max(dimension, 1))+sampleRowOverhead))
 }
 
-// trainer holds the shuffled sample in the estimate space.
-type trainer struct {
-	config    TrainConfig
-	random    *rand.Rand
-	codebook  *Codebook
-	rows      []float32
-	normTerms []float32
-	lists     []uint32
+// Trainer collects a sample as int8 rows of the estimate space, and trains one codebook from it.
+type Trainer struct {
+	config   TrainConfig
+	random   *rand.Rand
+	codebook *Codebook
+	// The sample's row i is rows[i].scale times its codes.
+	codes []int8
+	rows  []sampleRow
+	// lists holds the list of each training row. The rows after them are held out as queries.
+	lists []uint32
 	// distinctShare is the share of the sample that remains without repeated vectors.
 	distinctShare float32
 }
 
-// Train returns a calibrated codebook for contiguous sample rows (at least one), in any order. It
-// does not modify sample, and allocates about as much memory again.
-func Train(ctx context.Context, sample []float32, config TrainConfig) (*Codebook, error) {
+type sampleRow struct {
+	hash                         uint64
+	scale, squaredNorm, normTerm float32
+	// listDistance is the squared distance to the centroid of the row's list.
+	listDistance float32
+}
+
+// NewTrainer prepares for a sample of rowCount rows. pilot holds runs of contiguous rows that represent the
+// sample, at least one row in all. It gives the mean, and is not retained.
+func NewTrainer(config TrainConfig, rowCount int, pilot [][]float32) (*Trainer, error) {
 	if err := validateSpace(config.Dimension, config.Metric); err != nil {
 		return nil, err
 	}
-	if len(sample) == 0 || len(sample)%config.Dimension != 0 {
-		return nil, fmt.Errorf("sample length %d is not a positive multiple of dimension %d", len(sample), config.Dimension)
+	var rows [][]float32
+	for _, run := range pilot {
+		if len(run) == 0 || len(run)%config.Dimension != 0 {
+			return nil, fmt.Errorf("sample length %d is not a positive multiple of dimension %d", len(run), config.Dimension)
+		}
+		for row, count := 0, len(run)/config.Dimension; row < count; row += count*len(pilot)/minSampleRows + 1 {
+			rows = append(rows, replaceOverflow(run[row*config.Dimension:][:config.Dimension]))
+		}
 	}
 	if config.Parallelism <= 0 {
 		config.Parallelism = runtime.GOMAXPROCS(0)
@@ -82,26 +98,58 @@ func Train(ctx context.Context, sample []float32, config TrainConfig) (*Codebook
 	if config.Go == nil {
 		config.Go = func(run func()) { go run() }
 	}
-	t := &trainer{config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
-	rows := t.shuffleRows(sample)
-	t.distinctShare = float32(len(rows)) / float32(len(sample)/config.Dimension)
-	queryCount := min(calibrationQueryCount, len(rows)/4)
-	queries, rows := rows[:queryCount], rows[queryCount:]
-
+	t := &Trainer{
+		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), codes: make([]int8, rowCount*GetCodeDimension(config.Dimension)),
+		rows: make([]sampleRow, rowCount),
+	}
 	t.codebook = newTransform(t.measureRows(rows))
-	t.rows, t.normTerms, t.lists = make([]float32, len(rows)*t.codebook.codeDimension), make([]float32, len(rows)), make([]uint32, len(rows))
-	if err := t.runParallel(ctx, len(rows), 1024, func(start, end int) {
-		for row := start; row < end; row++ {
-			t.normTerms[row] = t.codebook.transformRow(rows[row], t.getRow(row))
+	return t, nil
+}
+
+// replaceOverflow returns the zero vector for a row whose arithmetic would overflow.
+func replaceOverflow(row []float32) []float32 {
+	if simd.Dot(row, row) < 1e30 {
+		return row
+	}
+	return make([]float32, len(row))
+}
+
+// SetRows stores the sample rows from firstRow on. Calls for different rows may be concurrent.
+func (t *Trainer) SetRows(firstRow int, values []float32) {
+	transformed, row := make([]float32, t.codebook.codeDimension), firstRow
+	for vector := range slices.Chunk(values, t.config.Dimension) {
+		vector = replaceOverflow(vector)
+		normTerm := t.codebook.transformRow(vector, transformed)
+		t.rows[row] = sampleRow{
+			hash: xxhash.Sum64(column.Cast[byte](vector)), scale: QuantizeVector(transformed, t.getCodes(row)),
+			squaredNorm: simd.Dot(transformed, transformed), normTerm: normTerm,
 		}
-	}); err != nil {
+		row++
+	}
+}
+
+// Train returns a calibrated codebook for contiguous sample rows (at least one), in any order.
+func Train(ctx context.Context, sample []float32, config TrainConfig) (*Codebook, error) {
+	rowCount := len(sample) / max(config.Dimension, 1)
+	t, err := NewTrainer(config, rowCount, [][]float32{sample})
+	if err != nil {
 		return nil, err
 	}
-	listCount := min(getListCount(max(config.CollectionRowCount, len(rows))), max(len(rows)/minSampleRowsPerList, 1))
+	if err := t.runParallel(ctx, rowCount, 1024, func(start, end int) { t.SetRows(start, sample[start*config.Dimension:end*config.Dimension]) }); err != nil {
+		return nil, err
+	}
+	return t.Train(ctx)
+}
+
+// Train returns a calibrated codebook. Every sample row must be set, and it can be called once.
+func (t *Trainer) Train(ctx context.Context) (*Codebook, error) {
+	t.shuffleRows()
+	t.lists = make([]uint32, len(t.rows)-min(calibrationQueryCount, len(t.rows)/4))
+	listCount := min(getListCount(max(t.config.CollectionRowCount, len(t.lists)), t.config.ShardCount), max(len(t.lists)/minSampleRowsPerList, 1))
 	if err := t.clusterRows(ctx, listCount); err != nil {
 		return nil, err
 	}
-	calibration, err := t.calibrate(ctx, queries)
+	calibration, err := t.calibrate(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -110,29 +158,29 @@ func Train(ctx context.Context, sample []float32, config TrainConfig) (*Codebook
 	return NewCodebook(parameters)
 }
 
-// shuffleRows replaces each row whose arithmetic would overflow with the zero vector. It drops
-// repeated vectors, whose copies would become identical centroids that fill the best ranks.
-func (t *trainer) shuffleRows(sample []float32) [][]float32 {
-	rows, zero := slices.Collect(slices.Chunk(sample, t.config.Dimension)), make([]float32, t.config.Dimension)
-	for index, row := range rows {
-		if !(simd.Dot(row, row) < 1e30) {
-			rows[index] = zero
+// shuffleRows drops repeated vectors, whose copies would become identical centroids that fill the best ranks.
+func (t *Trainer) shuffleRows() {
+	seen := make(map[uint64]bool, len(t.rows))
+	for row := range t.rows {
+		if hash := t.rows[row].hash; !seen[hash] {
+			t.swapRows(row, len(seen))
+			seen[hash] = true
 		}
 	}
-	seen := make(map[uint64]bool, len(rows))
-	rows = slices.DeleteFunc(rows, func(row []float32) bool {
-		hash := xxhash.Sum64(column.Cast[byte](row))
-		isRepeated := seen[hash]
-		seen[hash] = true
-		return isRepeated
-	})
-	t.random.Shuffle(len(rows), func(left, right int) { rows[left], rows[right] = rows[right], rows[left] })
-	return rows
+	t.distinctShare, t.rows = float32(len(seen))/float32(len(t.rows)), t.rows[:len(seen)]
+	t.random.Shuffle(len(t.rows), t.swapRows)
+}
+
+func (t *Trainer) swapRows(left, right int) {
+	t.rows[left], t.rows[right] = t.rows[right], t.rows[left]
+	leftWords, rightWords := column.Cast[uint64](column.Cast[byte](t.getCodes(left))), column.Cast[uint64](column.Cast[byte](t.getCodes(right)))
+	for index, word := range leftWords {
+		leftWords[index], rightWords[index] = rightWords[index], word
+	}
 }
 
 // measureRows returns the parameters of the transform.
-func (t *trainer) measureRows(rows [][]float32) Parameters {
-	rows = rows[:min(len(rows), minSampleRows)]
+func (t *Trainer) measureRows(rows [][]float32) Parameters {
 	sums, squaredNorms := make([]float64, t.config.Dimension), 0.0
 	for _, row := range rows {
 		scale := 1.0
@@ -154,12 +202,12 @@ func (t *trainer) measureRows(rows [][]float32) Parameters {
 	return parameters
 }
 
-func (t *trainer) getRow(row int) []float32 {
-	return t.rows[row*t.codebook.codeDimension:][:t.codebook.codeDimension]
+func (t *Trainer) getCodes(row int) []int8 {
+	return t.codes[row*t.codebook.codeDimension:][:t.codebook.codeDimension]
 }
 
 // runParallel calls work for each batch of [0, count), unless ctx ends first.
-func (t *trainer) runParallel(ctx context.Context, count, batchSize int, work func(start, end int)) error {
+func (t *Trainer) runParallel(ctx context.Context, count, batchSize int, work func(start, end int)) error {
 	var next atomic.Int64
 	var group sync.WaitGroup
 	for range t.config.Parallelism {
@@ -177,83 +225,4 @@ func (t *trainer) runParallel(ctx context.Context, count, batchSize int, work fu
 	}
 	group.Wait()
 	return ctx.Err()
-}
-
-// clusterRows runs k-means, and leaves the centroids in the codebook and the assignment in lists.
-func (t *trainer) clusterRows(ctx context.Context, listCount int) error {
-	dimension := t.codebook.codeDimension
-	codes, scales := make([]int8, listCount*dimension), make([]float32, listCount)
-	for list := range scales {
-		scales[list] = QuantizeVector(t.getRow(list), codes[list*dimension:][:dimension])
-	}
-	for iteration := 0; ; iteration++ {
-		t.codebook.setCentroids(codes, scales)
-		lists := t.lists
-		if iteration < halfSampleIterations {
-			lists = lists[:(len(lists)+1)/2]
-		}
-		if err := t.assignRows(ctx, lists); err != nil || iteration == totalIterations {
-			return err
-		}
-		members := groupRows(lists, listCount)
-		if iteration < totalIterations-2 {
-			splitLargeLists(members, len(lists))
-		}
-		if err := t.runParallel(ctx, listCount, 64, func(start, end int) {
-			centroid := make([]float32, dimension)
-			for list := start; list < end; list++ {
-				if len(members[list]) > 0 {
-					t.averageRows(members[list], centroid)
-					scales[list] = QuantizeVector(centroid, codes[list*dimension:][:dimension])
-				}
-			}
-		}); err != nil {
-			return err
-		}
-	}
-}
-
-func (t *trainer) assignRows(ctx context.Context, lists []uint32) error {
-	return t.runParallel(ctx, len(lists), 16*assignBatchRows, func(start, end int) {
-		var batch assignBatch
-		for ; start < end; start += assignBatchRows {
-			batch.reset(min(assignBatchRows, end-start), t.codebook.codeDimension)
-			for index := range batch.scales {
-				batch.setRow(index, t.getRow(start+index))
-			}
-			batch.findLists(t.codebook, lists[start:])
-		}
-	})
-}
-
-func (t *trainer) averageRows(rows []uint32, mean []float32) {
-	clear(mean)
-	weight := 1 / float32(len(rows))
-	for _, row := range rows {
-		for index, value := range t.getRow(int(row))[:len(mean)] {
-			mean[index] += weight * value
-		}
-	}
-}
-
-func groupRows(lists []uint32, listCount int) [][]uint32 {
-	members := make([][]uint32, listCount)
-	for row, list := range lists {
-		members[list] = append(members[list], uint32(row))
-	}
-	return members
-}
-
-// splitLargeLists gives the centroid of each very small list half of the rows of a large list.
-// Queries probe large lists most often, so even lists reduce the rows scanned.
-func splitLargeLists(members [][]uint32, rowCount int) {
-	slices.SortStableFunc(members, func(left, right []uint32) int { return cmp.Compare(len(left), len(right)) })
-	meanSize := float64(rowCount) / float64(len(members))
-	for small, large := 0, len(members)-1; small < large; small, large = small+1, large-1 {
-		rows := members[large]
-		if float64(len(members[small])) > meanSize/3 || float64(len(rows)) < 1.5*meanSize {
-			return
-		}
-		members[small], members[large] = rows[:len(rows)/2], rows[len(rows)/2:]
-	}
 }

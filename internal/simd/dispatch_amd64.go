@@ -103,6 +103,17 @@ func (l level) maskAtMost(values []float32, masks []uint64, threshold float32) i
 	}
 }
 
+func (l level) scoreNibbles(blocks []byte, query []int8, offset, multiplier, base float32, biases, scores []float32) float32 {
+	switch l {
+	case levelAVX512:
+		return scoreNibblesAVX512(&blocks[0], &query[0], len(query), len(scores)/NibbleBlockRows, offset, multiplier, base, &biases[0], &scores[0])
+	case levelAVX2:
+		return scoreNibblesAVX2(&blocks[0], &query[0], len(query), len(scores)/NibbleBlockRows, offset, multiplier, base, &biases[0], &scores[0])
+	default:
+		return scoreNibblesPortable(blocks, query, offset, multiplier, base, biases, scores)
+	}
+}
+
 func (l level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[TileRows]float32) float32 {
 	switch l {
 	case levelAVX512:

@@ -18,6 +18,9 @@ func dotInt8AVX2(left *float32, right *int8, count int) (dot float32)
 func scoreTileAVX2(words *int8, sums *int32, scales *float32, biases *float32, query *int8, wordCount int, multiplier float32, scores *float32) float32
 
 //go:noescape
+func scoreNibblesAVX2(blocks *byte, query *int8, dimension int, blockCount int, offset float32, multiplier float32, base float32, biases *float32, scores *float32) float32
+
+//go:noescape
 func maskAtMostAVX2(values *float32, masks *uint64, maskCount int, threshold float32) int
 
 //go:noescape
@@ -34,6 +37,9 @@ func dotInt8AVX512(left *float32, right *int8, count int) (dot float32)
 
 //go:noescape
 func scoreTileAVX512(words *int8, sums *int32, scales *float32, biases *float32, query *int8, wordCount int, multiplier float32, scores *float32) float32
+
+//go:noescape
+func scoreNibblesAVX512(blocks *byte, query *int8, dimension int, blockCount int, offset float32, multiplier float32, base float32, biases *float32, scores *float32) float32
 
 //go:noescape
 func maskAtMostAVX512(values *float32, masks *uint64, maskCount int, threshold float32) int

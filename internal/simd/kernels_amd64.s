@@ -476,6 +476,147 @@ word256:
 	VZEROUPPER
 	RET
 
+// func scoreNibblesAVX2(blocks *byte, query *int8, dimension int, blockCount int, offset float32, multiplier float32, base float32, biases *float32, scores *float32) float32
+// Requires: AVX, AVX2, FMA3
+TEXT ·scoreNibblesAVX2(SB), NOSPLIT, $0-68
+	MOVQ         blocks+0(FP), AX
+	MOVQ         biases+48(FP), CX
+	MOVQ         scores+56(FP), DX
+	MOVQ         blockCount+24(FP), BX
+	MOVL         $0x7f800000, SI
+	VMOVD        SI, X0
+	VPBROADCASTD X0, Y0
+	MOVL         $0x0f0f0f0f, SI
+	VMOVD        SI, X1
+	VPBROADCASTD X1, Y1
+
+block:
+	VXORPS       Y2, Y2, Y2
+	VXORPS       Y3, Y3, Y3
+	MOVL         $0x00010001, SI
+	VMOVD        SI, X4
+	VPBROADCASTD X4, Y4
+	MOVQ         query+8(FP), SI
+	MOVQ         dimension+16(FP), DI
+
+elements:
+	VXORPS       Y5, Y5, Y5
+	VXORPS       Y6, Y6, Y6
+	VPBROADCASTD (SI), Y7
+	VPBROADCASTD 4(SI), Y8
+	VMOVDQU      (AX), Y9
+	VPSRLW       $0x04, Y9, Y10
+	VPAND        Y1, Y9, Y9
+	VPAND        Y1, Y10, Y10
+	VPMADDUBSW   Y7, Y9, Y9
+	VPMADDUBSW   Y8, Y10, Y10
+	VPADDW       Y9, Y5, Y5
+	VPADDW       Y10, Y5, Y5
+	VMOVDQU      32(AX), Y9
+	VPSRLW       $0x04, Y9, Y10
+	VPAND        Y1, Y9, Y9
+	VPAND        Y1, Y10, Y10
+	VPMADDUBSW   Y7, Y9, Y9
+	VPMADDUBSW   Y8, Y10, Y10
+	VPADDW       Y9, Y6, Y6
+	VPADDW       Y10, Y6, Y6
+	VPBROADCASTD 8(SI), Y7
+	VPBROADCASTD 12(SI), Y8
+	VMOVDQU      64(AX), Y9
+	VPSRLW       $0x04, Y9, Y10
+	VPAND        Y1, Y9, Y9
+	VPAND        Y1, Y10, Y10
+	VPMADDUBSW   Y7, Y9, Y9
+	VPMADDUBSW   Y8, Y10, Y10
+	VPADDW       Y9, Y5, Y5
+	VPADDW       Y10, Y5, Y5
+	VMOVDQU      96(AX), Y9
+	VPSRLW       $0x04, Y9, Y10
+	VPAND        Y1, Y9, Y9
+	VPAND        Y1, Y10, Y10
+	VPMADDUBSW   Y7, Y9, Y9
+	VPMADDUBSW   Y8, Y10, Y10
+	VPADDW       Y9, Y6, Y6
+	VPADDW       Y10, Y6, Y6
+	VPBROADCASTD 16(SI), Y7
+	VPBROADCASTD 20(SI), Y8
+	VMOVDQU      128(AX), Y9
+	VPSRLW       $0x04, Y9, Y10
+	VPAND        Y1, Y9, Y9
+	VPAND        Y1, Y10, Y10
+	VPMADDUBSW   Y7, Y9, Y9
+	VPMADDUBSW   Y8, Y10, Y10
+	VPADDW       Y9, Y5, Y5
+	VPADDW       Y10, Y5, Y5
+	VMOVDQU      160(AX), Y9
+	VPSRLW       $0x04, Y9, Y10
+	VPAND        Y1, Y9, Y9
+	VPAND        Y1, Y10, Y10
+	VPMADDUBSW   Y7, Y9, Y9
+	VPMADDUBSW   Y8, Y10, Y10
+	VPADDW       Y9, Y6, Y6
+	VPADDW       Y10, Y6, Y6
+	VPBROADCASTD 24(SI), Y7
+	VPBROADCASTD 28(SI), Y8
+	VMOVDQU      192(AX), Y9
+	VPSRLW       $0x04, Y9, Y10
+	VPAND        Y1, Y9, Y9
+	VPAND        Y1, Y10, Y10
+	VPMADDUBSW   Y7, Y9, Y9
+	VPMADDUBSW   Y8, Y10, Y10
+	VPADDW       Y9, Y5, Y5
+	VPADDW       Y10, Y5, Y5
+	VMOVDQU      224(AX), Y9
+	VPSRLW       $0x04, Y9, Y10
+	VPAND        Y1, Y9, Y9
+	VPAND        Y1, Y10, Y10
+	VPMADDUBSW   Y7, Y9, Y9
+	VPMADDUBSW   Y8, Y10, Y10
+	VPADDW       Y9, Y6, Y6
+	VPADDW       Y10, Y6, Y6
+	VPMADDWD     Y4, Y5, Y5
+	VPADDD       Y5, Y2, Y2
+	VPMADDWD     Y4, Y6, Y6
+	VPADDD       Y6, Y3, Y3
+	ADDQ         $0x00000100, AX
+	ADDQ         $0x20, SI
+	SUBQ         $0x20, DI
+	JG           elements
+	VCVTDQ2PS    Y2, Y2
+	VBROADCASTSS offset+32(FP), Y4
+	VSUBPS       Y4, Y2, Y2
+	VMULPS       (AX), Y2, Y2
+	VBROADCASTSS multiplier+36(FP), Y4
+	VFMADD213PS  (CX), Y4, Y2
+	VBROADCASTSS base+40(FP), Y4
+	VADDPS       Y4, Y2, Y2
+	VMOVUPS      Y2, (DX)
+	VMINPS       Y0, Y2, Y0
+	VCVTDQ2PS    Y3, Y3
+	VBROADCASTSS offset+32(FP), Y2
+	VSUBPS       Y2, Y3, Y3
+	VMULPS       32(AX), Y3, Y3
+	VBROADCASTSS multiplier+36(FP), Y2
+	VFMADD213PS  32(CX), Y2, Y3
+	VBROADCASTSS base+40(FP), Y2
+	VADDPS       Y2, Y3, Y3
+	VMOVUPS      Y3, 32(DX)
+	VMINPS       Y0, Y3, Y0
+	ADDQ         $0x40, AX
+	ADDQ         $0x40, CX
+	ADDQ         $0x40, DX
+	DECQ         BX
+	JNZ          block
+	VEXTRACTF128 $0x01, Y0, X1
+	VMINPS       X1, X0, X0
+	VPERMILPS    $0x4e, X0, X1
+	VMINPS       X1, X0, X0
+	VMOVSHDUP    X0, X1
+	VMINPS       X1, X0, X0
+	VMOVSS       X0, ret+64(FP)
+	VZEROUPPER
+	RET
+
 // func maskAtMostAVX2(values *float32, masks *uint64, maskCount int, threshold float32) int
 // Requires: AVX, POPCNT
 TEXT ·maskAtMostAVX2(SB), NOSPLIT, $0-40
@@ -892,6 +1033,94 @@ word0:
 	VFMADD213PS   448(DX), Z1, Z9
 	VMOVUPS       Z9, 448(BX)
 	VMINPS        Z0, Z9, Z0
+	VEXTRACTF64X4 $0x01, Z0, Y1
+	VMINPS        Y1, Y0, Y0
+	VEXTRACTF128  $0x01, Y0, X1
+	VMINPS        X1, X0, X0
+	VPERMILPS     $0x4e, X0, X1
+	VMINPS        X1, X0, X0
+	VMOVSHDUP     X0, X1
+	VMINPS        X1, X0, X0
+	VMOVSS        X0, ret+64(FP)
+	VZEROUPPER
+	RET
+
+// func scoreNibblesAVX512(blocks *byte, query *int8, dimension int, blockCount int, offset float32, multiplier float32, base float32, biases *float32, scores *float32) float32
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VNNI
+TEXT ·scoreNibblesAVX512(SB), NOSPLIT, $0-68
+	MOVQ         blocks+0(FP), AX
+	MOVQ         biases+48(FP), CX
+	MOVQ         scores+56(FP), DX
+	MOVQ         blockCount+24(FP), BX
+	MOVL         $0x7f800000, SI
+	VMOVD        SI, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x0f0f0f0f, SI
+	VMOVD        SI, X1
+	VPBROADCASTD X1, Z1
+
+block:
+	VXORPS Z2, Z2, Z2
+	VXORPS Z3, Z3, Z3
+	VXORPS Z4, Z4, Z4
+	VXORPS Z5, Z5, Z5
+	VXORPS Z6, Z6, Z6
+	VXORPS Z7, Z7, Z7
+	VXORPS Z8, Z8, Z8
+	VXORPS Z9, Z9, Z9
+	MOVQ   query+8(FP), SI
+	MOVQ   dimension+16(FP), DI
+
+elements:
+	VMOVDQU64     (AX), Z11
+	VPANDD        Z11, Z1, Z10
+	VPANDND       Z11, Z1, Z11
+	VPDPBUSD.BCST (SI), Z10, Z2
+	VPDPBUSD.BCST 4(SI), Z11, Z3
+	VMOVDQU64     64(AX), Z11
+	VPANDD        Z11, Z1, Z10
+	VPANDND       Z11, Z1, Z11
+	VPDPBUSD.BCST 8(SI), Z10, Z4
+	VPDPBUSD.BCST 12(SI), Z11, Z5
+	VMOVDQU64     128(AX), Z11
+	VPANDD        Z11, Z1, Z10
+	VPANDND       Z11, Z1, Z11
+	VPDPBUSD.BCST 16(SI), Z10, Z6
+	VPDPBUSD.BCST 20(SI), Z11, Z7
+	VMOVDQU64     192(AX), Z11
+	VPANDD        Z11, Z1, Z10
+	VPANDND       Z11, Z1, Z11
+	VPDPBUSD.BCST 24(SI), Z10, Z8
+	VPDPBUSD.BCST 28(SI), Z11, Z9
+	ADDQ          $0x00000100, AX
+	ADDQ          $0x20, SI
+	SUBQ          $0x20, DI
+	JG            elements
+	VPADDD        Z4, Z2, Z2
+	VPADDD        Z5, Z3, Z3
+	VPADDD        Z6, Z2, Z2
+	VPADDD        Z7, Z3, Z3
+	VPADDD        Z8, Z2, Z2
+	VPADDD        Z9, Z3, Z3
+
+	// The high nibbles were not shifted.
+	VPSRAD        $0x04, Z3, Z3
+	VPADDD        Z3, Z2, Z2
+	VCVTDQ2PS     Z2, Z2
+	VBROADCASTSS  offset+32(FP), Z3
+	VSUBPS        Z3, Z2, Z2
+	VMULPS        (AX), Z2, Z2
+	VBROADCASTSS  multiplier+36(FP), Z3
+	VFMADD213PS   (CX), Z3, Z2
+	VBROADCASTSS  base+40(FP), Z3
+	VADDPS        Z3, Z2, Z2
+	VMOVUPS       Z2, (DX)
+	VMINPS        Z0, Z2, Z0
+	ADDQ          $0x40, AX
+	ADDQ          $0x40, CX
+	ADDQ          $0x40, DX
+	DECQ          BX
+	JNZ           block
 	VEXTRACTF64X4 $0x01, Z0, Y1
 	VMINPS        Y1, Y0, Y0
 	VEXTRACTF128  $0x01, Y0, X1

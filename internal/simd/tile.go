@@ -35,6 +35,9 @@ func (t *Tile) SetRow(row int, values []int8, scale, bias float32) {
 	}
 }
 
+// SetBias replaces the bias of a row.
+func (t *Tile) SetBias(row int, bias float32) { t.biases[row] = bias }
+
 // Score sets scores[row] to bias + multiplier * scale * <query, row>, and returns the lowest score
 // that is not NaN. The elements of query are in [-127, 127].
 func (t *Tile) Score(query []int8, multiplier float32, scores *[TileRows]float32) float32 {

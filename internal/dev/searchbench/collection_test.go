@@ -182,7 +182,7 @@ func (c *collection) trainCodebook() *seguepb.FileReference {
 	runParallel(sampleCount, func(index int) {
 		c.source.FillRow(uint64(index*rowCount/sampleCount), sample[index*dimension:][:dimension])
 	})
-	trained, err := ivf.Train(c.b.Context(), sample, ivf.TrainConfig{Dimension: dimension, Metric: c.metric, CollectionRowCount: rowCount, Seed: 1})
+	trained, err := ivf.Train(c.b.Context(), sample, ivf.TrainConfig{Dimension: dimension, Metric: c.metric, CollectionRowCount: rowCount, ShardCount: c.shardCount, Seed: 1})
 	require.NoError(c.b, err)
 	return c.storeFile("codebook", format.KindCodebook, codebook.Version, codebook.Encode(trained))
 }

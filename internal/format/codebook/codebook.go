@@ -16,11 +16,12 @@ import (
 const Version = 1
 
 // header starts the payload, in little-endian order. It is followed by the curve (two float32 per
-// point), the mean (float32), the centroid scales and rank biases (float32) and the centroid codes (int8).
+// point), the mean (float32), the centroid scales and rank biases (float32), the group sizes (uint32)
+// and the centroid codes (int8).
 type header struct {
-	Dimension, Metric, ListCount, PointCount                     uint32
-	RotationSeed, RowCount                                       uint64
-	QueryNorm, MedianContrast, ContrastExponent, TypicalDistance float32
+	Dimension, Metric, ListCount, GroupCount, PointCount                      uint32
+	RotationSeed, RowCount                                                    uint64
+	QueryNorm, MedianContrast, ContrastExponent, TypicalDistance, GroupFactor float32
 }
 
 // Encode returns the sealed file of codebook.
@@ -29,9 +30,10 @@ func Encode(codebook *ivf.Codebook) []byte {
 	calibration := parameters.Calibration
 	object, err := binary.Append(format.NewObject(0), binary.LittleEndian, header{
 		Dimension: uint32(parameters.Dimension), Metric: uint32(parameters.Metric),
-		ListCount: uint32(codebook.ListCount()), PointCount: uint32(len(calibration.Curve)),
+		ListCount: uint32(codebook.ListCount()), GroupCount: uint32(len(parameters.GroupSizes)), PointCount: uint32(len(calibration.Curve)),
 		RotationSeed: parameters.RotationSeed, RowCount: calibration.RowCount, QueryNorm: parameters.QueryNorm,
 		MedianContrast: calibration.MedianContrast, ContrastExponent: calibration.ContrastExponent, TypicalDistance: calibration.TypicalDistance,
+		GroupFactor: calibration.GroupFactor,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("the codebook header has no fixed size: %v", err))
@@ -41,7 +43,7 @@ func Encode(codebook *ivf.Codebook) []byte {
 		floats = append(floats, point.NeighborCount, point.ProbeCount)
 	}
 	floats = slices.Concat(floats, parameters.Mean, parameters.CentroidScales, parameters.RankBiases)
-	return format.Seal(format.KindCodebook, Version, slices.Concat(object, column.Cast[byte](floats), column.Cast[byte](parameters.CentroidCodes)))
+	return format.Seal(format.KindCodebook, Version, slices.Concat(object, column.Cast[byte](floats), column.Cast[byte](parameters.GroupSizes), column.Cast[byte](parameters.CentroidCodes)))
 }
 
 // Decode verifies a codebook file. The result does not alias data.
@@ -56,18 +58,20 @@ func Decode(data []byte) (*ivf.Codebook, error) {
 		return nil, format.NewCorruptError(format.KindCodebook, "payload of %d bytes has no valid header", len(payload))
 	}
 	dimension, listCount, curveLength := int(h.Dimension), int(h.ListCount), 2*int(h.PointCount)
-	codesOffset := headerSize + 4*(curveLength+dimension+2*listCount)
+	groupsOffset := headerSize + 4*(curveLength+dimension+2*listCount)
+	codesOffset := groupsOffset + 4*int(h.GroupCount)
 	if expected := codesOffset + listCount*ivf.GetCodeDimension(dimension); len(payload) != expected {
 		return nil, format.NewCorruptError(format.KindCodebook, "payload length is %d, expected %d for %d lists of dimension %d", len(payload), expected, listCount, dimension)
 	}
-	floats := slices.Clone(column.Cast[float32](payload[headerSize:codesOffset]))
-	calibration := ivf.Calibration{RowCount: h.RowCount, MedianContrast: h.MedianContrast, ContrastExponent: h.ContrastExponent, TypicalDistance: h.TypicalDistance}
+	floats := slices.Clone(column.Cast[float32](payload[headerSize:groupsOffset]))
+	calibration := ivf.Calibration{RowCount: h.RowCount, MedianContrast: h.MedianContrast, ContrastExponent: h.ContrastExponent, TypicalDistance: h.TypicalDistance, GroupFactor: h.GroupFactor}
 	for point := range slices.Chunk(floats[:curveLength], 2) {
 		calibration.Curve = append(calibration.Curve, ivf.CurvePoint{NeighborCount: point[0], ProbeCount: point[1]})
 	}
 	codebook, err := ivf.NewCodebook(ivf.Parameters{
 		Dimension: dimension, Metric: seguepb.Metric(h.Metric), RotationSeed: h.RotationSeed, QueryNorm: h.QueryNorm,
 		Mean: floats[curveLength:][:dimension], CentroidScales: floats[curveLength+dimension:][:listCount], RankBiases: floats[curveLength+dimension+listCount:],
+		GroupSizes:    slices.Clone(column.Cast[uint32](payload[groupsOffset:codesOffset])),
 		CentroidCodes: slices.Clone(column.Cast[int8](payload[codesOffset:])), Calibration: calibration,
 	})
 	if err != nil {

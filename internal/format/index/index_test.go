@@ -32,7 +32,7 @@ func newInput(t testing.TB, seed uint64) ivf.BuildInput {
 	for element := range rows {
 		rows[element] = float32(random.Uint64() >> 56)
 	}
-	trained, err := ivf.Train(t.Context(), rows, ivf.TrainConfig{Dimension: dimension, Metric: seguepb.Metric_METRIC_L2, CollectionRowCount: rowCount, Seed: seed})
+	trained, err := ivf.Train(t.Context(), rows, ivf.TrainConfig{Dimension: dimension, Metric: seguepb.Metric_METRIC_L2, CollectionRowCount: 2 * rowCount, Seed: seed})
 	require.NoError(t, err)
 	input := ivf.BuildInput{Codebook: trained, Vectors: column.NewVectors(rows, dimension), Lists: make([]uint32, rowCount)}
 	trained.Assign(input.Vectors, 0, input.Lists)

@@ -197,8 +197,14 @@ func TestTrainingReadsOnlyItsSample(t *testing.T) {
 		}
 		f.transfers.byteCount.Store(0)
 		current := attempt{worker: f.worker, task: f.template, schema: f.getSchema()}
-		sample, err := current.readSample(t.Context(), schema.FindField(f.getSchema(), embeddingFieldID), 200, f.random)
+		reads, readRows, err := current.openSample(t.Context(), schema.FindField(f.getSchema(), embeddingFieldID), 200, f.random)
 		require.NoError(t, err)
+		var sample []float32
+		for _, read := range reads {
+			values, err := readRows(read)
+			require.NoError(t, err)
+			sample = append(sample, values...)
+		}
 		require.Len(t, sample, 200*64)
 		require.Less(t, f.transfers.byteCount.Load(), int64(4*len(sample)*11/10))
 		for vector := range slices.Chunk(sample, 64) {
@@ -213,7 +219,7 @@ func TestASampleIsDistinctEvenlySpreadAndBoundedInRequests(t *testing.T) {
 	segmentStarts := []int{0, 100_000, 100_000, 100_001, 160_000}
 	for _, sampleCount := range []int{1, 100, 9000, 49_999, 50_000, 199_999, 200_000} {
 		reads := planSample(rowCounts, sampleCount, 512, columnartest.NewRandom(sampleCount))
-		require.LessOrEqual(t, len(reads), maxSampleRequests+len(rowCounts))
+		require.LessOrEqual(t, len(reads), max(minSampleRequests, sampleCount/maxAdjacentRows)+len(rowCounts))
 		var rows []int
 		var countsByDecile [10]int
 		for _, read := range reads {

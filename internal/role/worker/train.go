@@ -16,14 +16,17 @@ import (
 )
 
 const (
-	// maxSampleRequests bounds the ranged reads of a sparse sample. A larger sample takes several
-	// adjacent rows per read.
-	maxSampleRequests = 8192
+	// A sparse sample has minSampleRequests ranged reads of several adjacent rows each. It has more if a
+	// read would exceed maxAdjacentRows, since adjacent rows are from one list.
+	minSampleRequests = 8192
+	maxAdjacentRows   = 32
 	// A sample of at least one in denseSampleRatio rows is read in ranges of up to denseReadBytes that
 	// include the rows between the sampled ones.
 	denseSampleRatio  = 4
 	denseReadBytes    = 4 << 20
 	sampleConcurrency = 48
+	// The pilot, which gives the mean, is about this many rows, from at least sampleConcurrency reads.
+	pilotRowCount = 8192
 )
 
 // sampleRead is one ranged read of a segment.
@@ -42,7 +45,7 @@ func planSample(segmentRowCounts []int, sampleCount, rowBytes int, random *rand.
 	for _, rowCount := range segmentRowCounts {
 		totalRowCount += rowCount
 	}
-	intervalCount, maxGap := min(sampleCount, maxSampleRequests), 1
+	intervalCount, maxGap := min(sampleCount, max(minSampleRequests, sampleCount/maxAdjacentRows)), 1
 	if sampleCount*denseSampleRatio >= totalRowCount {
 		intervalCount, maxGap = sampleCount, math.MaxInt
 	}
@@ -73,8 +76,11 @@ func planSample(segmentRowCounts []int, sampleCount, rowBytes int, random *rand.
 	return reads
 }
 
-// readSample returns up to sampleCount vectors of field. Deleted rows are sampled like live ones.
-func (a *attempt) readSample(ctx context.Context, field *seguepb.Field, sampleCount int, random *rand.Rand) ([]float32, error) {
+// sampleReader returns the vectors of one read.
+type sampleReader func(read sampleRead) ([]float32, error)
+
+// openSample plans the reads of sampleCount vectors of field, in random order. Deleted rows are sampled like live ones.
+func (a *attempt) openSample(ctx context.Context, field *seguepb.Field, sampleCount int, random *rand.Rand) ([]sampleRead, sampleReader, error) {
 	inputs, dimension := a.task.GetInputs().GetSegments(), int(field.GetDimension())
 	readers, rowCounts := make([]segment.Reader, len(inputs)), make([]int, len(inputs))
 	err := a.visitSegments(ctx, func(_ context.Context, index int, input *seguepb.Segment) (err error) {
@@ -84,26 +90,59 @@ func (a *attempt) readSample(ctx context.Context, field *seguepb.Field, sampleCo
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	reads := planSample(rowCounts, sampleCount, 4*dimension, random)
-	sample := make([]float32, sampleCount*dimension)
-	err = runConcurrently(ctx, len(reads), sampleConcurrency, func(_ context.Context, index int) error {
-		read := reads[index]
+	random.Shuffle(len(reads), func(left, right int) { reads[left], reads[right] = reads[right], reads[left] })
+	return reads, func(read sampleRead) ([]float32, error) {
 		values, err := readers[read.segment].ReadVectorRange(field.GetId(), read.rows[0], read.rows[len(read.rows)-1]+1)
 		// A ranged read has no checksum. A damaged finite value costs some recall; another would spread to a centroid.
 		if err == nil && slices.ContainsFunc(values, func(value float32) bool { return !(math.Abs(float64(value)) <= math.MaxFloat32) }) {
 			err = format.NewCorruptError(format.KindSegment, "field %d has a value that is not finite near row %d", field.GetId(), read.rows[0])
 		}
 		if err != nil {
-			return fmt.Errorf("segment %s: %w", inputs[read.segment].GetId(), err)
+			return nil, fmt.Errorf("segment %s: %w", inputs[read.segment].GetId(), err)
 		}
-		for offset, row := range read.rows {
-			copy(sample[(read.sampleIndex+offset)*dimension:], values[(row-read.rows[0])*dimension:][:dimension])
+		if len(values) == len(read.rows)*dimension {
+			return values, nil
 		}
-		return nil
+		kept := make([]float32, 0, len(read.rows)*dimension)
+		for _, row := range read.rows {
+			kept = append(kept, values[(row-read.rows[0])*dimension:][:dimension]...)
+		}
+		return kept, nil
+	}, nil
+}
+
+// loadTrainer streams a sample into a new trainer, which holds it in a quarter of its size.
+func (a *attempt) loadTrainer(ctx context.Context, field *seguepb.Field, sampleCount int, config ivf.TrainConfig) (*ivf.Trainer, error) {
+	reads, readRows, err := a.openSample(ctx, field, sampleCount, rand.New(rand.NewPCG(config.Seed, 0)))
+	if err != nil {
+		return nil, err
+	}
+	pilotParts := make([][]float32, min(len(reads), max(sampleConcurrency, pilotRowCount*len(reads)/sampleCount)))
+	if err := runConcurrently(ctx, len(pilotParts), sampleConcurrency, func(_ context.Context, index int) (err error) {
+		pilotParts[index], err = readRows(reads[index])
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	trainer, err := ivf.NewTrainer(config, sampleCount, pilotParts)
+	if err != nil {
+		return nil, err
+	}
+	return trainer, runConcurrently(ctx, len(reads), sampleConcurrency, func(ctx context.Context, index int) (err error) {
+		var values []float32
+		if index < len(pilotParts) {
+			values, pilotParts[index] = pilotParts[index], nil
+		} else if values, err = readRows(reads[index]); err != nil {
+			return err
+		}
+		return a.threads.runJob(ctx, func() error {
+			trainer.SetRows(reads[index].sampleIndex, values)
+			return nil
+		})
 	})
-	return sample, err
 }
 
 // trainCodebook runs a TrainTask. The codebook in the result is not active.
@@ -121,17 +160,18 @@ func (a *attempt) trainCodebook(ctx context.Context) (*seguepb.TaskResult, error
 	}
 	config := ivf.TrainConfig{
 		Dimension: int(field.GetDimension()), Metric: field.GetMetric(), CollectionRowCount: max(int(train.GetCollectionRowCount()), 1),
-		Seed: a.task.GetCollection().GetId()<<32 ^ train.GetCodebookId(), Parallelism: cap(a.threads.slots), Go: a.threads.startJob,
+		ShardCount: len(a.task.GetCollection().GetShards()),
+		Seed:       a.task.GetCollection().GetId()<<32 ^ train.GetCodebookId(), Parallelism: cap(a.threads.slots), Go: a.threads.startJob,
 	}
 	sampleCount := min(ivf.GetSampleRowCount(config.CollectionRowCount, config.Dimension), inputRowCount)
-	sample, err := a.readSample(ctx, field, sampleCount, rand.New(rand.NewPCG(config.Seed, 0)))
+	trainer, err := a.loadTrainer(ctx, field, sampleCount, config)
 	if err != nil {
 		return nil, err
 	}
 	reference := &seguepb.CodebookReference{Id: train.GetCodebookId(), FieldId: field.GetId(), Metric: config.Metric, TrainedRowCount: train.GetCollectionRowCount()}
 	var file output
 	err = a.threads.runWithoutSlot(func() error {
-		trained, err := ivf.Train(ctx, sample, config)
+		trained, err := trainer.Train(ctx)
 		if err == nil {
 			file = a.newOutput(fmt.Sprintf("field-%d.codebook", field.GetId()), format.KindCodebook, codebook.Version, codebook.Encode(trained))
 			reference.File, reference.ListCount = file.reference, uint32(trained.ListCount())

@@ -27,6 +27,7 @@ func main() {
 	for _, t := range []target{avx2, avx512} {
 		t.emitReductions()
 		t.emitScoreTile()
+		t.emitScoreNibbles()
 		t.emitMaskAtMost()
 	}
 	emitScanCodesAVX2()
