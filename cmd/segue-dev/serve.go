@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,9 @@ func newServeStoreCommand() *cobra.Command {
 		if err := json.Unmarshal([]byte(conditions), &config.Conditions); err != nil {
 			return fmt.Errorf("--conditions: %w", err)
 		}
+		// The store has a few MiB of live data, and would collect garbage many times a second.
+		debug.SetGCPercent(400)
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 8))
 		return emulator.RunStore(command.Context(), config)
 	})
 	command.Flags().StringVar(&config.Bucket, "bucket", "segue", "the bucket to create")

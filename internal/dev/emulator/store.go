@@ -59,6 +59,8 @@ func RunStore(ctx context.Context, config StoreConfig) error {
 		ObjectLockMode: posix.ObjectLockModeLocal,
 		// The ETag is the upload's checksum. MD5 would cost more CPU than the rest of a PUT.
 		DataIntegrityEtag: true,
+		// Each ranged GET allocates a buffer of this size, also for a few bytes. The default is 1 MiB.
+		IOBufferSize: 128 << 10,
 	})
 	if err != nil {
 		return fmt.Errorf("open store directory %s: %w", config.Directory, err)
