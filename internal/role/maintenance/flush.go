@@ -22,10 +22,25 @@ const (
 	maxLogBacklog = 8
 	// flushRoundDuration is the time over which one deferrable flush of every shard is spread.
 	flushRoundDuration = 12 * time.Second
+	// While a shard's flushes run, another starts for each pipelinedSegmentCount full segments of later
+	// records, up to maxPipelineDepth in all. Smaller ones would only add runs.
+	pipelinedSegmentCount = 2
+	maxPipelineDepth      = 4
 )
 
+// runningFlush is a flush of the chunks [fromSequence, endSequence).
+type runningFlush struct {
+	fromSequence, endSequence uint64
+	// logBytes is the reported volume of its records.
+	logBytes uint64
+	// done is closed when it has committed or failed.
+	done chan struct{}
+}
+
 type flushState struct {
-	running bool
+	advancing bool
+	// running is in the order of the log, which is the order of the commits.
+	running []*runningFlush
 	backoff backoff
 	// requiredSequence is the highest read index that a caller has waited for.
 	requiredSequence uint64
@@ -53,7 +68,13 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 	var flushes []plannedFlush
 	for _, collection := range m.collections {
 		for _, shard := range collection.shards {
-			if shard.flush.running || shard.flush.backoff.isWaiting(now) || shard.Manifest.GetSealed() {
+			if len(shard.flush.running) > 0 {
+				if endSequence := m.planPipelinedFlushLocked(shard); endSequence > 0 {
+					flushes = append(flushes, plannedFlush{shard: shard, endSequence: endSequence})
+				}
+				continue
+			}
+			if shard.flush.advancing || shard.flush.backoff.isWaiting(now) || shard.Manifest.GetSealed() {
 				continue
 			}
 			log := shard.Shard.Shard.GetLog()
@@ -99,6 +120,28 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 	}
 }
 
+// countUnassignedBytes returns the reported volume of the records that no running flush has.
+func (s *shardState) countUnassignedBytes() uint64 {
+	byteCount := s.logState.GetUnflushedBytes()
+	for _, running := range s.flush.running {
+		byteCount -= min(running.logBytes, byteCount)
+	}
+	return byteCount
+}
+
+// planPipelinedFlushLocked returns the end of a flush that should follow the shard's running ones, or 0.
+func (m *Manager) planPipelinedFlushLocked(shard *shardState) (endSequence uint64) {
+	running, sequence := shard.flush.running, shard.getFlushSequence()
+	endSequence = m.logs[shard.Shard.Shard.GetLog()].report.GetEndSequence()
+	// If the first one does not start at the flush sequence, its predecessor has failed, and so will it.
+	if len(running) >= maxPipelineDepth || running[0].fromSequence != sequence || shard.logState.GetFlushSequence() != sequence ||
+		shard.Manifest.GetSealed() || endSequence <= running[len(running)-1].endSequence ||
+		shard.countUnassignedBytes() < max(pipelinedSegmentCount*m.config.SegmentBytes, m.config.FlushBytes) {
+		return 0
+	}
+	return endSequence
+}
+
 // admitDeferrableFlushLocked spaces flushes in time. The shards of a collection fill at the same rate,
 // and flushing them together would load every query node and the store at once.
 func (m *Manager) admitDeferrableFlushLocked(now time.Time) bool {
@@ -126,7 +169,7 @@ func (m *Manager) getUrgentBytes(report *seguepb.LogReport) uint64 {
 }
 
 func (m *Manager) startAdvanceLocked(shard *shardState, endSequence uint64) {
-	shard.flush.running = true
+	shard.flush.advancing = true
 	m.advanceCount++
 	collectionID, shardID := shard.collection.id, shard.Shard.Shard.GetId()
 	m.startJob(func() error {
@@ -140,14 +183,20 @@ func (m *Manager) startAdvanceLocked(shard *shardState, endSequence uint64) {
 		})
 	}, func(err error) {
 		m.advanceCount--
-		shard.flush.running = false
+		shard.flush.advancing = false
 		shard.flush.backoff.record(err)
 	})
 }
 
 func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegistration, endSequence uint64) {
-	shard.flush.running = true
 	fromSequence := shard.getFlushSequence()
+	var previous *runningFlush
+	if count := len(shard.flush.running); count > 0 {
+		previous = shard.flush.running[count-1]
+		fromSequence = previous.endSequence
+	}
+	running := &runningFlush{fromSequence, endSequence, shard.countUnassignedBytes(), make(chan struct{})}
+	shard.flush.running = append(shard.flush.running, running)
 	task := &seguepb.Task{
 		Inputs:             &seguepb.ShardContents{FlushSequence: fromSequence},
 		TargetSegmentBytes: m.config.SegmentBytes,
@@ -155,6 +204,13 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 	}
 	var flushedBytes uint64
 	m.startAttemptLocked(shard.collection, shard, worker, task, func(ctx context.Context, result *seguepb.TaskResult) error {
+		if previous != nil {
+			select {
+			case <-previous.done:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
 		for _, segment := range result.GetSegments() {
 			flushedBytes += compaction.GetSegmentBytes(segment)
 		}
@@ -162,7 +218,8 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 			return compaction.CommitFlush(manifest, fromSequence, endSequence, result, task.GetAttemptId())
 		})
 	}, func(err error) {
-		shard.flush.running = false
+		shard.flush.running = slices.DeleteFunc(shard.flush.running, func(other *runningFlush) bool { return other == running })
+		close(running.done)
 		shard.flush.backoff.recordOutcome(err)
 		if err == nil {
 			m.recordFlushLocked(shard, flushedBytes)

@@ -59,6 +59,35 @@ func TestShardFlushesByVolumeAndByAgeAndTheLogIsTrimmed(t *testing.T) {
 	})
 }
 
+func TestPipelinedFlushesCommitInOrderAndRestartAfterAFailure(t *testing.T) {
+	for _, firstError := range []error{nil, errors.New("injected")} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, newTestConfig())
+			collectionID, released := c.createCollection("a", 1, noMetric), make(chan struct{})
+			c.change(func() {
+				c.interceptTask = func(_ context.Context, task *seguepb.Task, _ *seguepb.TaskResult) error {
+					if !isFlush(task) || task.GetInputs().GetFlushSequence() != 1 || syncutil.IsClosed(released) {
+						return nil
+					}
+					<-released
+					return firstError
+				}
+			})
+			for index := range maxPipelineDepth + 2 {
+				c.write(collectionID, makeKeys(100*index, 200), index%3 == 2)
+				time.Sleep(time.Second)
+			}
+			require.Equal(t, maxPipelineDepth, c.countTasks(isFlush))
+			require.EqualValues(t, 1, c.getContents(collectionID, 1).GetFlushSequence())
+			close(released)
+			c.waitUntil(10*time.Second, "all flushes", func() bool { return c.getContents(collectionID, 1).GetFlushSequence() == maxPipelineDepth+3 })
+			require.Equal(t, maxPipelineDepth+1, c.countTasks(isFlush))
+			c.requireExpectedRows(collectionID)
+			c.waitUntil(time.Minute, "garbage collection", func() bool { return c.hasNoGarbage(collectionID) })
+		})
+	}
+}
+
 func TestIdleShardAdvancesWithoutATask(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		c.createCollection("idle", 4, noMetric)
