@@ -49,6 +49,7 @@ type Client struct {
 	logs sync.Map
 	// assignmentMutex serializes SetAssignments.
 	assignmentMutex sync.Mutex
+	localServer     atomic.Pointer[Server]
 }
 
 // NewClient returns a client without assignments. It sends no request.
@@ -65,6 +66,10 @@ func NewClient(config ClientConfig) *Client {
 
 // Close cancels the client's background requests.
 func (c *Client) Close() { c.cancel() }
+
+// SetLocalServer makes range reads share the records of the logs that server owns, instead of copying
+// them through a connection to this process.
+func (c *Client) SetLocalServer(server *Server) { c.localServer.Store(server) }
 
 // SetAssignments sets the owners of the listed logs. Calls to a previous owner are cancelled after
 // a grace period.

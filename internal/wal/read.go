@@ -56,7 +56,7 @@ func (c *Client) ReadRange(ctx context.Context, selector Selector, from, end uin
 func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
 	readOwner := func(ctx context.Context) (*seguepb.LogBatch, error) {
 		request := &seguepb.ReadTailRequest{Log: l.bucket.log, Selector: selector, FromSequence: from, EndSequence: end}
-		batch, err := callOwner(ctx, l, l.route.Load(), readTailTimeout, seguepb.LogClient.ReadTail, request)
+		batch, err := l.readTail(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -89,6 +89,16 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 		return nil, bucketErr
 	}
 	return batch, nil
+}
+
+func (l *logClient) readTail(ctx context.Context, request *seguepb.ReadTailRequest) (*seguepb.LogBatch, error) {
+	route := l.route.Load()
+	if server := l.localServer.Load(); server != nil && server.config.Address == route.address {
+		ctx, cancel := context.WithTimeout(ctx, readTailTimeout)
+		defer cancel()
+		return server.ReadTail(ctx, request)
+	}
+	return callOwner(ctx, l, route, readTailTimeout, seguepb.LogClient.ReadTail, request)
 }
 
 // retryOwnerRead repeats read until it is conclusive, or the owner has not answered for backlogHedgeDelay.

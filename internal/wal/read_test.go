@@ -403,6 +403,22 @@ func TestSuccessorServesTheUnflushedChunksOfEarlierOwnersFromMemory(t *testing.T
 	})
 }
 
+func TestOnlyTheLocalServersOwnLogsAreReadWithoutAnRPC(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		other, owner := c.addOwner("b", Limits{}), c.startOwner("a", Limits{})
+		end := c.appendValues("1", "2") + 1
+		readCount := c.countChunkReads()
+		for _, local := range []*testOwner{other, owner} {
+			c.client.SetLocalServer(local.Server)
+			values, err := c.readRange(1, end)
+			require.NoError(c, err)
+			require.Equal(c, []string{"1", "2"}, values)
+			require.EqualValues(c, 1, owner.getCallCount("ReadTail").Load())
+		}
+		require.Zero(c, readCount.Load())
+	})
+}
+
 func TestIdleCollectionSkipsEvictedChunksWithoutTheBucket(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		c.startOwner("a", Limits{TailBytes: 1})

@@ -34,7 +34,12 @@ type component struct {
 
 // New returns the component. It owns no log before its first directive.
 func New(env *node.Env, config Config) (node.Component, error) {
-	return newComponent(env, config, env.Membership)
+	c, err := newComponent(env, config, env.Membership)
+	if err != nil {
+		return nil, err
+	}
+	env.Log.SetLocalServer(c.server)
+	return c, nil
 }
 
 func newComponent(env *node.Env, config Config, keys wal.KeyValueStore) (*component, error) {
