@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -26,6 +27,11 @@ type Cache struct {
 	store     objstore.Store
 	logger    *slog.Logger
 	created   time.Time
+	buffers   bufferPool
+
+	memoryLimitBytes uint64
+	// storedBytes is the last measured size of the directory, and openBytes that of the entries.
+	storedBytes, openBytes atomic.Int64
 
 	mutex sync.Mutex
 	// entries holds the files that are open or being opened, by path.
@@ -36,6 +42,8 @@ type entry struct {
 	// loadSlot serializes loading, and guards data until it is set.
 	loadSlot chan struct{}
 	data     []byte
+	// sizeBytes is the entry's part of Cache.openBytes.
+	sizeBytes int64
 	// referenceCount and removeOnClose are guarded by Cache.mutex.
 	referenceCount int
 	removeOnClose  bool
@@ -56,7 +64,9 @@ func New(directory string, store objstore.Store, logger *slog.Logger) (*Cache, e
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create the cache directory: %w", err)
 	}
-	return &Cache{directory: directory, store: store, logger: logger, created: time.Now(), entries: map[string]*entry{}}, nil
+	c := &Cache{directory: directory, store: store, logger: logger, created: time.Now(), memoryLimitBytes: readMemoryLimit(), entries: map[string]*entry{}}
+	c.measureStoredBytes()
+	return c, nil
 }
 
 func (c *Cache) getPath(reference *seguepb.FileReference) string {
@@ -71,8 +81,9 @@ func (c *Cache) Open(ctx context.Context, reference *seguepb.FileReference, pace
 	c.mutex.Lock()
 	opened := c.entries[path]
 	if opened == nil {
-		opened = &entry{loadSlot: make(chan struct{}, 1)}
+		opened = &entry{loadSlot: make(chan struct{}, 1), sizeBytes: int64(min(reference.GetSizeBytes(), maxFileBytes))}
 		c.entries[path] = opened
+		c.openBytes.Add(opened.sizeBytes)
 	}
 	opened.referenceCount++
 	opened.removeOnClose = false
@@ -126,6 +137,7 @@ func (c *Cache) release(path string, opened *entry) {
 	isLast := opened.referenceCount == 0
 	if isLast {
 		delete(c.entries, path)
+		c.openBytes.Add(-opened.sizeBytes)
 	}
 	c.mutex.Unlock()
 	if !isLast || opened.data == nil {
@@ -143,6 +155,7 @@ func (c *Cache) release(path string, opened *entry) {
 // RemoveUnused deletes the files that have not been open for maxAge. It deletes nothing in the first
 // maxAge of the process, so that a restarted node finds the files of its shards.
 func (c *Cache) RemoveUnused(maxAge time.Duration) error {
+	defer c.measureStoredBytes()
 	if time.Since(c.created) < maxAge {
 		return nil
 	}

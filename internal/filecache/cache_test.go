@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,4 +85,19 @@ func TestOpenFileOutlivesRemoval(t *testing.T) {
 	require.True(t, slices.Equal(data, file.Data))
 	file.Close()
 	require.NoFileExists(t, cache.getPath(reference))
+}
+
+func TestDownloadBuffersAreReusedAndThenUnmapped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, reference, data := newCache(t)
+		for range 3 {
+			requireContents(t, cache, reference, data)
+			cache.Remove(reference)
+			require.NotEmpty(t, cache.buffers.free)
+			require.LessOrEqual(t, len(cache.buffers.free), downloadConcurrency)
+		}
+		time.Sleep(bufferRetention)
+		synctest.Wait()
+		require.Empty(t, cache.buffers.free)
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -22,14 +21,12 @@ const (
 	maxFileBytes        = 1 << 40
 )
 
-var partBuffers = sync.Pool{New: func() any { return new([partBytes]byte) }}
-
 // load returns a verified mapping of the object.
 func (c *Cache) load(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
 	if size := reference.GetSizeBytes(); size == 0 || size > maxFileBytes {
 		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "the reference states %d bytes", size)
 	}
-	data, err := mapFile(path, reference)
+	data, err := c.mapFile(path, reference)
 	if err == nil {
 		return data, nil
 	}
@@ -51,7 +48,7 @@ func getMappingArguments(file *os.File) (descriptor, protection, flags int) {
 	return int(file.Fd()), unix.PROT_READ, unix.MAP_SHARED
 }
 
-func mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
+func (c *Cache) mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -68,7 +65,10 @@ func mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return verifyMapping(data, reference)
+	if data, err = verifyMapping(data, reference); err == nil && c.shouldEvictAfterCheck(reference) {
+		evictPages(file, data)
+	}
+	return data, err
 }
 
 // verifyMapping unmaps data if its checksum is wrong. Reading it also fills the page tables, so that
@@ -95,7 +95,7 @@ func (c *Cache) downloadToDisk(ctx context.Context, path string, reference *segu
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	data, err := mapFile(file.Name(), reference)
+	data, err := c.mapFile(file.Name(), reference)
 	if err == nil {
 		_ = os.Rename(file.Name(), path) // If this fails, the mapping outlives the removed file.
 	}
@@ -131,14 +131,12 @@ func (c *Cache) download(ctx context.Context, reference *seguepb.FileReference, 
 					return err
 				}
 			}
-			var part []byte
-			if length < partBytes/4 {
-				part = make([]byte, length)
-			} else {
-				buffer := partBuffers.Get().(*[partBytes]byte)
-				defer partBuffers.Put(buffer)
-				part = buffer[:length]
+			buffer, err := c.buffers.takeBuffer()
+			if err != nil {
+				return err
 			}
+			defer c.buffers.returnBuffer(buffer)
+			part := buffer[:length]
 			byteCount, err := objstore.ReadRange(groupContext, c.store, reference.GetKey(), offset, part)
 			if err != nil {
 				return err
