@@ -26,7 +26,8 @@ func (m *cpuMeter) addSample(cpuTime time.Duration, now time.Time) float64 {
 	return m.usedCores
 }
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the user and system time of the process so far.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -9,7 +9,7 @@ import (
 )
 
 func TestCPUAverageDoesNotDependOnTheReportInterval(t *testing.T) {
-	require.Positive(t, readCPUTime())
+	require.Positive(t, ReadCPUTime())
 	for _, interval := range []time.Duration{5 * time.Millisecond, time.Second} {
 		var meter cpuMeter
 		startTime := time.Now()

@@ -172,7 +172,7 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 		WriteGeneration:   s.env.Gate.GetCluster().GetGate().GetGeneration(),
 		StoreRequestCount: requestCount - s.requestCount,
 		StoreErrorCount:   errorCount - s.errorCount,
-		UsedCores:         float32(s.cpuMeter.addSample(readCPUTime(), time.Now())),
+		UsedCores:         float32(s.cpuMeter.addSample(ReadCPUTime(), time.Now())),
 	}
 	s.requestCount, s.errorCount, s.reportTime = requestCount, errorCount, time.Now()
 	for _, component := range s.components {

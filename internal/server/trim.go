@@ -6,26 +6,30 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/tick"
 )
 
 const (
 	trimCheckInterval = 2 * time.Second
-	// idleBytesPerCheck is the allocation between two checks below which a process counts as idle.
-	idleBytesPerCheck = 8 << 20
+	// A process counts as idle while it stays below both limits between two checks. A search allocates little.
+	idleBytesPerCheck   = 8 << 20
+	idleCPUTimePerCheck = trimCheckInterval / 2
 	// minTrimBytes is the least allocation between two idle periods that are trimmed.
-	minTrimBytes = 16 << 20
-	// maxRepeatedTrimBytes bounds the live heap for which later trims are worth their collections.
-	maxRepeatedTrimBytes = 1 << 30
-	// Later trims in an idle period free what had a retention time, such as flushed chunks.
-	checksPerTrim, maxIdleCheckCount = 4, 8
+	minTrimBytes = 8 << 20
+	// Later trims are worth their collections only for a live heap in this range.
+	minRepeatedTrimBytes, maxRepeatedTrimBytes = 10 << 20, 1 << 30
+	// Later trims in an idle period free what was released without allocation, such as rows that a flush has
+	// stored a minute after their write. The checks between two of them grow by one per liveBytesPerCheck.
+	minChecksPerTrim, liveBytesPerCheck = 4, 16 << 20
 )
 
 // heapTrimmer returns the heap of a finished burst to the operating system. The runtime would keep it,
 // and the contents of every sync.Pool, for 2 to 4 minutes (journal/idle-cost.md).
 type heapTrimmer struct {
 	checkedBytes, trimmedBytes uint64
-	// idleCheckCount is 0 unless an idle period has had its first trim.
+	checkedCPUTime             time.Duration
+	// idleCheckCount counts the checks from the last trim of this idle period, and is 0 before the first.
 	idleCheckCount int
 }
 
@@ -35,7 +39,7 @@ func startHeapTrimmer() {
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 		for {
 			time.Sleep(tick.GetDelay(trimCheckInterval))
-			if metrics.Read(samples); trimmer.isTrimDue(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
+			if metrics.Read(samples); trimmer.isTrimDue(samples[0].Value.Uint64(), samples[1].Value.Uint64(), node.ReadCPUTime()) {
 				// A pool's contents survive one collection.
 				runtime.GC()
 				debug.FreeOSMemory()
@@ -44,20 +48,22 @@ func startHeapTrimmer() {
 	}()
 }
 
-// isTrimDue requires as much allocation since the last trim as is live, which bounds the cost of trims by
-// a multiple of the cost of the runtime's own collections.
-func (t *heapTrimmer) isTrimDue(liveBytes, allocatedBytes uint64) bool {
-	isIdle := allocatedBytes-t.checkedBytes < idleBytesPerCheck
-	t.checkedBytes = allocatedBytes
-	switch {
-	case !isIdle:
+// isTrimDue starts the trims of an idle period only after as much allocation as is live, and spaces them
+// in proportion to the live heap, which bounds their cost.
+func (t *heapTrimmer) isTrimDue(liveBytes, allocatedBytes uint64, cpuTime time.Duration) bool {
+	isIdle := allocatedBytes-t.checkedBytes < idleBytesPerCheck && cpuTime-t.checkedCPUTime < idleCPUTimePerCheck
+	t.checkedBytes, t.checkedCPUTime = allocatedBytes, cpuTime
+	if !isIdle {
 		t.idleCheckCount = 0
-	case t.idleCheckCount > 0:
-		t.idleCheckCount = (t.idleCheckCount + 1) % maxIdleCheckCount
-		return t.idleCheckCount%checksPerTrim == 0 && liveBytes >= minTrimBytes && liveBytes <= maxRepeatedTrimBytes
-	case allocatedBytes-t.trimmedBytes >= max(minTrimBytes, liveBytes):
+		return false
+	}
+	isRepeatDue := t.idleCheckCount >= max(minChecksPerTrim, int(liveBytes/liveBytesPerCheck)) && liveBytes >= minRepeatedTrimBytes && liveBytes <= maxRepeatedTrimBytes
+	if isRepeatDue || allocatedBytes-t.trimmedBytes >= max(minTrimBytes, liveBytes) && t.idleCheckCount%minChecksPerTrim == 0 {
 		t.trimmedBytes, t.idleCheckCount = allocatedBytes, 1
 		return true
+	}
+	if t.idleCheckCount > 0 {
+		t.idleCheckCount++
 	}
 	return false
 }
