@@ -167,6 +167,9 @@ func (l *loader) listFiles(codebooks map[uint64]*seguepb.CodebookReference) (ref
 		segmentIDs[segment.GetId()] = true
 		for _, file := range segment.GetFiles() {
 			addFile(file, format.KindSegment, codecs.Segments.Range())
+			if first := segment.GetFiles()[0]; file.GetVersion() != first.GetVersion() && err == nil {
+				err = format.NewCorruptError(format.KindManifest, "segment %s has files of versions %d and %d", segment.GetId(), first.GetVersion(), file.GetVersion())
+			}
 		}
 		for _, index := range segment.GetIndexes() {
 			addFile(index.GetFile(), format.KindIndex, codecs.Indexes.Range())

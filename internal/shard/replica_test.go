@@ -162,6 +162,62 @@ func TestUnreadableManifestIsRefusedAndChangesNothing(t *testing.T) {
 	c.checkReplica(replica)
 }
 
+func TestFileThatDisagreesWithTheManifestIsRefused(t *testing.T) {
+	for _, version := range []format.Version{1, 2} {
+		c, replica := newFlushedCluster(t)
+		c.version = version
+		c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 10)})
+		shorter := c.flushLog(c.getEndSequence()).manifest.Contents
+		c.writeChunk(testWrite{record.Upsert, makeKeyRange(10, 30)})
+		next := c.flushLog(c.getEndSequence())
+		// relabel returns a reference to the same intact bytes that states another kind.
+		relabel := func(reference *seguepb.FileReference, kind format.Kind) *seguepb.FileReference {
+			reference = proto.CloneOf(reference)
+			reference.Kind = uint32(kind)
+			return reference
+		}
+		for name, modify := range map[string]func(*seguepb.Segment, *seguepb.TombstoneFile){
+			"segment version": func(s *seguepb.Segment, _ *seguepb.TombstoneFile) {
+				for _, file := range s.Files {
+					file.Version = 3 - version
+				}
+			},
+			"version of a segment's last file": func(s *seguepb.Segment, _ *seguepb.TombstoneFile) { s.Files[len(s.Files)-1].Version = 3 - version },
+			"index version":                    func(s *seguepb.Segment, _ *seguepb.TombstoneFile) { s.Indexes[0].File.Version = 3 - version },
+			"tombstone version":                func(_ *seguepb.Segment, f *seguepb.TombstoneFile) { f.File.Version = 3 - version },
+			"tombstones as a segment":          func(s *seguepb.Segment, f *seguepb.TombstoneFile) { s.Files[0] = relabel(f.File, format.KindSegment) },
+			"tombstones as an index": func(s *seguepb.Segment, f *seguepb.TombstoneFile) {
+				s.Indexes[0].File = relabel(f.File, format.KindIndex)
+			},
+			"an index as tombstones": func(s *seguepb.Segment, f *seguepb.TombstoneFile) {
+				f.File = relabel(s.Indexes[0].File, format.KindTombstone)
+			},
+			"more rows":                func(s *seguepb.Segment, _ *seguepb.TombstoneFile) { s.RowCount++ },
+			"fewer rows":               func(s *seguepb.Segment, _ *seguepb.TombstoneFile) { s.RowCount-- },
+			"more tombstones":          func(_ *seguepb.Segment, f *seguepb.TombstoneFile) { f.TombstoneCount++ },
+			"fewer tombstones":         func(_ *seguepb.Segment, f *seguepb.TombstoneFile) { f.TombstoneCount-- },
+			"a shorter index":          func(s *seguepb.Segment, _ *seguepb.TombstoneFile) { s.Indexes = shorter.Segments[1].Indexes },
+			"a shorter tombstone file": func(_ *seguepb.Segment, f *seguepb.TombstoneFile) { f.File = shorter.TombstoneFiles[0].File },
+			"a shorter first file":     func(s *seguepb.Segment, _ *seguepb.TombstoneFile) { s.Files[0] = shorter.Segments[1].Files[0] },
+			// The positions are in the last file, and are read only to apply tombstones.
+			"a shorter last file": func(s *seguepb.Segment, _ *seguepb.TombstoneFile) {
+				s.Files[len(s.Files)-1], s.DeletesAppliedSequence = shorter.Segments[1].Files[len(s.Files)-1], 1
+			},
+		} {
+			manifest := proto.CloneOf(next.manifest)
+			modify(manifest.Contents.Segments[2], manifest.Contents.TombstoneFiles[1])
+			for _, loading := range []*Replica{replica, c.newReplica(wholeRange)} {
+				err := loading.LoadManifest(t.Context(), next.collection, manifest)
+				require.True(t, errors.Is(err, format.ErrCorrupt) || errors.Is(err, format.ErrUnsupportedVersion), "version %d, %s: %v", version, name, err)
+			}
+			require.EqualValues(t, 2, replica.GetEndSequence(), name)
+			c.checkReplica(replica)
+		}
+		c.loadRecords(replica, next)
+		c.checkReplica(replica)
+	}
+}
+
 func TestUnreadableRecordAppliesNothingOfItsBatch(t *testing.T) {
 	c, replica := newFlushedCluster(t)
 	c.writeChunk(testWrite{record.Delete, []int{1}}, testWrite{record.Upsert, []int{2}})

@@ -2,6 +2,8 @@ package wal
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,8 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/allcodecs"
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/format/columnar/columnartest"
+	"github.com/segue-db/segue/internal/format/record"
+	recordv1 "github.com/segue-db/segue/internal/format/record/v1"
 	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/schema"
 )
 
 func (c *testCluster) waitForChunk(sequence uint64) {
@@ -308,14 +315,37 @@ func TestFencedOwnerAcquiresAgainOnlyWithAFreshAssignment(t *testing.T) {
 func TestTakeoverOfALongLogReadsOnlyRecentChunks(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		const chunkCount = 9000
+		collection, random := columnartest.NewSmallSchema(3), columnartest.NewRandom(1)
+		var expected []string
 		for sequence := uint64(1); sequence <= chunkCount; sequence++ {
-			data, _ := chunk.EncodeData(chunk.Identity{Log: testLog, Sequence: sequence}, []chunk.RequestID{{}}, makeRequest(1, 0, false).Records)
+			operation := []record.Operation{record.Insert, record.Upsert, record.Delete}[sequence%3]
+			mutation := record.Mutation{Operation: operation, Rows: columnartest.FillRows(random, collection, record.NewBatch(collection, operation), 2)}
+			encoded, err := recordv1.Codec{}.Encode(collection, mutation)
+			require.NoError(c, err)
+			expected = append(expected, fmt.Sprint(schema.MakePosition(sequence, 0), operation, columnartest.FormatRows(mutation.Rows)))
+			data, _ := chunk.EncodeData(chunk.Identity{Log: testLog, Sequence: sequence}, []chunk.RequestID{{}},
+				[]*seguepb.LogRecord{{CollectionId: testCollection, Range: fullRange, RowCount: 2, Version: 1, Data: encoded}})
 			c.putChunk(sequence, data)
 		}
 		owner := c.startOwner("a", Limits{})
 		assert.EqualValues(c, chunkCount+2, c.appendValues("x"))
 		assert.Less(c, owner.requestCount.Load(), int64(recoveryChunkCount+40))
 		assert.EqualValues(c, chunkCount+1-recoveryChunkCount, owner.CollectReports()[0].FirstKnownSequence)
+
+		// A generation 2 reader decodes every record, also those that the owner has not read.
+		var decoded []string
+		codecs := allcodecs.NewSet().Records
+		require.NoError(c, c.client.ReadRange(c.ctx, testSelector, 1, chunkCount+2, func(batch Batch) error {
+			for _, entry := range batch.Entries {
+				mutation, err := record.Decode(codecs, collection, entry.Data)
+				if err != nil || entry.Version != 1 {
+					return fmt.Errorf("record of version %d at position %d: %w", entry.Version, entry.Position, err)
+				}
+				decoded = append(decoded, fmt.Sprint(entry.Position, mutation.Operation, columnartest.FormatRows(mutation.Rows)))
+			}
+			return nil
+		}))
+		require.True(c, slices.Equal(expected, decoded), "decoded %d records, expected %d", len(decoded), len(expected))
 	})
 }
 
