@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/internal/bulk/bulktest"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format/columnar/columnartest"
 	"github.com/segue-db/segue/internal/vectorfile"
 )
@@ -190,6 +191,7 @@ func FuzzJSONLines(f *testing.F) {
 	require.NoError(f, service.importFile(f, bulktest.WriteFile(f, text, false, false)))
 	f.Add([]byte(text))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzztest.LimitAllocation(t, len(data))
 		if input, err := newJSONSource(bytes.NewReader(data), int64(len(data)), "absent", &ImportOptions{}); err == nil {
 			decodeAll(t, service, input)
 		}
@@ -203,6 +205,7 @@ func FuzzParquet(f *testing.F) {
 		f.Add([]byte(bulktest.ReadFile(f, path)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzztest.LimitAllocation(t, len(data))
 		if input, err := newParquetSource(bytes.NewReader(data), &ImportOptions{}); err == nil {
 			decodeAll(t, service, input)
 		}

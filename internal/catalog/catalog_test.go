@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/objstore"
 )
@@ -137,6 +138,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	f.Add(uint16(format.KindManifest), []byte{0x0a, 0x02, 0x08, 0x01})
 	f.Add(uint16(format.KindCluster), []byte{0xff})
 	f.Fuzz(func(t *testing.T, kind uint16, payload []byte) {
+		fuzztest.LimitAllocation(t, len(payload))
 		sealed := format.Seal(format.Kind(kind), RecordVersion, append(format.NewObject(0), payload...))
 		for _, data := range [][]byte{payload, sealed} {
 			if _, err := DecodeRecord(format.Kind(kind), data); !errors.Is(err, format.ErrUnsupportedVersion) && err != nil {

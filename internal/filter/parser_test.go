@@ -12,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/schema"
 )
 
@@ -251,6 +252,7 @@ func FuzzParse(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
+		fuzztest.LimitAllocation(t, len(text))
 		if _, err := Parse(testSchema, text, exampleTemplates); err != nil {
 			var parseError *Error
 			require.ErrorAs(t, err, &parseError)
@@ -270,6 +272,7 @@ func FuzzCompile(f *testing.F) {
 		f.Add(encoded)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		fuzztest.LimitAllocation(t, len(encoded))
 		expression := &seguepb.Expression{}
 		if proto.Unmarshal(encoded, expression) != nil {
 			return

@@ -18,6 +18,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/certificates"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/security"
 )
 
@@ -177,6 +178,7 @@ func FuzzReceiver(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 15, 1})
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzztest.LimitAllocation(t, len(data))
 		var r receiver
 		stream, rest := iotest.HalfReader(bytes.NewReader(data)), data
 		for r.fillBuffer(stream) == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/codec"
@@ -173,6 +174,7 @@ func FuzzDescribeObject(f *testing.F) {
 	f.Add([]byte("PAR1\x00\x01\x00\x00\x00PAR1"), uint16(99))
 	f.Add([]byte("PAR1\x00\xff\xff\xff\x7fPAR1"), uint16(format.KindManifest))
 	f.Fuzz(func(t *testing.T, payload []byte, kind uint16) {
+		fuzztest.LimitAllocation(t, len(payload))
 		for _, object := range [][]byte{payload, format.Seal(format.Kind(kind), 1, append(format.NewObject(0), payload...))} {
 			if _, err := DescribeObject(testCodecs, object); err != nil {
 				require.True(t, isDamaged(err), "untyped error: %v", err)

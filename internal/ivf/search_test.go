@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/dev/dataset"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/ivf"
 )
 
@@ -373,6 +374,7 @@ func FuzzProbes(f *testing.F) {
 	f.Add(codebook.Rank(nil, rows[:8], ivf.RankOptions{K: 10, Filtered: true}))
 	f.Add(slices.Concat(probes[:8], []byte{40, 0, 0, 0}, slices.Repeat(probes[12:20], 40)))
 	f.Fuzz(func(t *testing.T, probes []byte) {
+		fuzztest.LimitAllocation(t, len(probes))
 		for _, sources := range [][]ivf.Source{sources, filtered} {
 			measureRecall(t, ivf.Query{Metric: metricL2, K: 300, Probes: probes}, [][]float32{rows[:8]}, sources)
 		}

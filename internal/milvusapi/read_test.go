@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 )
 
 // newIndexedServer returns a server with the rows of makeInsert and an index on their vectors.
@@ -123,6 +125,7 @@ func FuzzSearch(f *testing.F) {
 	seed.Dsl, seed.OutputFields = `price > 1 and color == "red"`, []string{"label", `$meta["color"]`}
 	f.Add(encodeMessage(f, seed))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzztest.LimitAllocation(t, len(data))
 		request := &milvuspb.SearchRequest{}
 		if proto.Unmarshal(data, request) != nil {
 			return

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format/record"
 )
 
@@ -149,6 +150,7 @@ func TestDeleteByFilterIsRefusedOnlyBeforeItsFirstPage(t *testing.T) {
 func FuzzInsert(f *testing.F) {
 	f.Add(encodeMessage(f, makeInsert()))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzztest.LimitAllocation(t, len(data))
 		request := &milvuspb.InsertRequest{}
 		if proto.Unmarshal(data, request) != nil {
 			return

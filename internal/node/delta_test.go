@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 )
 
 func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
@@ -83,4 +84,38 @@ func TestDeadRowCountsAreSentAfterAnIntervalOrWithANewManifest(t *testing.T) {
 		require.Equal(t, step.expectedCount, report.Replicas[0].DeadRowCounts["a"], step.elapsed)
 		previous = report
 	}
+}
+
+func FuzzDecodeDirective(f *testing.F) {
+	record := &seguepb.CollectionRecord{Id: 1}
+	makeDirective := func(address string) *seguepb.NodeDirective {
+		route := &seguepb.CollectionRoute{Name: "c", Collection: record, Shards: []*seguepb.ShardRoute{{}, {Addresses: []string{address}}}}
+		return &seguepb.NodeDirective{
+			Replicas: []*seguepb.ReplicaAssignment{{Collection: record, ShardId: 2, Manifest: &seguepb.Manifest{}}},
+			Routing:  &seguepb.Routing{Collections: []*seguepb.CollectionRoute{route}},
+		}
+	}
+	first := makeDirective("a")
+	for _, next := range []*seguepb.NodeDirective{first, makeDirective("b")} {
+		previousData, err := proto.Marshal(first)
+		require.NoError(f, err)
+		deltaData, err := proto.Marshal(EncodeDirective(first, next))
+		require.NoError(f, err)
+		f.Add(previousData, deltaData)
+	}
+	f.Fuzz(func(t *testing.T, previousData, deltaData []byte) {
+		fuzztest.LimitAllocation(t, len(previousData)+len(deltaData))
+		previous, delta := &seguepb.NodeDirective{}, &seguepb.NodeDirective{}
+		if proto.Unmarshal(previousData, previous) != nil || proto.Unmarshal(deltaData, delta) != nil || DecodeDirective(nil, previous) != nil {
+			return
+		}
+		original := proto.CloneOf(previous)
+		if DecodeDirective(previous, delta) == nil {
+			// A whole directive refers to no other, so it decodes without one.
+			decoded := proto.CloneOf(delta)
+			require.NoError(t, DecodeDirective(nil, decoded))
+			require.True(t, proto.Equal(delta, decoded))
+		}
+		require.True(t, proto.Equal(original, previous), "components still read the previous directive")
+	})
 }

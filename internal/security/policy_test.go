@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/dev/certificates"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/security"
 )
 
@@ -162,6 +163,7 @@ func FuzzAuthorize(f *testing.F) {
 	f.Add("Bearer " + loginToken)
 	f.Add(strings.Repeat("A", 512))
 	f.Fuzz(func(t *testing.T, header string) {
+		fuzztest.LimitAllocation(t, len(header))
 		if !strings.Contains(header, nodeToken) {
 			require.Error(t, policy.Authorize(header, security.AccessNode))
 		}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 )
 
 func encodeNumPy(descriptor, order, shape string, byteOrder binary.ByteOrder, values any) []byte {
@@ -75,6 +77,7 @@ func FuzzReadRows(f *testing.F) {
 	f.Add(encodeNumPy(">f2", "True", "(1, 2)", binary.BigEndian, []uint16{1, 2}))
 	f.Add(AppendFvecs(nil, []float32{1, 2}, 1))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzztest.LimitAllocation(t, len(data))
 		for _, format := range []Format{NumPy, Fvecs} {
 			if reader, err := openBytes(format, data); err == nil {
 				require.LessOrEqual(t, int(reader.RowCount)*reader.Dimension, len(data))

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/schema"
 )
@@ -157,6 +158,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(EncodeFence(testIdentity))
 	f.Add(EncodeRelease(testIdentity))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzztest.LimitAllocation(t, len(data))
 		for _, object := range [][]byte{data, resealObject(slices.Clone(data))} {
 			_, records, err := Decode(object)
 			if err == nil && len(records) > 0 {

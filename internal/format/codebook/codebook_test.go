@@ -9,6 +9,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/ivf"
@@ -47,6 +48,7 @@ func TestDecodeReturnsTypedErrors(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(codebook.Encode(trainCodebook(f))[format.HeaderSize:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		fuzztest.LimitAllocation(t, len(payload))
 		decoded, err := codebook.Decode(format.Seal(format.KindCodebook, codebook.Version, append(format.NewObject(0), payload...)))
 		if err != nil {
 			require.ErrorIs(t, err, format.ErrCorrupt)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/index"
@@ -115,6 +116,7 @@ func FuzzOpen(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		fuzztest.LimitAllocation(t, len(payload))
 		for _, codec := range codecs {
 			opened, err := codec.Open(format.Seal(format.KindIndex, codec.Version(), append(format.NewObject(0), payload...)), input.Codebook)
 			if err != nil {

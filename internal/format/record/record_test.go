@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/columnar/columnartest"
 	"github.com/segue-db/segue/internal/format/record"
@@ -136,6 +137,7 @@ func FuzzDecode(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzztest.LimitAllocation(t, len(data))
 		for _, object := range [][]byte{data, columnartest.Reseal(format.KindRecord, 1, data), columnartest.Reseal(format.KindRecord, 2, data)} {
 			if mutation, err := record.Decode(codecs, schema, object); err != nil {
 				columnartest.RequireTypedError(t, err)

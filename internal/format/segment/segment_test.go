@@ -11,6 +11,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/filecache"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/columnar"
@@ -265,6 +266,7 @@ func FuzzOpen(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, codecIndex, fileIndex uint8, data []byte) {
+		fuzztest.LimitAllocation(t, len(data))
 		codec, files := codecs[int(codecIndex)%len(codecs)], slices.Clone(intactFiles[int(codecIndex)%len(codecs)])
 		for _, file := range [][]byte{data, columnartest.Reseal(format.KindSegment, codec.Version(), data)} {
 			files[int(fileIndex)%len(files)] = file

@@ -15,6 +15,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/milvusapi"
 	"github.com/segue-db/segue/internal/schema"
@@ -196,6 +197,7 @@ func FuzzRequest(f *testing.F) {
 	}
 	f.Add(uint8(2), `{"collectionName":"c","id":1,"data":[}}`)
 	f.Fuzz(func(t *testing.T, pathIndex uint8, body string) {
+		fuzztest.LimitAllocation(t, len(body))
 		fixture := newFixture(t, 64<<20)
 		response := fixture.sendText(paths[int(pathIndex)%len(paths)], body)
 		require.True(t, json.Valid([]byte(response)), response)

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 )
 
 func checkParse(t *testing.T, text string) {
@@ -45,6 +47,7 @@ func FuzzFloat32(f *testing.F) {
 		f.Add(text, float32(len(text))/3)
 	}
 	f.Fuzz(func(t *testing.T, text string, value float32) {
+		fuzztest.LimitAllocation(t, len(text))
 		if checkParse(t, text); value-value == 0 {
 			checkFormat(t, value)
 		}

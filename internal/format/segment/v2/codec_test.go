@@ -15,6 +15,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/columnar/columnartest"
 	"github.com/segue-db/segue/internal/format/segment"
@@ -124,6 +125,7 @@ func FuzzDirectory(f *testing.F) {
 	_, object := findDirectory(f, data)
 	f.Add(object, data)
 	f.Fuzz(func(t *testing.T, object, data []byte) {
+		fuzztest.LimitAllocation(t, len(object)+len(data))
 		text, layout := base64.StdEncoding.EncodeToString(columnartest.Reseal(format.KindSegment, version, object)), segment.NewBatch(schema)
 		parsed, err := parseDirectory(text, schema, layout, len(data))
 		if err != nil {
