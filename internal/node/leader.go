@@ -20,9 +20,9 @@ type leader struct {
 	cancel context.CancelFunc
 }
 
-// replaceLeader reports whether address is a new leader. It keeps the last address while there is none,
+// ReplaceLeader reports whether address is a new leader. It keeps the last address while there is none,
 // because a leader outlives its etcd key. Only one goroutine calls it at a time.
-func (e *Env) replaceLeader(address string) bool {
+func (e *Env) ReplaceLeader(address string) bool {
 	previous := e.leader.Load()
 	if address == "" || previous != nil && previous.address == address {
 		return false

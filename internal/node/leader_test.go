@@ -33,13 +33,13 @@ func TestCallToAPausedLeaderFailsWhenASuccessorIsElected(t *testing.T) {
 	defer server.Stop()
 	defer env.Peers.Close()
 
-	require.True(t, env.replaceLeader(listener.Addr().String()))
+	require.True(t, env.ReplaceLeader(listener.Addr().String()))
 	connection, err := env.GetLeaderConnection()
 	require.NoError(t, err)
-	require.False(t, env.replaceLeader(""))
+	require.False(t, env.ReplaceLeader(""))
 	go func() {
 		<-paused.called
-		env.replaceLeader("successor")
+		env.ReplaceLeader("successor")
 	}()
 	_, err = seguepb.NewCoordinatorClient(connection).AcquireBudget(t.Context(), &seguepb.BudgetRequest{})
 	require.Equal(t, codes.Unavailable, status.Code(err))

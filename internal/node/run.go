@@ -224,7 +224,7 @@ func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) e
 }
 
 func (p *process) setLeader(address string) {
-	if p.env.replaceLeader(address) {
+	if p.env.ReplaceLeader(address) {
 		syncutil.Notify(p.leaderChanges)
 	}
 }

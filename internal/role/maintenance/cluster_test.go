@@ -100,6 +100,8 @@ type testCluster struct {
 	prefetched     map[string]bool
 	// etcdValues has the stored values by name.
 	etcdValues sync.Map
+	// realWorker, if set, runs the tasks instead of the simulation.
+	realWorker seguepb.WorkerServer
 	// interceptTask runs after a task has written its outputs.
 	interceptTask func(ctx context.Context, task *seguepb.Task, result *seguepb.TaskResult) error
 }

@@ -31,7 +31,7 @@ type testConnection struct {
 func (n testConnection) Invoke(ctx context.Context, _ string, request, response any, _ ...grpc.CallOption) error {
 	c := n.cluster
 	c.mutex.Lock()
-	isPaused, intercept := !c.nodes[n.nodeID].pausedAt.IsZero(), c.interceptTask
+	isPaused, intercept, realWorker := !c.nodes[n.nodeID].pausedAt.IsZero(), c.interceptTask, c.realWorker
 	task, isTask := request.(*seguepb.Task)
 	if isTask {
 		c.tasks, c.taskNodeIDs = append(c.tasks, task), append(c.taskNodeIDs, n.nodeID)
@@ -48,6 +48,11 @@ func (n testConnection) Invoke(ctx context.Context, _ string, request, response 
 		return status.FromContextError(ctx.Err()).Err()
 	}
 	result := response.(*seguepb.TaskResult)
+	if realWorker != nil {
+		realResult, err := realWorker.RunTask(ctx, task)
+		proto.Merge(result, realResult)
+		return err
+	}
 	if err := c.runTask(ctx, task, result); err != nil {
 		return status.Error(codes.DataLoss, err.Error())
 	}
