@@ -7,12 +7,12 @@ The checker was written from the promises and the user documentation, before its
 | Seed | Symptom | Cause | Fix and test |
 | --- | --- | --- | --- |
 | 106 | `collections/17/record` was still unreferenced 90 s after the load had ended. | A leader was killed during a restore, and its PUT arrived 7.8 s later, after its successor's only sweep. The next sweep was 10 minutes away. Data files had the same gap: one listing 2 s after a failed task, then 10 minutes. | After a new term, a failed task or a deleted collection, the delay between listings doubles from 2 s. `TestObjectsThatArriveAfterAListingAreDeleted` |
-| 490059619 | No recovery within 45 s after every process restarted with an empty cache on a slow store, and no conversion within 3 minutes. No wrong answer. | Probably that each replica read the log from the bucket by itself, so a cold start cost replicas × chunks requests. The run had about 110 shards and 1,442 untrimmed chunks, and shared 8 cores with about 10 other clusters and builds. A query node's goroutine dump showed 42 concurrent ranged reads. | Owners serve the backlog from memory ([log-backfill.md](log-backfill.md)). `TestSuccessorServesTheUnflushedChunksOfEarlierOwnersFromMemory`. The seed then passed once, but with 63 shards. A seed does not replay exactly, so that does not confirm the cause. |
+| 490059619 | No recovery within 45 s after every process restarted with an empty cache on a slow store, and no conversion within 3 minutes. No wrong answer. | Each replica read the log from the bucket by itself, so a cold start cost replicas × chunks requests. The run had about 110 shards and 1,442 untrimmed chunks, and shared 8 cores with about 10 other clusters and builds. A query node's goroutine dump showed 42 concurrent ranged reads. | Owners serve the backlog from memory ([log-backfill.md](log-backfill.md)). `TestSuccessorServesTheUnflushedChunksOfEarlierOwnersFromMemory`. `TestColdStartOfManyShardsReadsEachChunkAFewTimes` bounds the requests. With 112 shards, 1,540 chunks and the slowest store of `verify`, a cold start on 3 cores took 116 s and 92,220 GETs with the backfill disabled, and 26 s and 4,206 GETs with it (one run each). |
 | No faults | One of 3,150 reads was refused as overload at 80 reads per second. | The proxy weighed a read by its largest possible result, which is up to 101 of 1,024 for a query without a limit, however few rows match. | A filter query is charged for its result (27e1fd4). `TestFilterQueryIsChargedForItsResultInsteadOfItsLimit` |
 
 Reviews found other bugs, among them a redirect that lost an acknowledged write: see [conformance-review.md](conformance-review.md)
-and [design-review.md](design-review.md). The latter leaves one failure open: frequent leader changes with a 10 s grace period
-can make a seed miss the conversion timeout.
+and [design-review.md](design-review.md). Frequent leader changes with a 10 s grace period could make a seed miss the conversion
+timeout; a leader now continues its predecessor's periods ([garbage-collection.md](garbage-collection.md#grace-periods-across-leaders)).
 
 ## In the checker
 
@@ -97,3 +97,12 @@ Every named test exists and asserts its rule, with these gaps:
 - The log of the long takeover has opaque records, so that test does not decode version 1.
 - Each stored format has a fuzz target, but the targets do not measure allocation. `node.DecodeDirective` has no target.
 - The audit saw no run of the broken builds on ea9ae01, and CI does not run them.
+
+### What closing those gaps found
+
+| Gap | Result |
+| --- | --- |
+| A slow search and a snapshot in one test, with the real worker, replica and formats | No bug |
+| Compaction before the rollback; version 1 records in the long takeover | No bug |
+| Files that disagree with the manifest | A replica compared only the first file of a segment with the manifest's version. It read the others by that version, so no answer was wrong. Mixed versions are now refused. |
+| Conversion while restores continue | No bug. `verify` now pauses its restores only after the other collections list no old file, within the same timeout. |

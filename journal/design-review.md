@@ -43,7 +43,7 @@ the leader every 10 to 15 s and allows the stage 180 s. The periods now run at t
 
 The first seed barely gained: its faults gave 11 leaders in 105 s, and one term must still outlast the grace period with every
 query node connected. A fresh seed with such a schedule can miss the timeout; none of the runs here did. Storing the time at
-which an object became garbage should remove that, and has not been tried.
+which an object became garbage later removed that ([garbage-collection.md](garbage-collection.md#grace-periods-across-leaders)).
 
 ## The cost of a generation
 

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/security"
 )
@@ -118,6 +120,31 @@ func (c *collection) writeRows(rowCount int) {
 func (c *collection) flush() {
 	result, err := c.client.Flush(c.ctx, &milvuspb.FlushRequest{CollectionNames: []string{c.name}})
 	c.requireSuccess(result.GetStatus(), err)
+}
+
+func (c *collection) readRecord() *seguepb.CollectionRecord {
+	directory, err := catalog.New(c.store).ReadDirectory(c.ctx)
+	require.NoError(c.t, err)
+	record, err := catalog.New(c.store).ReadCollection(c.ctx, directory.GetCollections()[c.name])
+	require.NoError(c.t, err)
+	return record
+}
+
+// compact requests a merge of each shard.
+func (c *collection) compact() {
+	result, err := c.client.ManualCompaction(c.ctx, &milvuspb.ManualCompactionRequest{CollectionID: int64(c.readRecord().GetId()), CollectionName: c.name})
+	c.requireSuccess(result.GetStatus(), err)
+}
+
+// listSegments reads the manifests from the bucket.
+func (c *collection) listSegments() (segments []*seguepb.Segment) {
+	record := c.readRecord()
+	for _, shard := range record.GetShards() {
+		manifest, err := catalog.New(c.store).ReadManifest(c.ctx, record.GetId(), shard.GetId())
+		require.NoError(c.t, err)
+		segments = append(segments, manifest.GetContents().GetSegments()...)
+	}
+	return segments
 }
 
 // checkRows compares every row with the model, and searches for the vectors of a few.

@@ -82,10 +82,19 @@ func TestRollbackOntoEmptyCachesThenUpgradeToTheEnd(t *testing.T) {
 		items.writeRows(3000)
 		items.flush()
 	}
+	items.compact()
+	// The flushes have stored more rows than are live, so only a compaction can make the counts equal.
 	_, err := c.admin.WaitForStatus(c.ctx, func(status *seguepb.ClusterStatus) bool {
-		return status.GetStorage().GetPendingIndexRowCount() == 0 && status.GetStorage().GetRunningTaskCount() == 0
+		rowCount := 0
+		for _, segment := range items.listSegments() {
+			if rowCount += int(segment.GetRowCount()); len(segment.GetIndexes()) == 0 {
+				return false
+			}
+		}
+		return rowCount == len(items.versions) && status.GetStorage().GetPendingIndexRowCount() == 0 && status.GetStorage().GetRunningTaskCount() == 0
 	})
-	require.NoError(t, err)
+	require.NoError(t, err, "the new binaries must compact and index every segment")
+	compacted := items.listSegments()
 	require.NoError(t, c.admin.CreateSnapshot(c.ctx, "before", "items"))
 	snapshot := *items
 	snapshot.name, snapshot.versions = "restored", maps.Clone(items.versions)
@@ -94,6 +103,8 @@ func TestRollbackOntoEmptyCachesThenUpgradeToTheEnd(t *testing.T) {
 	require.NoError(t, c.Rollback(c.ctx, localcluster.UpgradeOptions{WipeCaches: true}))
 	items.checkRows()
 	require.Equal(t, []uint32{1}, c.getSegmentVersions())
+	require.True(t, slices.ContainsFunc(items.listSegments(), func(segment *seguepb.Segment) bool { return segment.GetId() == compacted[0].GetId() }),
+		"the old binaries must have served a segment and an index of the new ones")
 
 	// No write follows, so only the conversion trigger selects the segments.
 	c.upgradeUntil(localcluster.StageConverted)

@@ -13,13 +13,17 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/dev/bench"
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/inspect"
+	"github.com/segue-db/segue/internal/objstore"
 	"github.com/segue-db/segue/internal/syncutil"
 )
 
@@ -155,6 +159,41 @@ func (r *run) waitForRecovery(ctx context.Context) error {
 	return nil
 }
 
+func (r *run) connectStore() (objstore.Store, error) {
+	state, err := r.cluster.ReadState()
+	if err != nil {
+		return nil, err
+	}
+	return state.ObjectStore.Connect()
+}
+
+// checkCollectionsConverted returns an error if a manifest of r.collections lists an old-format file.
+func (r *run) checkCollectionsConverted(ctx context.Context, records *catalog.Catalog) error {
+	directory, err := records.ReadDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, c := range r.collections {
+		group.Go(func() error {
+			record, err := records.ReadCollection(ctx, directory.GetCollections()[c.name])
+			for _, shard := range record.GetShards() {
+				group.Go(func() error {
+					manifest, err := records.ReadManifest(ctx, record.GetId(), shard.GetId())
+					for _, file := range catalog.ListFiles(manifest.GetContents()) {
+						if file.GetVersion() < format.GetVersion(localcluster.NewGeneration, format.Kind(file.GetKind())) {
+							return fmt.Errorf("collection %s still has %s, while restores continue", c.name, file.GetKey())
+						}
+					}
+					return err
+				})
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
 // checkBucket requires that nothing is missing or corrupt, and that old and unreferenced files disappear.
 func (r *run) checkBucket(ctx context.Context) {
 	err := retryUntilSuccess(ctx, cleanupTimeout, func(ctx context.Context) error {
@@ -162,11 +201,7 @@ func (r *run) checkBucket(ctx context.Context) {
 		if err := r.dropUnused(ctx); err != nil {
 			return err
 		}
-		state, err := r.cluster.ReadState()
-		if err != nil {
-			return err
-		}
-		store, err := state.ObjectStore.Connect()
+		store, err := r.connectStore()
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/dev/verify/history"
 	"github.com/segue-db/segue/internal/syncutil"
@@ -126,11 +127,22 @@ func (r *run) repeatRollout(ctx context.Context, rollout func(context.Context, l
 	}
 }
 
+// waitForConversion pauses the restores, which create old files, once the other collections have converted.
 func (r *run) waitForConversion(ctx context.Context) error {
+	store, err := r.connectStore()
+	if err != nil {
+		return err
+	}
 	pauseTime := r.getTime() + r.config.Duration/10
 	defer r.restoresPaused.Store(false)
 	return retryUntilSuccess(ctx, stageTimeout, func(ctx context.Context) error {
-		r.restoresPaused.Store(r.getTime() > pauseTime)
+		if r.getTime() > pauseTime && !r.restoresPaused.Load() {
+			if err := r.checkCollectionsConverted(ctx, catalog.New(store)); err != nil {
+				return err
+			}
+			r.addEvent("pausing the restores")
+			r.restoresPaused.Store(true)
+		}
 		status, err := r.getStatus(ctx)
 		if err == nil && (status.GetGate() != gateCommitted || !status.GetStorage().GetConverted()) {
 			return fmt.Errorf("the gate is %s and the storage status is {%v}", status.GetGate(), status.GetStorage())
