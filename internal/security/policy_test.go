@@ -64,7 +64,8 @@ func TestPolicyWithoutTokensAllowsEveryCall(t *testing.T) {
 	require.NoError(t, err)
 	for _, policy := range []*security.Policy{nil, empty} {
 		require.NoError(t, policy.Authorize("", security.AccessOperator))
-		require.Empty(t, policy.GetPublicServerOptions())
+		require.NoError(t, policy.AuthorizePublicCall("/segue.Admin/GetStatus", ""))
+		require.Empty(t, policy.GetNodeServerOptions())
 		require.Empty(t, policy.GetNodeDialOptions())
 	}
 }

@@ -72,6 +72,7 @@ func (s *shardState) isOpen() bool { return !s.isSkipped && s.answer == nil }
 // collectAnswers returns calls whose shards cover every needed hash range exactly once.
 func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Duration) ([]*call, error) {
 	r.resetShards(initial)
+	r.wake.Bind(ctx)
 	defer func() {
 		if r.timer.Stop(); r.hasStarted {
 			r.reader.batcher.finishRead()
@@ -86,10 +87,7 @@ func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Dura
 			return nil, err
 		}
 		r.timer.Reset(min(wakeTime, r.deadline) - now)
-		select {
-		case <-r.wake:
-		case <-r.timer.C:
-		case <-ctx.Done():
+		if r.wake.Wait(ctx); ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 		// From the first wake on, every response wakes the read.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/inline"
 	"github.com/segue-db/segue/internal/milvusapi"
 	"github.com/segue-db/segue/internal/schema"
 )
@@ -141,6 +142,7 @@ func (r *router) FindCollection(ctx context.Context, name string) (*milvusapi.Co
 			return found.collection, nil
 		}
 		if timeout == nil {
+			inline.Detach(ctx)
 			timeout = time.After(nameMissTimeout)
 		}
 		select {
