@@ -143,10 +143,13 @@ type ReadRequest struct {
 	// The primary key is always returned, as the first column.
 	OutputFieldIds []uint32 `protobuf:"varint,6,rep,packed,name=output_field_ids,json=outputFieldIds,proto3" json:"output_field_ids,omitempty"`
 	// Rows per query vector, or rows of a query; 0 means all rows of a query.
-	Limit         uint32  `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
-	Count         bool    `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"`
-	Search        *Search `protobuf:"bytes,9,opt,name=search,proto3" json:"search,omitempty"`
-	TimeoutMs     uint32  `protobuf:"varint,10,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Limit     uint32  `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	Count     bool    `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"`
+	Search    *Search `protobuf:"bytes,9,opt,name=search,proto3" json:"search,omitempty"`
+	TimeoutMs uint32  `protobuf:"varint,10,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// For a strong read: read indexes that were requested after it arrived, by log number; 0 is absent. A
+	// replica that has applied its log's needs no read index of its own.
+	ReadIndexes   []uint64 `protobuf:"varint,11,rep,packed,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +252,13 @@ func (x *ReadRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetReadIndexes() []uint64 {
+	if x != nil {
+		return x.ReadIndexes
+	}
+	return nil
 }
 
 type Search struct {
@@ -581,7 +591,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x13seguepb/query.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\"K\n" +
 	"\rReadHandshake\x12$\n" +
 	"\rauthorization\x18\x01 \x01(\tR\rauthorization\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xcd\x02\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xf0\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
@@ -595,7 +605,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x06search\x18\t \x01(\v2\r.segue.SearchR\x06search\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\n" +
-	" \x01(\rR\ttimeoutMs\"\xeb\x02\n" +
+	" \x01(\rR\ttimeoutMs\x12!\n" +
+	"\fread_indexes\x18\v \x03(\x04R\vreadIndexes\"\xeb\x02\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +

@@ -44,6 +44,12 @@ func (d *RequestDecoder) DecodeRequest(encoded []byte) error {
 			request.ShardIds = r.appendPackedValues(request.ShardIds)
 		case 4<<3 | varintType:
 			request.Strong = r.value != 0
+		case 5<<3 | bytesType:
+			if request.Filter == nil {
+				request.Filter, r.err = decodeFilter(r.payload)
+			} else {
+				r.mergeField(request)
+			}
 		case 6<<3 | bytesType:
 			request.OutputFieldIds = r.appendPackedValues(request.OutputFieldIds)
 		case 7<<3 | varintType:

@@ -59,7 +59,7 @@ func (b *batcher) addRead(nodes []*queryNode, now time.Duration) (sendTime time.
 		}
 	}
 	if b.heldCount++; b.heldCount == 1 {
-		b.dueTime = b.flushTime + min(max(delayPerCall*time.Duration(len(nodes)), minBatchInterval), b.maxDelay)
+		b.dueTime = b.flushTime + min(computeInterval(nodes, now), b.maxDelay)
 	}
 	if peakCount := b.updatePeakCount(now); b.heldCount >= min(peakCount/2, maxHeldReads) || now >= b.dueTime || b.maxDelay < 0 {
 		b.flushAndUnlock(now)
@@ -70,6 +70,17 @@ func (b *batcher) addRead(nodes []*queryNode, now time.Duration) (sendTime time.
 		b.timer.Reset(b.dueTime - now)
 	}
 	return b.dueTime
+}
+
+// computeInterval returns the interval between batches of reads that call nodes. It is at least half of their
+// latency, so that reads get cheaper when the cluster is busy.
+func computeInterval(nodes []*queryNode, now time.Duration) time.Duration {
+	var latencySum time.Duration
+	for _, node := range nodes {
+		latencySum += node.getLatency(now)
+	}
+	nodeCount := time.Duration(len(nodes))
+	return max(delayPerCall*nodeCount, latencySum/nodeCount/2, minBatchInterval)
 }
 
 func (b *batcher) finishRead() { b.readCount.Add(-1) }

@@ -171,6 +171,17 @@ func computeResponse(request *seguepb.ReadRequest) *seguepb.ReadResponse {
 	return response
 }
 
+// mockReadIndexes answers for log 1 only.
+type mockReadIndexes struct{}
+
+func (mockReadIndexes) ReadIndex(ctx context.Context, log uint32) (uint64, error) {
+	if log == 1 {
+		return 7, nil
+	}
+	<-ctx.Done()
+	return 9, ctx.Err()
+}
+
 // newTestReader returns a reader that is connected to every node of collection.
 func newTestReader(t testing.TB, config Config, collection *milvusapi.Collection) *reader {
 	config, err := config.applyDefaults()
@@ -184,7 +195,7 @@ func newTestReader(t testing.TB, config Config, collection *milvusapi.Collection
 			require.Eventually(t, listed.isConnected, testTimeout, time.Millisecond)
 		}
 	}
-	return newReader(routes, newMetrics(nil), config)
+	return newReader(routes, mockReadIndexes{}, newMetrics(nil), config)
 }
 
 func makeSearch(offset, limit int, queries ...float32) *milvusapi.SearchRequest {

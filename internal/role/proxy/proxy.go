@@ -42,7 +42,7 @@ func New(env *node.Env, config Config) (node.Component, error) {
 	return &component{env: env, config: config, metrics: proxyMetrics, backend: backend{
 		router:       routes,
 		leaderClient: &leaderClient{connect: env.GetLeaderConnection, retryTimeout: config.RetryTimeout},
-		reader:       newReader(routes, proxyMetrics, config),
+		reader:       newReader(routes, env.Log, proxyMetrics, config),
 		writer:       newWriter(env.Log, env.Gate.AcquireWriteGeneration, env.Codecs.Records, proxyMetrics, config),
 		idAllocator:  newIDAllocator(env.Catalog, config.RetryTimeout),
 	}}, nil

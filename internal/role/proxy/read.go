@@ -38,8 +38,9 @@ type readPlan struct {
 // goroutines use only class, deadline, awaitedCount, referenceCount and wake.
 type read struct {
 	readPlan
-	reader   *reader
-	deadline time.Duration
+	reader      *reader
+	deadline    time.Duration
+	readIndexes []uint64
 	// awaitedCount is the number of responses after which the read must wake.
 	awaitedCount atomic.Int32
 	// referenceCount is the number of unfinished calls, and 1 for the request. The read is reused at 0.

@@ -33,6 +33,7 @@ var errQueueDelay = milvusapi.NewError(milvusapi.ErrUnavailable, "overload: the 
 // reader answers searches, queries and counts from the query nodes.
 type reader struct {
 	router   *router
+	logs     readIndexSource
 	metrics  *metrics
 	config   Config
 	inFlight limiter
@@ -40,8 +41,8 @@ type reader struct {
 	batcher  *batcher
 }
 
-func newReader(router *router, metrics *metrics, config Config) *reader {
-	return &reader{router: router, metrics: metrics, config: config, inFlight: limiter{capacity: int64(config.MaxConcurrentReads)}, batcher: newBatcher(config.MaxBatchDelay)}
+func newReader(router *router, logs readIndexSource, metrics *metrics, config Config) *reader {
+	return &reader{router: router, logs: logs, metrics: metrics, config: config, inFlight: limiter{capacity: int64(config.MaxConcurrentReads)}, batcher: newBatcher(config.MaxBatchDelay)}
 }
 
 func (r *reader) Search(ctx context.Context, collection *milvusapi.Collection, request *milvusapi.SearchRequest) (milvusapi.SearchResult, error) {
@@ -163,16 +164,19 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		operation.deadline = deadline.Sub(clockOrigin)
 	}
-	now := startTime
+	var readIndexWait time.Duration
+	if plan.options.Strong && !plan.hasKeys {
+		operation.readIndexes = fetchReadIndexes(ctx, r.logs, target)
+		readIndexWait = readClock() - startTime
+	}
 	if plan.search != nil && !plan.search.Exact && !plan.hasKeys {
 		operation.rankCentroids(ctx, target)
-		now = readClock()
 	}
-	answers, err := operation.collectAnswers(ctx, target, now)
+	answers, err := operation.collectAnswers(ctx, target, readClock())
 	duration := readClock() - startTime
 	metrics.recordResult(duration, err)
 	if err == nil && plan.class != heavyRead {
-		target.overload.recordDelay(startTime+duration, duration-getServiceTime(answers))
+		target.overload.recordDelay(startTime+duration, duration-readIndexWait-getServiceTime(answers))
 	}
 	// The conversion throttle reacts to this sample, so it omits the searches that are slow by nature.
 	if plan.search != nil && plan.class != heavyRead {

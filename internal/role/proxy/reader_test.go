@@ -46,6 +46,17 @@ func TestSearchMergesByDistanceAndKey(t *testing.T) {
 	assert.Equal(t, []int64{5, 6, 7}, column.Cast[int64](rows.Keys().Data))
 }
 
+func TestStrongReadCarriesTheReadIndexesThatArriveInTime(t *testing.T) {
+	nodes := startNodes(t, 1)
+	collection := makeCollection(nodes, nodes, nodes)
+	r := newTestReader(t, Config{}, collection)
+	for _, expected := range [][]uint64{{0, 7}, nil} {
+		_, err := r.Count(t.Context(), collection, milvusapi.ReadOptions{Strong: expected != nil})
+		require.NoError(t, err)
+		assert.Equal(t, expected, nodes[0].lastRequest.Load().ReadIndexes)
+	}
+}
+
 func TestKeyLookupGoesOnlyToTheShardsThatOwnTheKeys(t *testing.T) {
 	nodes := startNodes(t, 3)
 	collection := makeCollection(nodes[:1], nodes[1:2], nodes[2:])

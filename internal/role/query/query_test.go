@@ -154,11 +154,11 @@ func (c responseChannel) QueueFrame(message encoding.BinaryAppender) error {
 
 func (responseChannel) Flush() {}
 
-func (f *fixture) countRows(strong bool) *seguepb.ReadResponse {
+func (f *fixture) countRows(strong bool, readIndexes ...uint64) *seguepb.ReadResponse {
 	responses := make(responseChannel, 1)
 	r := readPool.Get().(*read)
 	r.Context, r.connection, r.deadline = f.t.Context(), responses, time.Now().Add(time.Second)
-	*r.request = seguepb.ReadRequest{CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Strong: strong}
+	*r.request = seguepb.ReadRequest{CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Strong: strong, ReadIndexes: readIndexes}
 	f.component.admitRead(r)
 	return <-responses
 }
@@ -178,6 +178,18 @@ func (f *fixture) requireRefusal(expectedError string) {
 	f.component.FillReport(report)
 	require.False(f.t, report.GetReplicas()[0].GetServing())
 	require.Contains(f.t, report.GetReplicas()[0].GetError(), expectedError)
+}
+
+func TestStrongReadSkipsItsReadIndexOnlyIfItHasAppliedThatOfTheProxy(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
+		appliedEnd := f.logEnd
+		f.appendChunk(recordv1.Codec{})
+		require.Zero(t, f.countRows(true, appliedEnd).GetCount())
+		require.EqualValues(t, 1, f.countRows(true, f.logEnd).GetCount())
+		f.appendChunk(recordv1.Codec{})
+		require.EqualValues(t, 2, f.countRows(true, 0, appliedEnd).GetCount(), "the read index of another log")
+	})
 }
 
 func TestStrongReadSeesAWriteThatWasNotPushed(t *testing.T) {

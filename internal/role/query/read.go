@@ -163,7 +163,7 @@ func (c *component) admitRead(r *read) bool {
 		}
 	}
 	switch {
-	case r.request.GetStrong():
+	case r.request.GetStrong() && !r.hasAppliedReadIndexes():
 		c.startStrongRead(r)
 	case r.cost == nil:
 		c.enqueueTask([]*read{r})
@@ -171,6 +171,15 @@ func (c *component) admitRead(r *read) bool {
 		return true
 	}
 	return false
+}
+
+// hasAppliedReadIndexes reports whether every replica has applied a read index that the proxy has supplied.
+func (r *read) hasAppliedReadIndexes() bool {
+	ends := r.request.GetReadIndexes()
+	return len(ends) > 0 && !slices.ContainsFunc(r.replicas, func(held *replica) bool {
+		log := int(held.selector.Log)
+		return log >= len(ends) || ends[log] == 0 || held.shard.GetEndSequence() < ends[log]
+	})
 }
 
 func isApproximateSearch(search *seguepb.Search) bool {
