@@ -5,8 +5,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/paging"
 	"github.com/segue-db/segue/internal/simd"
 )
 
@@ -18,16 +20,50 @@ type Buffer struct {
 	// rowLists holds the list of each row.
 	rowLists atomic.Pointer[[]uint32]
 
-	// Only the writer uses it.
+	// Only the writer uses these.
+	arena   listArena
 	encoder *rowEncoder
 }
 
-// bufferList holds one list's rows. The first rowCount are immutable; a full list is replaced by a
-// larger copy. Its capacity, len(rows), is a multiple of simd.GroupRows.
+// bufferList is the header of one list, which its rows and then its codes follow in memory. The first
+// rowCount are immutable; a full list is replaced by a larger copy.
 type bufferList struct {
 	rowCount atomic.Uint32
-	codes    []byte
-	rows     []uint32
+	// capacity is a multiple of simd.GroupRows.
+	capacity  uint32
+	codesSize int64
+}
+
+const bufferListSize = int(unsafe.Sizeof(bufferList{}))
+
+func (l *bufferList) getRows() []uint32 {
+	return unsafe.Slice((*uint32)(unsafe.Add(unsafe.Pointer(l), bufferListSize)), l.capacity)
+}
+
+func (l *bufferList) getCodes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(l), bufferListSize+4*int(l.capacity))), l.codesSize)
+}
+
+// listArena allocates lists from large chunks, so that a search has few TLB misses in them.
+type listArena struct {
+	mutex      sync.Mutex
+	free       []uint64
+	chunkWords int
+}
+
+func (a *listArena) allocateList(capacity, dimension int) *bufferList {
+	const minChunkWords, maxChunkWords = 1 << 9, paging.HugePageBytes / 8
+	codesSize := GetCodesSize(capacity, dimension)
+	wordCount := (bufferListSize + 4*capacity + codesSize) / 8
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.free) < wordCount {
+		a.chunkWords = min(max(8*a.chunkWords, minChunkWords), maxChunkWords)
+		a.free = paging.Allocate[uint64](max(a.chunkWords, wordCount))
+	}
+	list := (*bufferList)(unsafe.Pointer(&a.free[0]))
+	list.capacity, list.codesSize, a.free = uint32(capacity), int64(codesSize), a.free[wordCount:]
+	return list
 }
 
 // initialListCapacity is small because most lists of a buffer hold a few rows.
@@ -101,13 +137,13 @@ func (b *Buffer) encodeRows(encoder *rowEncoder, vectors column.Vectors, firstRo
 			continue
 		}
 		list := b.lists[listNumber].Load()
-		if list == nil || int(list.rowCount.Load()) == len(list.rows) {
+		if list == nil || list.rowCount.Load() == list.capacity {
 			list = b.growList(list)
 			b.lists[listNumber].Store(list)
 		}
 		count := list.rowCount.Load()
-		encoder.encodeRow(vectors.Row(firstRow+index), listNumber, list.codes, count)
-		list.rows[count] = uint32(firstRow + index)
+		encoder.encodeRow(vectors.Row(firstRow+index), listNumber, list.getCodes(), count)
+		list.getRows()[count] = uint32(firstRow + index)
 		list.rowCount.Store(count + 1)
 	}
 }
@@ -115,14 +151,10 @@ func (b *Buffer) encodeRows(encoder *rowEncoder, vectors column.Vectors, firstRo
 // growList returns a larger copy of full, which may be nil.
 func (b *Buffer) growList(full *bufferList) *bufferList {
 	if full == nil {
-		full = &bufferList{}
+		return b.arena.allocateList(initialListCapacity, b.codebook.Dimension())
 	}
-	count, dimension := len(full.rows), b.codebook.Dimension()
-	capacity := max(2*count, initialListCapacity)
-	// One allocation holds the rows and the codes, so that they share cache lines.
-	memory := make([]byte, 4*capacity+GetCodesSize(capacity, dimension))
-	list := &bufferList{rows: column.Cast[uint32](memory[:4*capacity]), codes: memory[4*capacity:]}
-	list.rowCount.Store(uint32(copy(list.rows, full.rows)))
-	copy(list.codes, full.codes)
+	list := b.arena.allocateList(2*int(full.capacity), b.codebook.Dimension())
+	copy(list.getCodes(), full.getCodes())
+	list.rowCount.Store(uint32(copy(list.getRows(), full.getRows())))
 	return list
 }

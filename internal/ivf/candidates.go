@@ -92,7 +92,7 @@ func (s *Searcher) sortCandidates() []candidate {
 // findRowEntry returns the row of a candidate in a row map, or nil if its position is its row.
 func (s *Source) findRowEntry(entry *candidate) *uint32 {
 	if s.Buffer != nil {
-		return &s.Buffer.lists[entry.list].Load().rows[entry.position]
+		return &s.Buffer.lists[entry.list].Load().getRows()[entry.position]
 	}
 	if rows := s.Index.layout.Rows; len(rows) > 0 {
 		return &rows[entry.position]

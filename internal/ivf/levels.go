@@ -3,7 +3,6 @@ package ivf
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 
 	"github.com/segue-db/segue/internal/simd"
 )
@@ -22,7 +21,8 @@ const (
 	filteredProbeFactor = 16
 	maxEncodedLevels    = 1 << 14
 	// Received levels suffice for a count that asks for this multiple of their groups.
-	groupTolerance = 1.5
+	// It is higher for a sparse scan, which would spend most of its time on scoring groups.
+	groupTolerance, sparseGroupTolerance = 1.5, 3
 	// Encoded levels are the base and the scale (float32) and the group count (uint32), then each
 	// group's number (uint16), then the levels of those groups.
 	levelsHeaderSize = 12
@@ -33,8 +33,10 @@ const (
 type levelTable struct {
 	// levels has a multiple of 64 elements, and is empty before findLevel. It is maxLevel outside the covered groups.
 	levels, levelBuffer []byte
-	base, scale         float32
-	encodedLevels       []byte
+	// coveredLevels repeats the levels of the covered groups, so that findLevel counts fewer bytes.
+	coveredLevels []byte
+	base, scale   float32
+	encodedLevels []byte
 	// The first convertedGroups scored groups, which have convertedScores scores, are in levels.
 	convertedGroups, convertedScores int
 	// A level that findLevel has returned gets no more lists; openLevel is the lowest that does.
@@ -91,6 +93,7 @@ func (r *ranker) decodeLevels() {
 			return
 		}
 		r.coverGroup(group)
+		r.coveredLevels = append(r.coveredLevels, levels[:end-start]...)
 		levels = levels[copy(r.levels[start:end], levels):]
 	}
 }
@@ -107,8 +110,11 @@ func (p *plan) ensureLevels(count int) {
 		p.decodeLevels()
 		isFitted = p.coveredGroupCount > len(p.groups)
 	}
-	groupCount := p.codebook.getScoredGroupCount(count)
-	if float32(groupCount) <= groupTolerance*float32(p.coveredGroupCount) {
+	groupCount, tolerance := p.codebook.getScoredGroupCount(count), float32(groupTolerance)
+	if p.candidateShare < 1 {
+		tolerance = sparseGroupTolerance
+	}
+	if float32(groupCount) <= tolerance*float32(p.coveredGroupCount) {
 		groupCount = p.coveredGroupCount
 	}
 	if p.scoreLists(groupCount, count); !isFitted {
@@ -136,6 +142,7 @@ func (p *plan) convertScores() {
 				p.getListDistance(list)
 			}
 		}
+		p.coveredLevels = append(p.coveredLevels, p.levels[start:end]...)
 	}
 	p.convertedGroups = len(p.groups)
 }
@@ -143,15 +150,19 @@ func (p *plan) convertScores() {
 // findLevel returns the lowest level up to which there are count lists, and sets masks to those lists.
 func (p *plan) findLevel(count int) byte {
 	p.ensureLevels(count)
-	p.masks = resize(p.masks, len(p.levels)/64)
+	for len(p.coveredLevels) == 0 || len(p.coveredLevels)%64 != 0 {
+		p.coveredLevels = append(p.coveredLevels, maxLevel)
+	}
+	p.masks = resize(p.masks, len(p.coveredLevels)/64)
 	low, high := 0, maxLevel
 	for low < high {
-		if middle := (low + high) / 2; simd.MaskRange(p.levels, p.masks, 0, byte(middle)) >= count {
+		if middle := (low + high) / 2; simd.MaskRange(p.coveredLevels, p.masks, 0, byte(middle)) >= count {
 			high = middle
 		} else {
 			low = middle + 1
 		}
 	}
+	p.masks = resize(p.masks, len(p.levels)/64)
 	simd.MaskRange(p.levels, p.masks, 0, byte(high))
 	p.openLevel = max(p.openLevel, high+1)
 	return byte(high)
@@ -191,18 +202,26 @@ func (p *plan) estimateListDistance(list uint32) float32 {
 	return p.getListDistance(list)
 }
 
+func (p *plan) prefetchEstimate(list uint32) {
+	simd.PrefetchValue(&p.codebook.rankOffsets[list])
+	simd.PrefetchValue(&p.codebook.squaredErrors[list])
+}
+
 // extendProbes appends lists to probes, in list order, until it has at least the count best.
 func (p *plan) extendProbes(count int) {
 	p.findLevel(count)
 	for _, probe := range p.probes {
 		p.masks[probe.list/64] &^= 1 << (probe.list % 64)
 	}
-	for word, mask := range p.masks {
-		for ; mask != 0; mask &= mask - 1 {
-			if list := uint32(64*word + bits.TrailingZeros64(mask)); int(list) < p.codebook.ListCount() {
-				p.probes = append(p.probes, probe{list, p.estimateListDistance(list)})
-			}
+	firstIndex := len(p.probes)
+	for list := range iterateBits(p.masks) {
+		if list < p.codebook.ListCount() {
+			p.probes = append(p.probes, probe{list: uint32(list)})
+			p.prefetchEstimate(uint32(list))
 		}
+	}
+	for index := firstIndex; index < len(p.probes); index++ {
+		p.probes[index].distance = p.estimateListDistance(p.probes[index].list)
 	}
 }
 

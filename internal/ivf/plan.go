@@ -39,7 +39,7 @@ const (
 	sliceCost                            = 50
 	filterCallCost                       = 15
 	// listedRowCost finds the list of a row, and sketchRowCost tests its sketch.
-	listedRowCost, sketchRowCost = 4, 0.1
+	listedRowCost, sketchRowCost = 6, 0.1
 	blockCost                    = 25
 )
 
@@ -457,6 +457,11 @@ func (s *Searcher) abandonProbing() bool {
 		listShare := float32(p.targetCount) / float32(p.codebook.ListCount())
 		for _, probed := range p.sources {
 			exactCost += probed.exactCost + probed.appendCost
+			if probed.method != scanSlices {
+				_, cost := p.selectSparseMethod(&probed, float32(p.targetCount), infinity)
+				probeCost += cost
+				continue
+			}
 			probeCost += listShare * (float32(probed.listCount)*sliceCost +
 				probed.rowCount*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension)+testedShare*filterCallCost))
 		}

@@ -11,7 +11,8 @@ const (
 	// A row is a candidate if its estimate, less this many standard deviations, passes the threshold.
 	codeDeviations = 2
 	// These shape getCodeDeviations.
-	minCodeDeviations, maxCodeDeviations = 1.4, 2.4
+	minCodeDeviations, maxCodeDeviations = 1, 2.4
+	shareDeviations                      = 0.7
 	difficultyDeviations                 = 0.4
 	// codeErrorVariance is the variance of RaBitQ's error in <signs, query - centroid> for a unit
 	// query - centroid: 1 - 2/pi.
@@ -75,7 +76,7 @@ func (s *Searcher) scanProbes(p *plan) {
 // for a difficult query, whose results are all about as near as the threshold.
 func getCodeDeviations(k int, hashFraction, difficulty float32) float32 {
 	depthRatio := float64(getPruneCount(k, hashFraction)) / (float64(k) * float64(hashFraction))
-	return min(max(codeDeviations-0.4*float32(math.Log(depthRatio)), minCodeDeviations)+difficultyDeviations*float32(math.Log(float64(max(difficulty/highDifficulty, 1)))), maxCodeDeviations)
+	return min(max(codeDeviations-shareDeviations*float32(math.Log(depthRatio)), minCodeDeviations)+difficultyDeviations*float32(math.Log(float64(max(difficulty/highDifficulty, 1)))), maxCodeDeviations)
 }
 
 func (p *plan) getListError(distance float32) float32 {
@@ -137,7 +138,7 @@ func (r *probedSource) locateSlice(slice *listSlice) {
 		slice.codes = r.layout.Codes
 		slice.start, slice.end = r.layout.getListRange(slice.list)
 	} else if buffered := r.buffer.lists[slice.list].Load(); buffered != nil {
-		slice.codes, slice.end = buffered.codes, buffered.rowCount.Load()
+		slice.codes, slice.end = buffered.getCodes(), buffered.rowCount.Load()
 	}
 }
 

@@ -47,7 +47,7 @@ type ranker struct {
 func (r *ranker) resetRanker(c *Codebook) {
 	r.codebook, r.query, r.probes, r.intercept, r.slope, r.difficulty = c, resize(r.query, c.codeDimension), r.probes[:0], 0, 1, 1
 	r.resetScorer(&c.groupTable, &c.ranking)
-	r.levelTable = levelTable{levelBuffer: r.levelBuffer}
+	r.levelTable = levelTable{levelBuffer: r.levelBuffer, coveredLevels: r.coveredLevels[:0]}
 }
 
 func (r *ranker) setQuery(c *Codebook, query []float32) {

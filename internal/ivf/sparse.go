@@ -20,24 +20,26 @@ const (
 )
 
 const (
-	// maxSparseShare is the share of candidates above which most blocks hold one.
-	maxSparseShare = 0.07
+	// maxSparseShare is the share of candidates above which a scan reads most cache lines anyway.
+	maxSparseShare = 0.15
 	// The correlation test uses as many of the best lists as hold this many candidates on average.
 	correlationTestRows = 48
+	minNearLists        = 12
 	// It fails below this share of that number, by chance once in 10,000 searches.
 	minNearShare = 0.5
 )
 
-// maskRows returns a bit for each of rows [first, first+64) that may match.
-func (k *Sketch) maskRows(first uint32) uint64 {
+// maskRows returns a bit for each of rows [first, end) that may match. Those are 1 to 64 rows.
+func (k *Sketch) maskRows(first, end uint32) uint64 {
 	var mask [1]uint64
-	if int(first)+64 <= len(k.Values) {
-		simd.MaskRange(k.Values[first:first+64], mask[:], k.Low, k.High)
-		return mask[0]
+	if end >= 64 && int(end) <= len(k.Values) {
+		// The bytes before first are more likely in the cache than those after end.
+		simd.MaskRange(k.Values[end-64:end], mask[:], k.Low, k.High)
+		return mask[0] >> ((64 - (end - first)) % 64)
 	}
-	for offset := range uint32(64) {
-		if k.mayMatch(first + offset) {
-			mask[0] |= 1 << offset
+	for row := first; row < end; row++ {
+		if k.mayMatch(row) {
+			mask[0] |= 1 << (row - first)
 		}
 	}
 	return mask[0]
@@ -47,9 +49,10 @@ func (k *Sketch) mayMatch(row uint32) bool {
 	return int(row) >= len(k.Values) || k.Values[row]-k.Low <= k.High-k.Low
 }
 
+// prefetchRows starts loading what maskRows reads.
 func (k *Sketch) prefetchRows(first, end uint32) {
-	if int(first) < len(k.Values) {
-		simd.Prefetch(k.Values[first:min(int(end), len(k.Values))])
+	if int(end) <= len(k.Values) && first < end {
+		simd.Prefetch(k.Values[min(first&^(simd.GroupRows-1), max(end, 64)-64):end])
 	}
 }
 
@@ -61,7 +64,7 @@ func (s *Searcher) collectSketchedBlocks(p *plan, slice *listSlice, sketch *Sket
 	for start := slice.start; start < slice.end; {
 		first := start &^ (simd.GroupRows - 1)
 		end := min(first+64, slice.end)
-		mask := sketch.maskRows(first) & (^uint64(0) >> (64 - (end - first))) & (^uint64(0) << (start - first))
+		mask := sketch.maskRows(first, end) & (^uint64(0) << (start - first))
 		s.statistics.ScannedCodes += bits.OnesCount64(mask)
 		for mask != 0 {
 			shift := uint32(bits.TrailingZeros64(mask)) &^ (simd.GroupRows - 1)
@@ -115,29 +118,28 @@ func (s *Searcher) isCorrelated(p *plan) bool {
 		}
 	}
 	listCount := float32(p.codebook.ListCount())
-	level := p.findLevel(p.limitCount(max(correlationTestRows*listCount/(listedCount+sketchedCount), 4)))
+	nearCount := max(correlationTestRows*listCount/(listedCount+sketchedCount), minNearLists)
+	level := p.findLevel(p.limitCount(nearCount))
 	var expected float32
 	var observed int
 	s.nearRanges = s.nearRanges[:0]
 	for index := range p.sources {
-		probed := &p.sources[index]
-		if probed.method == scanSlices || probed.layout == nil {
-			continue
-		}
-		share := probed.sketch.getShare()
-		if probed.method == scanListed {
-			share = float32(probed.listedEnd-probed.listedStart) / probed.rowCount
+		switch probed := &p.sources[index]; {
+		case probed.method == scanSketch:
+			expected += probed.sketch.getShare() * float32(s.collectNearRows(p, probed))
+		case probed.method == scanListed && probed.layout != nil:
+			// The lists are many enough to have about the mean size.
+			expected += float32(probed.listedEnd-probed.listedStart) * min(nearCount/listCount, 1)
 			for _, list := range s.listedLists[probed.listedStart:probed.listedEnd] {
 				if p.levels[list] <= level {
 					observed++
 				}
 			}
 		}
-		expected += share * float32(s.collectNearRows(p, probed))
 	}
 	for _, near := range s.nearRanges {
 		for first := near.start; first < near.end; first += 64 {
-			observed += bits.OnesCount64(s.states[near.source].positionSketch.maskRows(first) << (64 - min(near.end-first, 64)))
+			observed += bits.OnesCount64(s.states[near.source].positionSketch.maskRows(first, min(first+64, near.end)))
 		}
 	}
 	return float32(observed) < minNearShare*expected
@@ -146,8 +148,8 @@ func (s *Searcher) isCorrelated(p *plan) bool {
 // positionRange is the positions [start, end) of one source.
 type positionRange struct{ source, start, end uint32 }
 
-// collectNearRows counts the rows of a source in the lists of p.masks. For scanSketch, it also
-// appends their positions to nearRanges.
+// collectNearRows counts the rows of a source in the lists of p.masks, and appends their
+// positions to nearRanges.
 func (s *Searcher) collectNearRows(p *plan, probed *probedSource) (rowCount uint32) {
 	offsets := probed.layout.Offsets
 	for word := probed.firstList / 64; word < (probed.firstList+probed.listCount+63)/64; word++ {
@@ -157,10 +159,8 @@ func (s *Searcher) collectNearRows(p *plan, probed *probedSource) (rowCount uint
 				continue
 			}
 			start, end := offsets[list], offsets[list+1]
-			if rowCount += end - start; probed.method == scanSketch {
-				probed.sketch.prefetchRows(start, end)
-				s.nearRanges = append(s.nearRanges, positionRange{probed.source, start, end})
-			}
+			probed.sketch.prefetchRows(start, end)
+			rowCount, s.nearRanges = rowCount+end-start, append(s.nearRanges, positionRange{probed.source, start, end})
 		}
 	}
 	return rowCount
@@ -212,7 +212,7 @@ func (s *Searcher) scanBufferedRows(sourceIndex uint32, rows, selected []uint32)
 // collectBlocks queues the block of each selected row.
 func (s *Searcher) collectBlocks(p *plan, probed *probedSource, rows, lists, selected []uint32) {
 	for _, offset := range selected {
-		simd.PrefetchValue(&p.codebook.rankOffsets[lists[offset]])
+		p.prefetchEstimate(lists[offset])
 	}
 	s.statistics.ScannedCodes += len(selected)
 	slice := listSlice{codes: probed.layout.Codes, source: probed.source}

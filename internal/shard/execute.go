@@ -208,8 +208,6 @@ func (e *executor) bindSources(hasKeys bool) {
 				bound.part = part
 				bound.selection.Bind(e.program, &part.table, part.rowCount)
 			}
-			simd.PrefetchValue(&part.table)
-			simd.PrefetchValue(part.deletes.newestCount)
 		}
 		if mergedRowCount > 0 {
 			bound := e.addSource(merged.source.RowCount, mergedRowCount, hasKeys)

@@ -35,7 +35,8 @@ var (
 // maxPooledRows bounds the scratch memory that a pooled executor keeps per source.
 const maxPooledRows = 1 << 14
 
-const maxPrefetchedOrigins = 4096
+// maxPrefetchedRows keeps prefetched lines in the cache until they are read.
+const maxPrefetchedRows = 4096
 
 func (s *source) reset() {
 	s.selection.Reset()
@@ -81,10 +82,14 @@ func (s *source) Matches(row uint32) bool {
 
 // PrefetchRow implements ivf.IndexedFilter.
 func (s *source) PrefetchRow(row uint32) {
+	s.prefetchDelete(row)
+	s.selection.PrefetchRow(row)
+}
+
+func (s *source) prefetchDelete(row uint32) {
 	if part, partRow := s.locateRow(row); part != nil {
 		simd.PrefetchValue(&part.deletes.bitmap[partRow/64])
 	}
-	s.selection.PrefetchRow(row)
 }
 
 // EstimateCount assumes that deletes are independent of the filter.
@@ -146,10 +151,13 @@ func (s *source) appendLiveRows(buffer []uint32) []uint32 {
 	if s.liveRowCount == s.rowCount {
 		return rows
 	}
-	if s.merged != nil {
-		// The loop below would wait for each origin in turn.
-		for _, row := range rows[:min(len(rows), maxPrefetchedOrigins)] {
+	if s.merged != nil && len(rows) <= maxPrefetchedRows {
+		// The loop below would wait for each of these in turn.
+		for _, row := range rows {
 			s.origins.Prefetch(row)
+		}
+		for _, row := range rows {
+			s.prefetchDelete(row)
 		}
 	}
 	for _, row := range rows {

@@ -24,10 +24,11 @@ func (s *rowSet) getKeys() *column.Column { return s.table.Columns.Keys() }
 
 // getValue returns the column encoding of one value.
 func (s *rowSet) getValue(columnIndex, row int) []byte {
-	if vectors := &s.vectors[columnIndex].Vectors; vectors.Dimension > 0 {
-		return column.Cast[byte](vectors.Row(row))
+	// The test of Data saves a cache miss for most scalar columns.
+	if values := &s.table.Columns[columnIndex]; len(values.Data) > 0 || s.vectors[columnIndex].Vectors.Dimension == 0 {
+		return values.Bytes(row)
 	}
-	return s.table.Columns[columnIndex].Bytes(row)
+	return column.Cast[byte](s.vectors[columnIndex].Vectors.Row(row))
 }
 
 // copyValue appends one value to destination.
@@ -93,6 +94,9 @@ func applyMutation(hashRange *seguepb.HashRange, segments []liveSegment, unflush
 			continue
 		}
 		hash := keyindex.HashKey(key)
+		for _, segment := range segments {
+			segment.keyIndex.Prefetch(hash)
+		}
 		// Segment rows are below the flush sequence, so no position is needed to know that they are older.
 		for _, segment := range segments {
 			if older := segment.keyIndex.Find(segment.getKeys(), key, hash); older >= 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/simd"
 )
 
 // Hash is the hash of a key's column encoding. One Hash serves lookups in any number of indexes.
@@ -68,6 +69,13 @@ func (x *Index) Insert(keys *column.Column, row int, hash Hash) int {
 	x.previous[row] = uint32(replaced + 1)
 	atomic.StoreUint32(&x.slots[slot], tag|uint32(row+1))
 	return replaced
+}
+
+// Prefetch starts loading what Find reads first.
+func (x *Index) Prefetch(hash Hash) {
+	if slot, _ := x.locateSlot(hash); slot < len(x.slots) {
+		simd.PrefetchValue(&x.slots[slot])
+	}
 }
 
 // Find returns the highest inserted row of keys that equals key, or -1.
