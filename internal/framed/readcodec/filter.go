@@ -6,7 +6,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-// filterArena holds the first nodes of a filter in one allocation. Two comparisons fit. The library decodes
+// filterArena holds the first nodes of a filter without allocation. Two comparisons fit. The library decodes
 // whatever does not, so the recursion here is bounded too.
 type filterArena struct {
 	nodes               [7]seguepb.Expression
@@ -16,14 +16,15 @@ type filterArena struct {
 	nodeCount, setCount int
 }
 
-// decodeFilter returns an expression that does not alias encoded.
-func decodeFilter(encoded []byte) (*seguepb.Expression, error) {
-	return new(filterArena).decodeExpression(encoded)
+// decodeFilter returns an expression whose nodes and integers are valid until the next call.
+func (a *filterArena) decodeFilter(encoded []byte) (*seguepb.Expression, error) {
+	a.nodeCount, a.setCount = 0, 0
+	return a.decodeExpression(encoded)
 }
 
 func (a *filterArena) decodeExpression(encoded []byte) (*seguepb.Expression, error) {
 	node := &a.nodes[a.nodeCount]
-	node.Operands = a.operands[a.nodeCount][:0]
+	*node = seguepb.Expression{Operands: a.operands[a.nodeCount][:0]}
 	a.nodeCount++
 	r := fieldReader{rest: encoded}
 	for r.readField() {
@@ -46,6 +47,7 @@ func (a *filterArena) decodeExpression(encoded []byte) (*seguepb.Expression, err
 
 func (a *filterArena) decodeValues(encoded []byte) (*seguepb.ValueSet, error) {
 	set, integers := &a.sets[a.setCount], a.integers[a.setCount][:0]
+	*set = seguepb.ValueSet{}
 	a.setCount++
 	r := fieldReader{rest: encoded}
 	for r.readField() {

@@ -24,10 +24,10 @@ type RequestDecoder struct {
 	Request seguepb.ReadRequest
 	search  seguepb.Search
 	buffer  []byte
+	filter  filterArena
 }
 
-// DecodeRequest replaces Request by the decoding of a copy of encoded. Only the filter may be retained
-// beyond the next call.
+// DecodeRequest replaces Request by the decoding of a copy of encoded. It is valid until the next call.
 func (d *RequestDecoder) DecodeRequest(encoded []byte) error {
 	request := &d.Request
 	*request = seguepb.ReadRequest{ShardIds: request.ShardIds[:0], OutputFieldIds: request.OutputFieldIds[:0]}
@@ -46,7 +46,7 @@ func (d *RequestDecoder) DecodeRequest(encoded []byte) error {
 			request.Strong = r.value != 0
 		case 5<<3 | bytesType:
 			if request.Filter == nil {
-				request.Filter, r.err = decodeFilter(r.payload)
+				request.Filter, r.err = d.filter.decodeFilter(r.payload)
 			} else {
 				r.mergeField(request)
 			}

@@ -13,6 +13,10 @@ const (
 	// fixed limit has refused reads while others were slow. A stall completes no read, so it is one window.
 	enterWindowCount = 15
 	standingDelay    = 100 * time.Millisecond
+	// It starts after minEnterWindowCount of them if the backlog exceeds maxBacklog at the current throughput, or
+	// a severe overload would queue reads beyond their timeouts.
+	minEnterWindowCount = 2
+	maxBacklog          = 2 * time.Second
 	// Shedding ends after exitWindowCount windows without a refusal.
 	exitWindowCount = 10
 	// targetDelay is the median queue delay while shedding, as far as minThroughputShare of the throughput
@@ -115,7 +119,7 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 	switch {
 	case elapsed > exitWindowCount*overloadWindow || limit > 0 && o.streakCount >= exitWindowCount:
 		limit, o.streakCount, o.peakWeight = 0, 0, 0
-	case limit == 0 && o.streakCount >= enterWindowCount:
+	case limit == 0 && (o.streakCount >= enterWindowCount || o.streakCount >= minEnterWindowCount && float64(weight) > o.throughput*maxBacklog.Seconds()):
 		// By Little's law, this limit keeps the throughput at a queue delay of twice the target.
 		limit, o.streakCount = max(int64(o.throughput*(o.baseDelay+2*targetDelay).Seconds()), minReadLimit), 0
 	case limit == 0 || counts.refusedCount == 0 || weight > strongLimitFactor*limit:

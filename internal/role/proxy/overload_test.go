@@ -69,6 +69,12 @@ func TestStallOrBurstAtNormalLoadRefusesNoRead(t *testing.T) {
 	}
 }
 
+func TestSevereOverloadQueuesNoReadUntilItsTimeout(t *testing.T) {
+	var simulation queueSimulation
+	simulation.runFor(2*time.Second, 1, 2)
+	assert.Less(t, simulation.runFor(10*time.Second, 20, 2).maxDelay, 2*maxBacklog)
+}
+
 func TestBacklogThatDrainsSlowlyRefusesNoRead(t *testing.T) {
 	var simulation queueSimulation
 	for _, arrivalCount := range []int{16, 30} {
