@@ -56,7 +56,7 @@ func (t *Trainer) calibrate(ctx context.Context) (Calibration, error) {
 	}
 	rowsPerSampleRow := max(t.distinctShare*float32(rowCount)/float32(len(t.lists)), 1)
 	firstDepth := max(3, int(math.Round(float64(referenceNeighborCount/rowsPerSampleRow))))
-	if err := t.fitRankBiases(ctx, traces, 4*firstDepth); err != nil {
+	if err := t.fitRankBiases(ctx, traces[:len(traces)/2], 4*firstDepth); err != nil {
 		return Calibration{}, err
 	}
 	if err := t.rankNeighbors(ctx, traces, calibrationDepth); err != nil {

@@ -27,6 +27,11 @@ const (
 	// From this difficulty on, the calibration is less reliable and the share is lower.
 	highDifficulty        = 3
 	maxDifficultLateShare = 0.23
+	// Lists that hold staleGrowth times their rows at training time may have taken in clusters that training has
+	// not seen, whose rows spread over many lists. From staleDifficulty on, the share is then lower still.
+	staleGrowth       = 1.5
+	staleDifficulty   = 2
+	maxStaleLateShare = 0.18
 	// candidatesPerResult is about how many matching rows pass the bound for each result.
 	candidatesPerResult = 12
 )
@@ -386,9 +391,24 @@ type acceptedRow struct {
 	list  uint32
 }
 
+// getLateShare returns the share of late candidates from which a search is widened.
+func (s *Searcher) getLateShare(p *plan) float32 {
+	trainedListSize := s.query.HashFraction * float32(p.codebook.parameters.Calibration.RowCount) / float32(p.codebook.ListCount())
+	// K / depth is the share of the scanned rows that are live and match.
+	listSize := float32(s.query.K) / p.depth * float32(s.statistics.ScannedCodes) / float32(s.statistics.ProbedLists)
+	switch {
+	case p.difficulty >= staleDifficulty && listSize >= staleGrowth*trainedListSize:
+		return maxStaleLateShare
+	case p.difficulty >= highDifficulty:
+		return maxDifficultLateShare
+	default:
+		return maxLateShare
+	}
+}
+
 // hasLateCandidates reports whether the worse half of the probed lists has given so many candidates
 // that the next lists probably hold results. It detects the queries that the calibration misjudges.
-func (p *plan) hasLateCandidates(threshold float32) bool {
+func (p *plan) hasLateCandidates(threshold, share float32) bool {
 	if earlyCount := (p.probedCount + 1) / 2; earlyCount <= p.sortedCount {
 		p.masks = resetBitmap(p.masks, p.codebook.ListCount())
 		for _, probe := range p.probes[:earlyCount] {
@@ -404,10 +424,6 @@ func (p *plan) hasLateCandidates(threshold float32) bool {
 				lateCount++
 			}
 		}
-	}
-	share := float32(maxLateShare)
-	if p.difficulty >= highDifficulty {
-		share = maxDifficultLateShare
 	}
 	return lateCount > share*count+lateDeviations*computeSqrt(count)
 }
@@ -425,7 +441,7 @@ func (s *Searcher) widenPlans() (isWidened bool) {
 			continue
 		}
 		if !isShort && depth/p.candidateShare <= wideningTolerance*p.depth {
-			if s.query.ProbeCount <= 0 && p.probedCount < p.codebook.ListCount() && p.hasLateCandidates(s.threshold) {
+			if s.query.ProbeCount <= 0 && p.probedCount < p.codebook.ListCount() && p.hasLateCandidates(s.threshold, s.getLateShare(p)) {
 				p.targetCount, isWidened = p.limitCount(2*float32(p.probedCount)), true
 			}
 			continue
