@@ -28,6 +28,9 @@ const (
 	// curveTailExponent extends the curve past its last point.
 	curveTailExponent = 0.7
 	maxCurvePoints    = 64
+	// Scanning minProbedRows costs less than the request does. In a small collection, it covers the queries
+	// that are unlike the rows, which a few lists cannot reveal.
+	minProbedRows = 8192
 )
 
 func (c *Calibration) validate() error {
@@ -88,6 +91,11 @@ func (c *Codebook) getProbeCount(neighborCount float32) float32 {
 	}
 	// The lists must hold several times the neighbors even for the easiest query.
 	return max(count, 4*neighborCount*float32(c.ListCount())/float32(calibration.RowCount))
+}
+
+// getDefaultProbeCount is getProbeCount, raised to the lists that hold minProbedRows.
+func (c *Codebook) getDefaultProbeCount(neighborCount float32) float32 {
+	return max(c.getProbeCount(neighborCount), minProbedRows*float32(c.ListCount())/float32(c.parameters.Calibration.RowCount))
 }
 
 // getScoredGroupCount returns how many of the best groups are scored to find the count best lists.

@@ -337,7 +337,7 @@ func (s *Searcher) getProbeCount(p *plan) float32 {
 	if s.query.ProbeCount > 0 {
 		return float32(s.query.ProbeCount) * (p.codebook.getProbeCount(p.depth) / p.codebook.getProbeCount(float32(s.query.K)))
 	}
-	return p.difficulty * p.codebook.getProbeCount(p.depth*p.depthScale)
+	return p.difficulty * p.codebook.getDefaultProbeCount(p.depth*p.depthScale)
 }
 
 // estimateProbeCost prices probeCount lists of one source, in a search of totalRowCount rows.

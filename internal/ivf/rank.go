@@ -170,7 +170,7 @@ func (c *Codebook) Rank(probes []byte, query []float32, options RankOptions) []b
 	r.setQuery(c, query)
 	count := float32(options.ProbeCount)
 	if options.ProbeCount <= 0 {
-		count = c.getProbeCount(float32(options.K))
+		count = c.getDefaultProbeCount(float32(options.K))
 	}
 	r.rankLists(min(count*spareFactor, maxEncodedProbes), options.ProbeCount <= 0)
 	ranked := r.probes[:min(len(r.probes), maxEncodedProbes)]
