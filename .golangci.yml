@@ -23,7 +23,7 @@ linters:
         # One rule per layer of docs/architecture.md. A layer may import itself and the layers before it,
         # so a new package must be added to a layer before any of these can import it.
         utilities:
-          files: ["**/internal/{syncutil,tick,paging,rawsocket,inline}/**", "!$test"]
+          files: ["**/internal/{syncutil,tick,paging,rawsocket}/**", "!$test"]
           list-mode: lax
           deny: [{pkg: github.com/segue-db/segue/internal/, desc: utilities import no other package of the project}]
         formats-and-kernels:
@@ -35,7 +35,6 @@ linters:
             &tick github.com/segue-db/segue/internal/tick,
             &paging github.com/segue-db/segue/internal/paging,
             &rawsocket github.com/segue-db/segue/internal/rawsocket,
-            &inline github.com/segue-db/segue/internal/inline,
             &format github.com/segue-db/segue/internal/format,
             &ivf github.com/segue-db/segue/internal/ivf,
             &filter github.com/segue-db/segue/internal/filter,
@@ -45,11 +44,11 @@ linters:
             &vectorfile github.com/segue-db/segue/internal/vectorfile,
           ]
         storage-and-transport:
-          files: ["**/internal/{objstore,catalog,wal,filecache,membership,security,framed,unary}/**", "!$test"]
+          files: ["**/internal/{objstore,catalog,wal,filecache,membership,security,framed}/**", "!$test"]
           list-mode: lax
           deny: [{pkg: github.com/segue-db/segue/internal/, desc: storage and transport are below the planners and shard}]
           allow: [
-            *syncutil, *tick, *paging, *rawsocket, *inline, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
+            *syncutil, *tick, *paging, *rawsocket, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
             &objstore github.com/segue-db/segue/internal/objstore,
             &catalog github.com/segue-db/segue/internal/catalog,
             &wal github.com/segue-db/segue/internal/wal,
@@ -57,15 +56,14 @@ linters:
             &membership github.com/segue-db/segue/internal/membership,
             &security github.com/segue-db/segue/internal/security,
             &framed github.com/segue-db/segue/internal/framed,
-            &unary github.com/segue-db/segue/internal/unary,
           ]
         planners-and-replicas:
           files: ["**/internal/{gate,placement,compaction,throttle,gc,shard}/**", "!$test"]
           list-mode: lax
           deny: [{pkg: github.com/segue-db/segue/internal/, desc: planners and shard are below the node runtime}]
           allow: [
-            *syncutil, *tick, *paging, *rawsocket, *inline, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
-            *objstore, *catalog, *wal, *filecache, *membership, *security, *framed, *unary,
+            *syncutil, *tick, *paging, *rawsocket, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
+            *objstore, *catalog, *wal, *filecache, *membership, *security, *framed,
             &gate github.com/segue-db/segue/internal/gate,
             &placement github.com/segue-db/segue/internal/placement,
             &compaction github.com/segue-db/segue/internal/compaction,
@@ -78,8 +76,8 @@ linters:
           list-mode: lax
           deny: [{pkg: github.com/segue-db/segue/internal/, desc: the node runtime and the client protocol are below the roles}]
           allow: [
-            *syncutil, *tick, *paging, *rawsocket, *inline, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
-            *objstore, *catalog, *wal, *filecache, *membership, *security, *framed, *unary, *gate, *placement, *compaction,
+            *syncutil, *tick, *paging, *rawsocket, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
+            *objstore, *catalog, *wal, *filecache, *membership, *security, *framed, *gate, *placement, *compaction,
             *throttle, *gc, *shard,
             &node github.com/segue-db/segue/internal/node,
             &milvusapi github.com/segue-db/segue/internal/milvusapi,
@@ -89,8 +87,8 @@ linters:
           list-mode: lax
           deny: [{pkg: github.com/segue-db/segue/internal/, desc: roles are below the commands}]
           allow: [
-            *syncutil, *tick, *paging, *rawsocket, *inline, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
-            *objstore, *catalog, *wal, *filecache, *membership, *security, *framed, *unary, *gate, *placement, *compaction,
+            *syncutil, *tick, *paging, *rawsocket, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
+            *objstore, *catalog, *wal, *filecache, *membership, *security, *framed, *gate, *placement, *compaction,
             *throttle, *gc, *shard, *node, *milvusapi,
             github.com/segue-db/segue/internal/role,
           ]

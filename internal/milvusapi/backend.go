@@ -1,7 +1,7 @@
 // Package milvusapi translates the Milvus client protocol into calls on a Backend.
 //
 // The methods of Server take and return Milvus messages and report failures as Go errors, so any
-// transport can call them. Over gRPC, NewServerConfig converts those errors into the form that the
+// transport can call them. Over gRPC, GetServerOptions converts those errors into the form that the
 // SDKs expect; another transport uses GetErrorCodes.
 package milvusapi
 
@@ -16,8 +16,7 @@ import (
 // Collection is an immutable description of a collection: its name, its record and its replicas.
 type Collection = seguepb.CollectionRoute
 
-// Backend is the database in Segue's own types. Its errors wrap the sentinels of this package. The caller of
-// FindCollection and Search can be a task of package inline.
+// Backend is the database in Segue's own types. Its errors wrap the sentinels of this package.
 type Backend interface {
 	CatalogBackend
 	DataBackend

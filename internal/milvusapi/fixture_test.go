@@ -17,7 +17,6 @@ import (
 	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/schema"
-	"github.com/segue-db/segue/internal/unary"
 )
 
 const testCollectionName = "products"
@@ -183,14 +182,10 @@ func connectClient(t *testing.T, server *Server) *grpc.ClientConn {
 func connectWithBudget(t *testing.T, server *Server, budget *MemoryBudget) *grpc.ClientConn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	grpcServer := unary.NewServer(NewServerConfig(budget))
-	grpcServer.RegisterService(&milvuspb.MilvusService_ServiceDesc, server)
-	go func() {
-		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			go grpcServer.ServeConnection(socket)
-		}
-	}()
-	t.Cleanup(func() { _ = listener.Close() })
+	grpcServer := grpc.NewServer(GetServerOptions()...)
+	milvuspb.RegisterMilvusServiceServer(budget.WrapRegistrar(grpcServer), server)
+	go func() { _ = grpcServer.Serve(listener) }()
+	t.Cleanup(grpcServer.Stop)
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })

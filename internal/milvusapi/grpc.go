@@ -8,27 +8,25 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
-
-	"github.com/segue-db/segue/internal/unary"
 )
 
 // MethodPrefix starts the full gRPC name of every method of the Milvus service.
 const MethodPrefix = "/milvus.proto.milvus.MilvusService/"
 
-const databaseHeader = "dbname"
-
-// NewServerConfig returns the configuration that a gRPC server needs to serve a Server. Requests reserve
-// their memory in budget.
-func NewServerConfig(budget *MemoryBudget) unary.ServerConfig {
-	return unary.ServerConfig{
-		RefuseMethod: refuseUnknownMethod, Interceptor: interceptCall, HeaderNames: []string{databaseHeader},
-		Reserve: budget.reserveMessage, BodyTimeout: BodyTimeout, MaxResponseBytes: MaxResponseBytes,
-		InlineMethods: []string{MethodPrefix + "Search"},
+// GetServerOptions returns the options that a gRPC server needs to serve a Server. Interceptors
+// that are chained after these options see the errors of Server before their conversion.
+func GetServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(interceptCall),
+		grpc.UnknownServiceHandler(refuseUnknownMethod),
+		grpc.MaxRecvMsgSize(MaxRequestBytes),
+		grpc.MaxSendMsgSize(MaxResponseBytes),
 	}
 }
 
@@ -49,7 +47,7 @@ func interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 }
 
 func checkRequest(ctx context.Context, request any) error {
-	for _, name := range unary.ListHeaderValues(ctx, databaseHeader) {
+	for _, name := range metadata.ValueFromIncomingContext(ctx, "dbname") {
 		if err := CheckDatabase(name); err != nil {
 			return err
 		}
@@ -77,11 +75,12 @@ func checkKnownFields(message proto.Message) error {
 }
 
 // refuseUnknownMethod answers the methods that are missing from the service definition.
-func refuseUnknownMethod(fullMethod string) error {
+func refuseUnknownMethod(_ any, stream grpc.ServerStream) error {
+	fullMethod, _ := grpc.MethodFromServerStream(stream)
 	if method, isMilvus := strings.CutPrefix(fullMethod, MethodPrefix); isMilvus {
 		return newUnsupportedMethodStatus(method)
 	}
-	return status.Errorf(codes.Unimplemented, "unknown method %.255s", fullMethod)
+	return status.Errorf(codes.Unimplemented, "unknown method %s", fullMethod)
 }
 
 // newUnsupportedMethodStatus avoids Unimplemented, which the Node SDK turns into an empty success.

@@ -26,7 +26,7 @@ type Server struct {
 	lastConnectionID atomic.Int64
 }
 
-// NewServer returns a Server. A gRPC server that registers it needs the configuration of NewServerConfig.
+// NewServer returns a Server. A gRPC server that registers it needs the options of GetServerOptions.
 func NewServer(backend Backend) *Server { return &Server{backend: backend} }
 
 func newSuccess() *commonpb.Status { return &commonpb.Status{} }

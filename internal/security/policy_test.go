@@ -64,8 +64,7 @@ func TestPolicyWithoutTokensAllowsEveryCall(t *testing.T) {
 	require.NoError(t, err)
 	for _, policy := range []*security.Policy{nil, empty} {
 		require.NoError(t, policy.Authorize("", security.AccessOperator))
-		require.NoError(t, policy.AuthorizePublicCall("/segue.Admin/GetStatus", ""))
-		require.Empty(t, policy.GetNodeServerOptions())
+		require.Empty(t, policy.GetPublicServerOptions())
 		require.Empty(t, policy.GetNodeDialOptions())
 	}
 }

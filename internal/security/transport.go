@@ -21,39 +21,41 @@ const (
 	applicationMethodPrefix = "/milvus."
 )
 
-// authorizeCall returns a gRPC status.
-func (p *Policy) authorizeCall(authorization string, required Access) error {
-	switch err := p.Authorize(authorization, required); {
-	case err == nil:
+// newAuthorizer checks a call's headers before gRPC reads its body, so a caller without a token cannot
+// make the server allocate a message. grpc.Server.ServeHTTP ignores this option; use Serve.
+func (p *Policy) newAuthorizer(getRequiredAccess func(fullMethod string) Access) []grpc.ServerOption {
+	if !p.IsAuthenticationEnabled() {
 		return nil
-	case errors.Is(err, ErrPermissionDenied):
-		return status.Error(codes.PermissionDenied, err.Error())
-	default:
-		return status.Error(codes.Unauthenticated, err.Error())
 	}
+	return []grpc.ServerOption{grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		authorization := ""
+		if values := call.Header[authorizationKey]; len(values) > 0 {
+			authorization = values[0]
+		}
+		switch err := p.Authorize(authorization, getRequiredAccess(call.FullMethodName)); {
+		case err == nil:
+			return ctx, nil
+		case errors.Is(err, ErrPermissionDenied):
+			return ctx, status.Error(codes.PermissionDenied, err.Error())
+		default:
+			return ctx, status.Error(codes.Unauthenticated, err.Error())
+		}
+	})}
 }
 
-// AuthorizePublicCall authenticates a gRPC call of the public port by its headers.
-func (p *Policy) AuthorizePublicCall(fullMethod, authorization string) error {
-	if strings.HasPrefix(fullMethod, applicationMethodPrefix) {
-		return p.authorizeCall(authorization, AccessApplication)
-	}
-	return p.authorizeCall(authorization, AccessOperator)
+// GetPublicServerOptions authenticates the gRPC calls of the public port.
+func (p *Policy) GetPublicServerOptions() []grpc.ServerOption {
+	return p.newAuthorizer(func(fullMethod string) Access {
+		if strings.HasPrefix(fullMethod, applicationMethodPrefix) {
+			return AccessApplication
+		}
+		return AccessOperator
+	})
 }
 
 // GetNodeServerOptions authenticates and encrypts the internal port.
-func (p *Policy) GetNodeServerOptions() (options []grpc.ServerOption) {
-	if p.IsAuthenticationEnabled() {
-		// The check precedes the read of the body, so a caller without a token cannot make the server allocate a
-		// message. grpc.Server.ServeHTTP ignores this option; use Serve.
-		options = append(options, grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
-			authorization := ""
-			if values := call.Header[authorizationKey]; len(values) > 0 {
-				authorization = values[0]
-			}
-			return ctx, p.authorizeCall(authorization, AccessNode)
-		}))
-	}
+func (p *Policy) GetNodeServerOptions() []grpc.ServerOption {
+	options := p.newAuthorizer(func(string) Access { return AccessNode })
 	if p != nil && p.nodeServerTLS != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(p.nodeServerTLS)))
 	}

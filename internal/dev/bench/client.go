@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"strconv"
 	"strings"
@@ -17,21 +19,22 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/dev/milvusrequest"
-	"github.com/segue-db/segue/internal/inline"
+	"github.com/segue-db/segue/internal/rawsocket"
 	"github.com/segue-db/segue/internal/syncutil"
-	"github.com/segue-db/segue/internal/unary"
 )
 
 const (
 	topK           = 10
 	requestTimeout = 10 * time.Second
-	dialTimeout    = 5 * time.Second
 
 	keyField, rankField, bucketField, versionField, vectorField = "id", "rank", "bucket", "version", "vector"
 
@@ -42,31 +45,45 @@ var errMalformedResponse = errors.New("malformed response")
 
 // client calls the Milvus gRPC API, on each of its connections in turn.
 type client struct {
-	connections []*unary.Client
+	connections []*grpc.ClientConn
+	token       string
 	// searchParameters is the JSON object of each search's params; empty selects the defaults.
 	searchParameters string
 	callCount        atomic.Uint64
 	retryCount       atomic.Uint64
 }
 
-// newClient uses package unary, because grpc-go's client would take a tenth of the host from the servers
-// (journal/public-transport.md).
-func newClient(endpoint, token string, tlsConfig *tls.Config, connectionCount int) *client {
-	dialer := &net.Dialer{Timeout: dialTimeout}
-	config := unary.ClientConfig{
-		Dial:   func() (net.Conn, error) { return dialer.Dial("tcp", endpoint) },
-		Scheme: "http", Authority: endpoint, Authorization: base64.StdEncoding.EncodeToString([]byte(token)), MaxResponseBytes: 64 << 20,
-	}
+func dialClient(endpoint, token string, tlsConfig *tls.Config, connectionCount int) (*client, error) {
+	transport := insecure.NewCredentials()
 	if tlsConfig != nil {
-		tlsConfig = tlsConfig.Clone()
-		tlsConfig.NextProtos, config.Scheme = []string{"h2"}, "https"
-		config.Dial = func() (net.Conn, error) { return tls.DialWithDialer(dialer, "tcp", endpoint, tlsConfig) }
+		transport = credentials.NewTLS(tlsConfig)
 	}
-	c := &client{}
+	c := &client{token: base64.StdEncoding.EncodeToString([]byte(token))}
 	for range connectionCount {
-		c.connections = append(c.connections, unary.NewClient(config))
+		connection, err := grpc.NewClient("passthrough:///"+endpoint,
+			grpc.WithTransportCredentials(transport), grpc.WithNoProxy(), grpc.WithContextDialer(dialSocket),
+			// Fixed windows stop the pings that gRPC sends to size them.
+			grpc.WithStaticStreamWindowSize(4<<20), grpc.WithStaticConnWindowSize(16<<20),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 3 * time.Second},
+				MinConnectTimeout: 5 * time.Second,
+			}))
+		if err != nil {
+			c.close()
+			return nil, fmt.Errorf("dial %s: %w", endpoint, err)
+		}
+		c.connections = append(c.connections, connection)
 	}
-	return c
+	return c, nil
+}
+
+func dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return rawsocket.Wrap(connection), nil
 }
 
 func (c *client) close() {
@@ -82,6 +99,9 @@ func callWithRetry[Request, Response any](ctx context.Context, c *client, timeou
 ) (response Response, retried bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if c.token != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", c.token)
+	}
 	service := milvuspb.NewMilvusServiceClient(c.connections[c.callCount.Add(1)%uint64(len(c.connections))])
 	for delay := 10 * time.Millisecond; ; delay = min(3*delay, 3*time.Second) {
 		response, err = method(service, ctx, request)
@@ -96,10 +116,7 @@ func callWithRetry[Request, Response any](ctx context.Context, c *client, timeou
 			}
 			retryable, err = result.GetCode() == rateLimitCode, fmt.Errorf("code %d: %s", result.GetCode(), result.GetReason())
 		}
-		if !retryable || ctx.Value(noRetryKey{}) != nil {
-			return response, retried, err
-		}
-		if inline.Detach(ctx); syncutil.SleepOrError(ctx, delay) != nil {
+		if !retryable || ctx.Value(noRetryKey{}) != nil || syncutil.SleepOrError(ctx, delay) != nil {
 			return response, retried, err
 		}
 		retried = true
@@ -108,9 +125,9 @@ func callWithRetry[Request, Response any](ctx context.Context, c *client, timeou
 }
 
 func findInt64Column(columns []*schemapb.FieldData, name string) []int64 {
-	for _, data := range columns {
-		if data.GetFieldName() == name {
-			return data.GetScalars().GetLongData().GetData()
+	for _, column := range columns {
+		if column.GetFieldName() == name {
+			return column.GetScalars().GetLongData().GetData()
 		}
 	}
 	return nil
@@ -163,8 +180,12 @@ func (c *client) write(ctx context.Context, timeout time.Duration, m *model, bat
 
 // search fills the keys, scores and, if withVersions is set, the versions of a.
 func (c *client) search(ctx context.Context, a *answer, filter string, limit int, withVersions bool) error {
+	vector := make([]byte, 0, 4*len(a.query))
+	for _, value := range a.query {
+		vector = binary.LittleEndian.AppendUint32(vector, math.Float32bits(value))
+	}
 	placeholders, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
-		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{column.Cast[byte](a.query)}},
+		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{vector}},
 	}})
 	if err != nil {
 		return err

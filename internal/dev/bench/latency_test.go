@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/segue-db/segue/internal/inline"
 )
 
 // newSteadyLog has one request per millisecond for a minute, each of 2 ms unless getLatency returns another value.
@@ -56,8 +54,7 @@ func TestOpenLoopKeepsSendingWhileRequestsAreBlocked(t *testing.T) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		runOpenLoop(ctx, ctx, time.Now(), 10_000, 1, func(ctx context.Context, at time.Duration, _ *rand.Rand) {
-			inline.Detach(ctx)
+		runOpenLoop(ctx, time.Now(), 10_000, 1, func(at time.Duration, _ *rand.Rand) {
 			select {
 			case arrivals <- at:
 				<-ctx.Done()

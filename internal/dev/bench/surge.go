@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -41,8 +42,8 @@ func (r *run) runSurge(ctx context.Context) error {
 	surgeContext, cancel := context.WithTimeout(ctx, s.BaselineDuration)
 	defer cancel()
 	var generators sync.WaitGroup
-	startGenerator := func(rate float64, seed uint64, send sendFunc) {
-		generators.Go(func() { runOpenLoop(surgeContext, surge.ctx, surge.origin, rate, seed, send, func(time.Duration) {}) })
+	startGenerator := func(rate float64, seed uint64, send func(time.Duration, *rand.Rand)) {
+		generators.Go(func() { runOpenLoop(surgeContext, surge.origin, rate, seed, send, func(time.Duration) {}) })
 	}
 	startGenerator(s.SurgeSearchRate, s.Seed+3, surge.sendSearch)
 	startGenerator(s.SurgeWriteRate/meanBatchRowCount, s.Seed+4, surge.sendWrite)

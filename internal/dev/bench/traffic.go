@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/dev/dataset"
-	"github.com/segue-db/segue/internal/inline"
 )
 
 const (
@@ -89,7 +88,7 @@ func drawFilter(random *rand.Rand) rankRange {
 	return rankRange{low, low + width}
 }
 
-func (t *traffic) sendSearch(ctx context.Context, scheduledAt time.Duration, random *rand.Rand) {
+func (t *traffic) sendSearch(scheduledAt time.Duration, random *rand.Rand) {
 	a := t.newSearch(random, random.Float64() < t.scenario.StrongFraction)
 	var filter rankRange
 	var expression string
@@ -98,7 +97,7 @@ func (t *traffic) sendSearch(ctx context.Context, scheduledAt time.Duration, ran
 		expression = fmt.Sprintf("%s >= %d and %[1]s < %[3]d", rankField, filter.low, filter.high)
 	}
 	sampled := random.Float64() < versionFraction
-	err := t.client.search(ctx, a, expression, topK, sampled || a.strong)
+	err := t.client.search(t.ctx, a, expression, topK, sampled || a.strong)
 	a.read.end = t.getTime()
 	latency := a.read.end - scheduledAt
 	if err != nil {
@@ -122,8 +121,7 @@ func (t *traffic) sendSearch(ctx context.Context, scheduledAt time.Duration, ran
 	}
 }
 
-func (t *traffic) sendWrite(ctx context.Context, scheduledAt time.Duration, random *rand.Rand) {
-	inline.Detach(ctx)
+func (t *traffic) sendWrite(scheduledAt time.Duration, random *rand.Rand) {
 	kind := insertWrite
 	if draw := random.Float64(); draw >= 0.65 {
 		kind = deleteWrite
@@ -137,7 +135,7 @@ func (t *traffic) sendWrite(ctx context.Context, scheduledAt time.Duration, rand
 	if len(batch.keys) == 0 {
 		return
 	}
-	retried, err := t.client.write(ctx, requestTimeout, m, batch)
+	retried, err := t.client.write(t.ctx, requestTimeout, m, batch)
 	if err != nil {
 		t.recordError("write", err)
 	} else {
@@ -173,8 +171,7 @@ func (t *traffic) countWrittenRows(period interval) (offered, acknowledged int) 
 }
 
 // sendProbe sends one read whose complete answer is known.
-func (t *traffic) sendProbe(ctx context.Context, _ time.Duration, random *rand.Rand) {
-	inline.Detach(ctx)
+func (t *traffic) sendProbe(_ time.Duration, random *rand.Rand) {
 	strong := random.IntN(2) == 0
 	var err error
 	switch draw := random.IntN(probeRate); {
@@ -249,18 +246,18 @@ func (t *traffic) probeRecentWrites(random *rand.Rand, strong bool) error {
 
 func (t *traffic) runSearches(ctx context.Context) {
 	if t.scenario.Concurrency > 0 {
-		runClosedLoop(ctx, t.ctx, t.origin, t.scenario.Concurrency, t.scenario.Seed, t.sendSearch)
+		runClosedLoop(ctx, t.origin, t.scenario.Concurrency, t.scenario.Seed, t.sendSearch)
 		return
 	}
-	runOpenLoop(ctx, t.ctx, t.origin, t.scenario.SearchRate, t.scenario.Seed, t.sendSearch, func(at time.Duration) { t.searches.record(at, never) })
+	runOpenLoop(ctx, t.origin, t.scenario.SearchRate, t.scenario.Seed, t.sendSearch, func(at time.Duration) { t.searches.record(at, never) })
 }
 
 func (t *traffic) runWrites(ctx context.Context) {
-	runOpenLoop(ctx, t.ctx, t.origin, t.scenario.WriteRate/meanBatchRowCount, t.scenario.Seed+1, t.sendWrite, func(at time.Duration) { t.recordWrite(at, meanBatchRowCount, false) })
+	runOpenLoop(ctx, t.origin, t.scenario.WriteRate/meanBatchRowCount, t.scenario.Seed+1, t.sendWrite, func(at time.Duration) { t.recordWrite(at, meanBatchRowCount, false) })
 }
 
 func (t *traffic) runProbes(ctx context.Context) {
-	runOpenLoop(ctx, t.ctx, t.origin, probeRate, t.scenario.Seed+2, t.sendProbe, func(time.Duration) {})
+	runOpenLoop(ctx, t.origin, probeRate, t.scenario.Seed+2, t.sendProbe, func(time.Duration) {})
 }
 
 func (t *traffic) countFailedSearches() int {

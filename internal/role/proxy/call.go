@@ -11,7 +11,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/framed/readcodec"
-	"github.com/segue-db/segue/internal/inline"
+	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // call is the part of a read that one query node answers. Its response merges all of its shards, so it
@@ -52,19 +52,19 @@ func (c *call) getResponse() *seguepb.ReadResponse { return &c.decoder.Response 
 
 // finish publishes the response, and ends the node's use of c. To save context switches, it wakes the
 // read only for a failure or for the last response that the read awaits.
-func (c *call) finish(runner *inline.Runner) {
+func (c *call) finish() {
 	r, hasFailed := c.read, c.getResponse().GetError() != seguepb.ReadError_READ_ERROR_NONE
 	c.isFinished.Store(true)
-	mustWake, wake := r.awaitedCount.Add(-1) <= 0 || hasFailed, r.wake
-	if r.release(); mustWake {
-		wake.Notify(runner)
+	if r.awaitedCount.Add(-1) <= 0 || hasFailed {
+		syncutil.Notify(r.wake)
 	}
+	r.release()
 }
 
 func (c *call) fail(code seguepb.ReadError, message string) {
 	c.decoder.ResetResponse()
 	c.decoder.Response.Error, c.decoder.Response.ErrorMessage = code, message
-	c.finish(nil)
+	c.finish()
 }
 
 func (c *call) hasShard(shardIndex int) bool {

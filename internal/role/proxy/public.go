@@ -5,17 +5,19 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/milvusapi"
 	"github.com/segue-db/segue/internal/milvusapi/rest"
 	"github.com/segue-db/segue/internal/security"
-	"github.com/segue-db/segue/internal/unary"
 )
 
 const (
@@ -26,14 +28,20 @@ const (
 	// restIdleTimeout exceeds the 60 s of common load balancers, so that they close an idle connection first.
 	restIdleTimeout    = 2 * time.Minute
 	maxRESTHeaderBytes = 64 << 10
+	// streamWorkerCount goroutines keep their grown stacks between requests; further requests get new ones.
+	streamWorkerCount       = 256
+	maxStreamsPerConnection = 4096
+	// A fixed flow-control window turns off gRPC's bandwidth probes, which cost a ping per round trip.
+	publicWindowBytes = 4 << 20
 )
 
 // publicServer serves gRPC and REST on one listener, each with its own server.
 type publicServer struct {
 	listener   net.Listener
-	grpcServer *unary.Server
+	grpcServer *grpc.Server
 	restServer *http.Server
 	isDraining atomic.Bool
+	linger     lingerPeriod
 	serving    sync.WaitGroup
 }
 
@@ -44,11 +52,18 @@ const maxConnectionAge = time.Minute
 func (c *component) startPublicServer(listener net.Listener) *publicServer {
 	server := &publicServer{listener: listener}
 	api, budget := milvusapi.NewServer(c.backend), milvusapi.NewMemoryBudget(c.config.MaxRequestMemoryBytes)
-	config := milvusapi.NewServerConfig(budget)
-	config.Authorize, config.MaxConnectionAge = c.env.Security.AuthorizePublicCall, maxConnectionAge
-	server.grpcServer = unary.NewServer(config)
-	server.grpcServer.RegisterService(&milvuspb.MilvusService_ServiceDesc, api)
-	seguepb.RegisterAdminServer(server.grpcServer, &adminForwarder{connect: c.backend.connect})
+	server.grpcServer = grpc.NewServer(append(slices.Concat(milvusapi.GetServerOptions(), c.env.Security.GetPublicServerOptions()),
+		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.StaticStreamWindowSize(publicWindowBytes),
+		grpc.StaticConnWindowSize(4*publicWindowBytes),
+		// The SDKs ping idle connections every 5 or 10 s.
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second, MaxConnectionAge: maxConnectionAge}),
+	)...)
+	registrar := budget.WrapRegistrar(server.grpcServer)
+	registrar.RegisterService(&milvuspb.MilvusService_ServiceDesc, api)
+	seguepb.RegisterAdminServer(registrar, &adminForwarder{connect: c.backend.connect})
 
 	handler := rest.NewHandler(api, budget, func(authorization string) error {
 		return c.env.Security.Authorize(authorization, security.AccessApplication)
@@ -64,10 +79,11 @@ func (c *component) startPublicServer(listener net.Listener) *publicServer {
 		ErrorLog: slog.NewLogLogger(c.env.Logger.Handler(), slog.LevelWarn),
 	}
 
-	// The queue fails only when its server closes it, so Serve has no error to report.
-	restQueue := newConnectionQueue(listener.Addr())
+	// A queue fails only when its server closes it, so Serve has no error to report.
+	grpcQueue, restQueue := newConnectionQueue(listener.Addr()), newConnectionQueue(listener.Addr())
+	server.serving.Go(func() { _ = server.grpcServer.Serve(grpcQueue) })
 	server.serving.Go(func() { _ = server.restServer.Serve(restQueue) })
-	server.serving.Go(func() { splitConnections(listener, server.grpcServer.ServeConnection, restQueue) })
+	server.serving.Go(func() { splitConnections(listener, grpcQueue, restQueue, &server.linger) })
 	return server
 }
 
@@ -79,7 +95,9 @@ func (s *publicServer) drainConnections(delay time.Duration) {
 	s.listener.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), finishTimeout)
 	defer cancel()
-	s.serving.Go(func() { s.grpcServer.Shutdown(ctx) })
+	s.linger.startUntil(ctx.Done())
+	context.AfterFunc(ctx, s.grpcServer.Stop)
+	s.serving.Go(s.grpcServer.GracefulStop)
 	time.Sleep(lastRequestDelay)
 	if s.restServer.Shutdown(ctx) != nil {
 		_ = s.restServer.Close()

@@ -13,7 +13,6 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/framed"
 	"github.com/segue-db/segue/internal/framed/readcodec"
-	"github.com/segue-db/segue/internal/inline"
 	"github.com/segue-db/segue/internal/syncutil"
 )
 
@@ -159,17 +158,14 @@ func (n *queryNode) keepConnection(ctx context.Context, dialer framed.Dialer, lo
 func (n *queryNode) receiveResponses(ctx context.Context, connection *framed.Conn) error {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
-	// A read that has all of its responses continues on this goroutine.
-	var runner inline.Runner
-	defer runner.Flush()
-	for ; ; runner.Flush() {
+	for {
 		frames, err := connection.ReceiveFrames()
 		if err != nil {
 			return err
 		}
 		now := readClock()
 		for _, frame := range frames {
-			if err := n.finishCall(frame, now, &runner); err != nil {
+			if err := n.finishCall(frame, now); err != nil {
 				return fmt.Errorf("decode a read response: %w", err)
 			}
 		}
@@ -177,7 +173,7 @@ func (n *queryNode) receiveResponses(ctx context.Context, connection *framed.Con
 }
 
 // finishCall passes an encoded response to its call, unless that has expired.
-func (n *queryNode) finishCall(frame []byte, now time.Duration, runner *inline.Runner) error {
+func (n *queryNode) finishCall(frame []byte, now time.Duration) error {
 	requestID, err := readcodec.FindRequestID(frame)
 	if err != nil {
 		return err
@@ -204,7 +200,7 @@ func (n *queryNode) finishCall(frame []byte, now time.Duration, runner *inline.R
 		latency -= latency / 64
 	}
 	n.latency.Store(int64(latency))
-	c.finish(runner)
+	c.finish()
 	return nil
 }
 

@@ -73,7 +73,6 @@ func (s *shardState) isOpen() bool { return !s.isSkipped && s.answer == nil }
 // collectAnswers returns calls whose shards cover every needed hash range exactly once.
 func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Duration) ([]*call, error) {
 	r.resetShards(initial)
-	r.wake.Bind(ctx)
 	defer func() {
 		if r.timer.Stop(); r.hasStarted {
 			r.reader.batcher.finishRead()
@@ -88,7 +87,10 @@ func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Dura
 			return nil, err
 		}
 		r.timer.Reset(min(wakeTime, r.deadline) - now)
-		if r.wake.Wait(ctx); ctx.Err() != nil {
+		select {
+		case <-r.wake:
+		case <-r.timer.C:
+		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 		// From the first wake on, every response wakes the read.

@@ -9,7 +9,6 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/filter"
-	"github.com/segue-db/segue/internal/inline"
 	"github.com/segue-db/segue/internal/ivf"
 	"github.com/segue-db/segue/internal/milvusapi"
 	"github.com/segue-db/segue/internal/schema"
@@ -156,9 +155,6 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: collection %q has its share of the limit of %d concurrent reads", collection.GetName(), r.config.MaxConcurrentReads)
 	}
 	defer r.inFlight.releaseShare(&target.overload.readWeight, weight)
-	if weight > 1 || plan.queryCount > 1 || plan.class == heavyRead {
-		inline.Detach(ctx)
-	}
 	operation := acquireRead(r, plan, startTime+r.config.ReadTimeout)
 	defer operation.release()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/segue-db/segue/internal/inline"
 )
 
 // readIndexTimeout is short, because the query nodes request a missing read index themselves.
@@ -29,7 +27,6 @@ func fetchReadIndexes(ctx context.Context, source readIndexSource, target *route
 	if len(logs) == len(target.shards) {
 		return nil
 	}
-	inline.Detach(ctx)
 	ctx, cancel := context.WithTimeout(ctx, readIndexTimeout)
 	defer cancel()
 	ends := make([]uint64, slices.Max(logs)+1)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/segue-db/segue/internal/inline"
 )
 
 // maxPooledCalls bounds the calls that a finished read keeps.
@@ -14,8 +12,7 @@ const maxPooledCalls = 64
 // reusedMemory is the part of a read that the next read inherits. On a processor that has been idle, each
 // allocation misses the caches and costs about a microsecond (journal/read-codec.md).
 type reusedMemory struct {
-	// timer and the responses notify wake.
-	wake  *inline.Signal
+	wake  chan struct{}
 	timer *time.Timer
 	// shards is parallel to route.shards.
 	shards []shardState
@@ -26,8 +23,7 @@ type reusedMemory struct {
 }
 
 var readPool = sync.Pool{New: func() any {
-	wake := inline.NewSignal()
-	return &read{reusedMemory: reusedMemory{wake: wake, timer: time.AfterFunc(time.Hour, func() { wake.Notify(nil) })}}
+	return &read{reusedMemory: reusedMemory{wake: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}}
 }}
 
 // acquireRead returns a read that the caller must release.
@@ -49,6 +45,10 @@ func (r *read) release() {
 	}
 	if retainedBytes > maxPooledBytes || len(r.allCalls) > maxPooledCalls {
 		return
+	}
+	select {
+	case <-r.wake:
+	default:
 	}
 	r.allCalls = r.allCalls[:0]
 	*r = read{reusedMemory: r.reusedMemory}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/inline"
 	"github.com/segue-db/segue/internal/milvusapi"
 	"github.com/segue-db/segue/internal/schema"
 )
@@ -142,7 +141,6 @@ func (r *router) FindCollection(ctx context.Context, name string) (*milvusapi.Co
 			return found.collection, nil
 		}
 		if timeout == nil {
-			inline.Detach(ctx)
 			timeout = time.After(nameMissTimeout)
 		}
 		select {

@@ -7,6 +7,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/segue-db/segue/internal/rawsocket"
 )
 
 const (
@@ -54,9 +56,9 @@ func (q *connectionQueue) addConnection(connection net.Conn) {
 	}
 }
 
-// splitConnections passes each connection of listener to the server of its protocol, until listener is closed.
-// A connection that has sent nothing is closed with the HTTP/1 queue.
-func splitConnections(listener net.Listener, serveHTTP2 func(net.Conn), http1 *connectionQueue) {
+// splitConnections passes each connection of listener to the queue of its protocol, until listener is closed.
+// A connection that has sent nothing is closed with the HTTP/1 queue, which closes last.
+func splitConnections(listener net.Listener, http2, http1 *connectionQueue, linger *lingerPeriod) {
 	for {
 		connection, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -77,7 +79,7 @@ func splitConnections(listener net.Listener, serveHTTP2 func(net.Conn), http1 *c
 			case !cancelClose() || err != nil:
 				connection.Close()
 			case string(prefix) == http2Prefix:
-				serveHTTP2(unread)
+				http2.addConnection(linger.wrapConnection(rawsocket.Wrap(unread), connection))
 			default:
 				http1.addConnection(unread)
 			}
@@ -111,14 +113,6 @@ func peekPrefix(connection net.Conn, prefix []byte) (net.Conn, error) {
 type prefixedConnection struct {
 	net.Conn
 	prefix []byte
-}
-
-// CloseWrite passes a half-close to a TLS connection.
-func (c *prefixedConnection) CloseWrite() error {
-	if socket, canHalfClose := c.Conn.(interface{ CloseWrite() error }); canHalfClose {
-		return socket.CloseWrite()
-	}
-	return errors.ErrUnsupported
 }
 
 func (c *prefixedConnection) Read(buffer []byte) (int, error) {
