@@ -390,6 +390,6 @@ func (l *loader) trySwap(mustSwap bool) (bool, error) {
 	}
 	l.state = l.next
 	l.publishLocked()
-	l.merger.scheduleMerge()
+	l.merger.scheduleMerge(len(l.next.merged) == 0)
 	return true, nil
 }

@@ -29,7 +29,7 @@ func newSegmentedCluster(t *testing.T) *testCluster {
 // loadWithoutMerger returns a replica that merges only when the test calls MergeIndexes.
 func (c *testCluster) loadWithoutMerger() *Replica {
 	replica := c.newReplica(wholeRange)
-	replica.merger.nextStart = time.Now().Add(time.Hour)
+	replica.merger.isRunning = true
 	c.loadRecords(replica, c.getLatest())
 	return replica
 }

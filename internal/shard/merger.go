@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,8 +14,11 @@ import (
 )
 
 const (
-	// mergePauseFactor times the duration of a merge passes before the next, which bounds the CPU share.
-	mergePauseFactor = 50
+	// A merge is followed by a pause per byte that it has built, so that merges take about 2% of a core.
+	// A pause that followed their duration would grow on an overloaded host, and slow its searches further.
+	pausePerByte = 80 * time.Nanosecond
+	// columnRowBytes is about the size of a row's value and scalar index entry.
+	columnRowBytes = 14
 	// A merged index is rebuilt if it lacks, or has as dead rows, more than 1/staleRowRatio of the rows.
 	staleRowRatio = 10
 	// It is also rebuilt if more segments than this are outside it.
@@ -34,10 +38,11 @@ type merger struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// timer is set while a merge is scheduled or running.
-	timer       *time.Timer
-	isRequested bool
-	nextStart   time.Time
+	// timer is set while a merge is scheduled. isRequested and isUrgent are set from a
+	// request until a merge starts.
+	timer                            *time.Timer
+	isRequested, isUrgent, isRunning bool
+	nextStart                        time.Time
 }
 
 // recordUse notes that a search filter reads columns. It never waits for a merge.
@@ -45,7 +50,7 @@ func (m *merger) recordUse(columns filter.ColumnSet) {
 	// The load avoids a store to a cache line that every search shares.
 	if uint64(columns)&^m.recentColumns.Load() != 0 {
 		m.recentColumns.Or(uint64(columns))
-		m.scheduleMerge()
+		m.scheduleMerge(true)
 	}
 }
 
@@ -58,52 +63,64 @@ func (m *merger) getUsedColumns() filter.ColumnSet {
 	return filter.ColumnSet(m.recentColumns.Load() | m.olderColumns.Load())
 }
 
-func (m *merger) scheduleMerge() {
+// scheduleMerge starts a merge after the pause of the last, or without it if isUrgent is set.
+func (m *merger) scheduleMerge(isUrgent bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.isRequested = true; m.timer == nil {
-		m.timer = time.AfterFunc(time.Until(m.nextStart), m.runMerge)
+	m.isRequested, m.isUrgent = true, m.isUrgent || isUrgent
+	m.startTimerLocked()
+}
+
+func (m *merger) startTimerLocked() {
+	if !m.isRequested || m.isRunning || m.timer != nil && !m.timer.Stop() {
+		return
 	}
+	delay := time.Until(m.nextStart)
+	if m.isUrgent {
+		delay = 0
+	}
+	m.timer = time.AfterFunc(delay, m.runMerge)
 }
 
 func (m *merger) runMerge() {
 	m.mutex.Lock()
-	m.isRequested = false
+	m.timer, m.isRequested, m.isUrgent, m.isRunning = nil, false, false, true
 	m.mutex.Unlock()
-	start := time.Now()
-	m.replica.MergeIndexes()
-	pause := mergePauseFactor * time.Since(start)
+	byteCount := m.replica.MergeIndexes()
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.nextStart = time.Now().Add(pause); m.isRequested {
-		m.timer.Reset(pause)
-	} else {
-		m.timer = nil
-	}
+	m.isRunning, m.nextStart = false, time.Now().Add(time.Duration(byteCount)*pausePerByte)
+	m.startTimerLocked()
 }
 
-// MergeIndexes brings the merged indexes up to date. A replica calls it in the background after a
-// load, and after a search has filtered on a new field.
-func (r *Replica) MergeIndexes() {
+// MergeIndexes brings the merged indexes up to date, and returns the approximate size of those that
+// it has replaced. A replica calls it in the background after a load, and after a search has filtered
+// on a new field.
+func (r *Replica) MergeIndexes() (byteCount int) {
 	r.merger.buildMutex.Lock()
 	defer r.merger.buildMutex.Unlock()
 	view, isLoaded := r.AcquireView()
 	if !isLoaded {
-		return
+		return 0
 	}
 	defer view.Release()
 	columns := r.merger.getUsedColumns()
 	for columnIndex := range view.getUnflushedPart().vectors {
-		if merged := view.mergeColumn(columnIndex, columns); merged != nil {
-			r.indexer.buildIndexes(&merged.table)
-			if merged.index.RowCount() >= minHugeHeapRows {
-				merged.index.VisitMemory(paging.RequestHugePages)
-				merged.table.VisitIndexMemory(paging.RequestHugePages)
-			}
-			r.installIndex(merged)
+		merged := view.mergeColumn(columnIndex, columns)
+		if merged == nil {
+			continue
 		}
+		r.indexer.buildIndexes(&merged.table)
+		rowCount := merged.index.RowCount()
+		if rowCount >= minHugeHeapRows {
+			merged.index.VisitMemory(paging.RequestHugePages)
+			merged.table.VisitIndexMemory(paging.RequestHugePages)
+		}
+		r.installIndex(merged)
+		byteCount += ivf.GetCodesSize(rowCount, merged.index.Codebook().Dimension()) + rowCount*columnRowBytes*bits.OnesCount64(uint64(merged.copiedColumns))
 	}
+	return byteCount
 }
 
 // mergeColumn returns a new merged index of a column, or nil if the view needs none.
