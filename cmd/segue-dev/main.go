@@ -27,7 +27,8 @@ func main() {
 	root.PersistentFlags().String("dir", "segue-cluster", "the cluster's directory")
 	root.AddCommand(
 		newUpCommand(), newDownCommand(), newUpgradeCommand(), newRollbackCommand(), newNodeCommand(), newStoreCommand(), newBenchCommand(),
-		newVerifyCommand(), newServeStoreCommand(), newServeEtcdCommand(), newServeBalancerCommand(), newServeRelayCommand(),
+		newVerifyCommand(),
+		newServeStoreCommand(), newServeStoreRouterCommand(), newServeEtcdCommand(), newServeBalancerCommand(), newServeRelayCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// A second signal ends the process at once.

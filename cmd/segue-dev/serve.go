@@ -44,6 +44,21 @@ func newServeStoreCommand() *cobra.Command {
 	return command
 }
 
+func newServeStoreRouterCommand() *cobra.Command {
+	var storeAddresses []string
+	command := newServeCommand("store-router", "127.0.0.1:9000", func(command *cobra.Command, listenAddress string) error {
+		listener, err := net.Listen("tcp", listenAddress)
+		if err != nil {
+			return err
+		}
+		// The router shares its machine with a server, and must leave it the other cores.
+		runtime.GOMAXPROCS(1)
+		return emulator.RunStoreRouter(command.Context(), listener, storeAddresses)
+	})
+	command.Flags().StringSliceVar(&storeAddresses, "stores", nil, "HOST:PORT of each store, in the same order for every router")
+	return command
+}
+
 func newServeEtcdCommand() *cobra.Command {
 	var config emulator.EtcdConfig
 	command := newServeCommand(localcluster.ServiceEtcd, "127.0.0.1:2379", func(command *cobra.Command, listenAddress string) error {
