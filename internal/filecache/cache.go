@@ -8,12 +8,15 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/objstore"
@@ -28,6 +31,8 @@ type Cache struct {
 	logger    *slog.Logger
 	created   time.Time
 	buffers   bufferPool
+	// downloadBytes bounds the bytes of the parts that are being downloaded.
+	downloadBytes atomic.Pointer[semaphore.Weighted]
 
 	memoryLimitBytes uint64
 	// storedBytes is the last measured size of the directory, and openBytes that of the entries.
@@ -65,8 +70,15 @@ func New(directory string, store objstore.Store, logger *slog.Logger) (*Cache, e
 		return nil, fmt.Errorf("create the cache directory: %w", err)
 	}
 	c := &Cache{directory: directory, store: store, logger: logger, created: time.Now(), memoryLimitBytes: readMemoryLimit(), entries: map[string]*entry{}}
+	c.LimitDownloads(math.MaxInt32)
 	c.measureStoredBytes()
 	return c, nil
+}
+
+// LimitDownloads bounds the concurrent downloads of all files to the bytes of partCount full parts, and
+// at least one. Several small files share the bytes of one part.
+func (c *Cache) LimitDownloads(partCount int) {
+	c.downloadBytes.Store(semaphore.NewWeighted(int64(max(partCount, 1)) * partBytes))
 }
 
 func (c *Cache) getPath(reference *seguepb.FileReference) string {

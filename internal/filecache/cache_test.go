@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/catalog"
@@ -48,6 +49,43 @@ func TestRestartDownloadsNothing(t *testing.T) {
 	restarted, err := New(cache.directory, cache.store, cache.logger)
 	require.NoError(t, err)
 	require.Zero(t, requireContents(t, restarted, reference, data))
+}
+
+// slowStore takes one second for each ranged read.
+type slowStore struct{ objstore.Store }
+
+func (s slowStore) GetRange(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	time.Sleep(time.Second)
+	return s.Store.GetRange(ctx, key, offset, buffer)
+}
+
+func TestDownloadLimitCountsBytesOfAllFiles(t *testing.T) {
+	for _, test := range []struct {
+		partCount, fileBytes int
+		expected             time.Duration
+	}{
+		{0, partBytes, 4 * time.Second},
+		{2, partBytes, 2 * time.Second},
+		{2, 2 * partBytes, 4 * time.Second},
+		{1, partBytes / 4, time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store, data := objstore.NewMemory(), make([]byte, test.fileBytes)
+			cache, err := New(t.TempDir(), slowStore{store}, slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			cache.LimitDownloads(test.partCount)
+			start := time.Now()
+			var downloads errgroup.Group
+			for _, key := range []string{"a", "b", "c", "d"} {
+				require.NoError(t, objstore.Create(t.Context(), store, key, data, nil))
+				downloads.Go(func() error {
+					return cache.Fetch(t.Context(), catalog.NewFileReference(key, format.KindSegment, 1, data), nil)
+				})
+			}
+			require.NoError(t, downloads.Wait())
+			require.Equal(t, test.expected, time.Since(start), "%+v", test)
+		})
+	}
 }
 
 func TestDamagedCopyIsDownloadedAgain(t *testing.T) {

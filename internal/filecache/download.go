@@ -120,7 +120,7 @@ func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileRef
 
 // download passes the object to write in concurrent parts.
 func (c *Cache) download(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer, write func(part []byte, offset int64) error) error {
-	size := int64(reference.GetSizeBytes())
+	size, downloadBytes := int64(reference.GetSizeBytes()), c.downloadBytes.Load()
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(downloadConcurrency)
 	for offset := int64(0); offset < size && groupContext.Err() == nil; offset += partBytes {
@@ -131,6 +131,10 @@ func (c *Cache) download(ctx context.Context, reference *seguepb.FileReference, 
 					return err
 				}
 			}
+			if err := downloadBytes.Acquire(groupContext, int64(length)); err != nil {
+				return err
+			}
+			defer downloadBytes.Release(int64(length))
 			buffer, err := c.buffers.takeBuffer()
 			if err != nil {
 				return err

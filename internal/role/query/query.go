@@ -46,6 +46,9 @@ func New(env *node.Env) node.Component {
 		env: env, codebooks: shard.NewCodebookCache(),
 		searchQueue: make(chan []*read, maxQueuedTasks), scanQueue: make(chan []*read, maxQueuedTasks),
 	}
+	// All replicas of a shard download a new file at the same time, so a hedge cannot avoid a node that
+	// its downloads saturate. One download occupies about one core (journal/sixty-machines.md).
+	env.Cache.LimitDownloads(runtime.GOMAXPROCS(0) / 2)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.replicas.Store(&map[replicaKey]*replica{})
 	return c

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/filecache"
 	"github.com/segue-db/segue/internal/framed"
 	"github.com/segue-db/segue/internal/node"
 )
@@ -25,7 +26,9 @@ func (f requestFrame) AppendBinary(buffer []byte) ([]byte, error) {
 // in a task of several, on a scan worker, after a read index, or at admission.
 func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
 	logger := slog.New(slog.DiscardHandler)
-	c := New(&node.Env{Logger: logger}).(*component)
+	cache, err := filecache.New(t.TempDir(), nil, logger)
+	require.NoError(t, err)
+	c := New(&node.Env{Logger: logger, Cache: cache}).(*component)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() { _ = c.Run(ctx) }()
