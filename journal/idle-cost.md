@@ -22,6 +22,20 @@ collection. A query node with 5 MiB of live data held 20 MiB of download buffers
 
 A query node now wakes 34 times a second. The changes were not measured one by one. docs/scaling.md has the totals.
 
+## The largest process was a query node with a dead heap
+
+With 44 processes on 3 cores, and the scenario's 31,250 rows per replica, the largest process had 101 and 104 MiB. A heap profile blamed
+14 MiB of unflushed rows, which looked like a leak. But a profile shows the last collection, and there had been none since the flush.
+
+| Change | Largest idle process |
+| --- | --- |
+| None | 101, 104 MiB |
+| Trims repeat for as long as the process is idle, instead of for 16 s. A flush frees rows later than that, without allocating. | 73 MiB |
+| Download buffers are mapped outside the heap and unmapped after 3 s, and a trim needs 8 instead of 16 MiB of allocation. A 15.6 MiB download had stayed just below that threshold. | 57 MiB |
+
+The last two rows are one run each. A process now also needs to use less than half a core to count as idle, because searches no longer
+allocate. Unmapping the binary's pages would lower the figure by up to 25 MiB, and free no memory, so it was not done.
+
 ## What remains
 
 Resident memory counts 25 MiB of the binary, which all processes share, and the replica's mapped files, which the checksum

@@ -52,3 +52,7 @@ to 800 MB, it took 14,233 µs in one run, and 4,582 and then 1,263 µs in the fi
 
 `MADV_COLD` and `MADV_RANDOM` on the vectors were in effect in these runs. The speed at 40% is therefore **not** reached. It needs either
 approximate scores, or a second round in which only the k global results are read, with direct I/O.
+
+The first of the two is now addressed: a node whose files exceed three quarters of its memory evicts each version 2 segment after its
+checksum. Evicting always was rejected, because every search reads the vectors of its results, and would then fault them in again after
+each conversion. A test checks the residency of the pages; the start under a memory limit has not been timed again.
