@@ -38,5 +38,9 @@ and thereby restarted the period of each retired file.
 The leader stores in etcd only the periods that began within one grace period of its first pass. Under a stable leader that value
 becomes empty and is not written again. A wipe of etcd or a wrong clock changes only the delay, on which no safety rests.
 
-In the simulation, with 6 s terms and a 60 s period, conversion ends within 90 s, and no file is deleted before 60 s. Without the stored
+That alone passed a simulation without writes, and seed 599516516 still took 110 s to convert, 105 s of them after its last conversion
+task. Each new leader made its own list of suspects from all unreferenced files, and under writes some of those have just begun their
+period. The suspects are now stored too, until the cluster is converted, and a successor suspects only what its listing shares with them.
+
+In the simulation, with writes, 6 s terms and a 60 s period, conversion ends within 90 s, and no file is deleted before 60 s. Without the stored
 times the test times out.

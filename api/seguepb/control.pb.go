@@ -1469,9 +1469,12 @@ func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
 type CollectionGraceTimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By a hash of the object's identity.
-	StartUnixMs   map[uint64]int64 `protobuf:"bytes,1,rep,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartUnixMs map[uint64]int64 `protobuf:"bytes,1,rep,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Unless it is 0, only the files with these key hashes can be unreferenced and older than this generation.
+	SuspectGeneration uint32   `protobuf:"varint,2,opt,name=suspect_generation,json=suspectGeneration,proto3" json:"suspect_generation,omitempty"`
+	SuspectKeyHashes  []uint64 `protobuf:"fixed64,3,rep,packed,name=suspect_key_hashes,json=suspectKeyHashes,proto3" json:"suspect_key_hashes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CollectionGraceTimes) Reset() {
@@ -1507,6 +1510,20 @@ func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
 	if x != nil {
 		return x.StartUnixMs
+	}
+	return nil
+}
+
+func (x *CollectionGraceTimes) GetSuspectGeneration() uint32 {
+	if x != nil {
+		return x.SuspectGeneration
+	}
+	return 0
+}
+
+func (x *CollectionGraceTimes) GetSuspectKeyHashes() []uint64 {
+	if x != nil {
+		return x.SuspectKeyHashes
 	}
 	return nil
 }
@@ -1793,9 +1810,11 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\vcollections\x18\x01 \x03(\v2\".segue.GraceTimes.CollectionsEntryR\vcollections\x1a[\n" +
 	"\x10CollectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.segue.CollectionGraceTimesR\x05value:\x028\x01\"\xa8\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.segue.CollectionGraceTimesR\x05value:\x028\x01\"\x85\x02\n" +
 	"\x14CollectionGraceTimes\x12P\n" +
-	"\rstart_unix_ms\x18\x01 \x03(\v2,.segue.CollectionGraceTimes.StartUnixMsEntryR\vstartUnixMs\x1a>\n" +
+	"\rstart_unix_ms\x18\x01 \x03(\v2,.segue.CollectionGraceTimes.StartUnixMsEntryR\vstartUnixMs\x12-\n" +
+	"\x12suspect_generation\x18\x02 \x01(\rR\x11suspectGeneration\x12,\n" +
+	"\x12suspect_key_hashes\x18\x03 \x03(\x06R\x10suspectKeyHashes\x1a>\n" +
 	"\x10StartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"}\n" +

@@ -109,7 +109,6 @@ func (m *Manager) scheduleCollectionPassLocked(collection *collectionState, now 
 			}
 			return
 		}
-		m.graceTimes[collection.id] = &seguepb.CollectionGraceTimes{StartUnixMs: plan.GraceTimes}
 		state.isPending, state.unreferencedBytes = state.isPending || plan.Pending, 0
 		maps.DeleteFunc(plan.Remaining, func(key string, _ uint64) bool {
 			_, attemptID, _ := catalog.ParseDataKey(key)
@@ -119,7 +118,7 @@ func (m *Manager) scheduleCollectionPassLocked(collection *collectionState, now 
 			state.unreferencedBytes += sizeBytes
 		}
 		if verifies && !collection.referencesOldFiles(generation) {
-			state.suspects, state.suspectGeneration = plan.Remaining, generation
+			state.suspects, state.suspectGeneration = selectSuspects(plan.Remaining, m.graceTimes[collection.id], generation), generation
 		}
 		if state.suspects != nil {
 			maps.DeleteFunc(state.suspects, func(key string, _ uint64) bool { _, remains := plan.Remaining[key]; return !remains })
@@ -127,6 +126,7 @@ func (m *Manager) scheduleCollectionPassLocked(collection *collectionState, now 
 				state.cleanGeneration, state.suspects = state.suspectGeneration, nil
 			}
 		}
+		m.recordGraceTimesLocked(collection, plan.GraceTimes)
 	})
 }
 

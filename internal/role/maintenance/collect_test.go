@@ -309,6 +309,9 @@ func TestConversionCompletesUnderLeadersWithTermsShorterThanTheGracePeriod(t *te
 			}
 			c.stopLeader()
 			c.startLeader()
+			// Each term creates garbage in the new format, which conversion must not wait for.
+			c.insertAndFlush(keptID, 0, 100)
+			c.compact(keptID)
 		}
 		require.Empty(t, c.listOldKeys())
 		c.requireExpectedRows(keptID)

@@ -3,12 +3,16 @@ package maintenance
 import (
 	"bytes"
 	"context"
+	"hash/fnv"
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/gc"
 	"github.com/segue-db/segue/internal/syncutil"
 )
 
@@ -53,7 +57,43 @@ func (m *Manager) collectGraceTimes() *seguepb.GraceTimes {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	maps.DeleteFunc(m.graceTimes, func(collectionID uint64, times *seguepb.CollectionGraceTimes) bool {
-		return m.collections[collectionID] == nil || len(times.GetStartUnixMs()) == 0
+		return m.collections[collectionID] == nil || len(times.GetStartUnixMs()) == 0 && times.GetSuspectGeneration() <= m.cluster.GetConvertedGeneration()
 	})
 	return &seguepb.GraceTimes{Collections: maps.Clone(m.graceTimes)}
+}
+
+func hashKey(key string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(key))
+	return hash.Sum64()
+}
+
+// recordGraceTimesLocked records the result of a pass. During a conversion it adds the suspects.
+func (m *Manager) recordGraceTimesLocked(collection *collectionState, startTimes gc.GraceTimes) {
+	state, times := &collection.garbage, &seguepb.CollectionGraceTimes{StartUnixMs: startTimes}
+	generation := state.cleanGeneration
+	if state.suspects != nil {
+		generation = state.suspectGeneration
+	}
+	if generation > m.cluster.GetConvertedGeneration() {
+		times.SuspectGeneration = generation
+		for key := range state.suspects {
+			times.SuspectKeyHashes = append(times.SuspectKeyHashes, hashKey(key))
+		}
+		slices.Sort(times.SuspectKeyHashes)
+	}
+	m.graceTimes[collection.id] = times
+}
+
+// selectSuspects returns the unreferenced files that may be older than generation. Under writes some file
+// is always in its grace period, so a leader that suspected them all would need a term longer than that.
+func selectSuspects(unreferenced map[string]uint64, inherited *seguepb.CollectionGraceTimes, generation format.Generation) map[string]uint64 {
+	suspects := maps.Clone(unreferenced)
+	if inherited.GetSuspectGeneration() == generation {
+		maps.DeleteFunc(suspects, func(key string, _ uint64) bool {
+			_, isSuspect := slices.BinarySearch(inherited.GetSuspectKeyHashes(), hashKey(key))
+			return !isSuspect
+		})
+	}
+	return suspects
 }
