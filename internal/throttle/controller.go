@@ -52,20 +52,25 @@ func NewController() *Controller {
 // GetRate returns the current budget in bytes per second.
 func (c *Controller) GetRate() float64 { return min(c.searchLimit.getRate(), c.storeLimit.getRate()) }
 
-// Step updates the rate and returns it.
-func (c *Controller) Step(observation Observation) float64 {
+// Step updates the rate. If it has lowered a limit, it returns the name of the congested signals.
+func (c *Controller) Step(observation Observation) (congestion string) {
 	stepThroughput := float64(observation.GrantedBytes) / StepInterval.Seconds()
 	c.throughput = (c.throughput + stepThroughput) / 2
 	input := limiterInput{
 		budget: c.GetRate(), stepThroughput: stepThroughput, throughput: c.throughput, isLimited: observation.Limited,
 		requiredRate: observation.RequiredRate, hasSearches: len(observation.SearchLatencies) > 0,
 	}
-	searchDecreased, storeDecreased := c.stepSearchLimit(observation, input), c.stepStoreLimit(observation, input)
-	if searchDecreased || storeDecreased {
+	if c.stepSearchLimit(observation, input) {
+		congestion = "search latency"
+	}
+	if c.stepStoreLimit(observation, input) {
+		congestion = "store latency or errors"
+	}
+	if congestion != "" {
 		// The samples so far must not cause a second decrease, by either limit.
 		c.search.window, c.put.window, c.errors.window = nil, nil, nil
 	}
-	return c.GetRate()
+	return congestion
 }
 
 func (c *Controller) stepSearchLimit(observation Observation, input limiterInput) (hasDecreased bool) {

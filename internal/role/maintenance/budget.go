@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -25,6 +26,7 @@ const (
 // budget runs the throttle: it feeds the controller and makes callers wait for the bucket.
 type budget struct {
 	isDisabled bool
+	logger     *slog.Logger
 	wake       chan struct{}
 
 	mutex       sync.Mutex
@@ -39,8 +41,8 @@ type budget struct {
 	limitedTime time.Time
 }
 
-func newBudget(isDisabled bool) *budget {
-	return &budget{isDisabled: isDisabled, wake: make(chan struct{}, 1), controller: throttle.NewController()}
+func newBudget(isDisabled bool, logger *slog.Logger) *budget {
+	return &budget{isDisabled: isDisabled, logger: logger, wake: make(chan struct{}, 1), controller: throttle.NewController()}
 }
 
 func (b *budget) setLimit(bytesPerSecond uint64) {
@@ -119,7 +121,9 @@ func (b *budget) run(ctx context.Context) {
 
 func (b *budget) stepLocked() {
 	b.observation.RequiredRate = b.requiredRate
-	b.controller.Step(b.observation)
+	if congestion := b.controller.Step(b.observation); congestion != "" {
+		b.logger.Info("budget lowered", "cause", congestion, "bytes_per_second", uint64(b.controller.GetRate()), "required_bytes_per_second", uint64(b.requiredRate))
+	}
 	b.searchP99Milliseconds = 0
 	if latencies := b.observation.SearchLatencies; len(latencies) > 0 {
 		slices.Sort(latencies)

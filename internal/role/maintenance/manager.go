@@ -95,7 +95,7 @@ func newManager(env *node.Env, mirror *catalog.Mirror, host Host, config Config,
 	m := &Manager{
 		env: env, mirror: mirror, host: host, config: config.applyDefaults(), logClient: client, values: values, connect: connect,
 		logger: env.Logger.With("component", "maintenance"),
-		budget: newBudget(config.DisableThrottle),
+		budget: newBudget(config.DisableThrottle, env.Logger.With("component", "throttle")),
 		wake:   make(chan struct{}, 1), trimWake: make(chan struct{}, 1), sweepWake: make(chan struct{}, 1), stepped: make(chan struct{}),
 		inheritedCollectionID: mirror.GetDirectory().GetLastCollectionId(),
 		cluster:               env.Gate.GetCluster(),
