@@ -20,7 +20,7 @@ const (
 	maxCandidatesPerShard = 8
 	// Tasks that share the budget all finish late. So a task starts only while the inputs of its running
 	// peers total less than the budget transfers in admissionDuration. Its peers have its priority in the
-	// budget and at most peerSizeRatio times its size, so that a small task does not wait for a large merge.
+	// budget, and its size within a factor of peerSizeRatio, so that neither small nor large tasks starve.
 	admissionDuration = 1500 * time.Millisecond
 	peerSizeRatio     = 4
 	// A task also starts if no transfer has waited for the budget, and no task has started, for a quarter
@@ -46,7 +46,7 @@ func (r runningSizes) add(task *compaction.Task) {
 func (r runningSizes) admitsTask(task *compaction.Task, bytesPerSecond float64, unusedDuration time.Duration) bool {
 	var peerBytes uint64
 	for _, sizeBytes := range r[task.Trigger == compaction.TriggerConversion] {
-		if sizeBytes <= peerSizeRatio*task.InputBytes {
+		if max(sizeBytes, task.InputBytes) <= peerSizeRatio*min(sizeBytes, task.InputBytes) {
 			peerBytes += sizeBytes
 		}
 	}

@@ -263,7 +263,7 @@ type soakResult struct {
 }
 
 func (c *soakCluster) measure(duration time.Duration) soakResult {
-	result := soakResult{minSpaceRatio: math.Inf(1)}
+	result, start := soakResult{minSpaceRatio: math.Inf(1)}, time.Now()
 	c.soakMutex.Lock()
 	c.transferredBytes, c.stepCount, c.refusedStepCount = 0, 0, 0
 	c.soakMutex.Unlock()
@@ -276,7 +276,7 @@ func (c *soakCluster) measure(duration time.Duration) soakResult {
 	c.soakMutex.Lock()
 	defer c.soakMutex.Unlock()
 	result.storeMiBPerSecond, result.refusedFraction = c.transferredBytes/mebibyte/duration.Seconds(), float64(c.refusedStepCount)/float64(c.stepCount)
-	c.t.Logf("%+v", result)
+	c.t.Logf("%+v in %v", result, time.Since(start))
 	return result
 }
 
