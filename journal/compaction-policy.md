@@ -1,5 +1,7 @@
 # Compaction policy
 
+The run limit and the dead-row trigger below were replaced; see [compaction-debt.md](compaction-debt.md).
+
 **Problem.** Every sorted run adds a slice to each probed list, so a shard needs few runs. Every merged byte crosses the
 store four times with two replicas (read, write, two downloads), so write amplification must stay low too.
 

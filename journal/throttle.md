@@ -27,3 +27,6 @@ reaches 99% of the capacity.
 latency triples for another reason, the first 20 s average 68 MiB/s before the rate recovers.
 
 `--disable-throttle` exists for the control run of the benchmark.
+
+The floor, the two limits and the treatment of bursts came later: see [compaction-debt.md](compaction-debt.md). With them, the same simulation
+gives 69–77% of the capacity and a worst window of 7.4–8.2 ms, and 132 MiB/s in the first 20 s after an unrelated slowdown.

@@ -53,3 +53,24 @@ One request per sampled row is too many, and a few long ranges would sample a fe
 are sorted by list. The sample takes adjacent rows from a random offset in each of at most 8,192 equal
 intervals. When it needs a quarter of the rows or more, it reads 4 MiB ranges and picks single rows. The
 effect of adjacent rows on recall was not measured.
+
+## Scheduler groups
+
+The nice values above protect nothing outside the process: with autogroups, each session is a group of the same weight. A C program
+measured three processes that each serve a 0.3 ms request about every millisecond, beside three busy processes, on three cores (Linux 7.3,
+a busy host). Each cell is the range of the three servers' p99 in two runs of 1.5 s.
+
+| Busy processes | Own sessions | One session |
+| --- | --- | --- |
+| None | 0.44–0.60 ms | |
+| Thread at nice 10 | 4.0–5.5 ms | 0.41–7.3 ms |
+| Thread with `SCHED_IDLE` | 4.3–6.1 ms | 0.41–0.47 ms |
+| Group at nice 3 | 0.41–0.51 ms in one run; 105–110 ms in the other, for an unknown reason | |
+| Group at nice 5 | 0.41–0.48 ms | |
+| Group at nice 10 | 0.42–1.2 ms | |
+| Group at nice 19 | 0.41–0.45 ms | |
+
+The expectation was that `SCHED_IDLE` would be enough. It works only inside one group, which no deployment with services or containers has,
+and it would let a saturated host stall a log owner's stop-the-world pauses. So the local cluster lowers the groups, and the servers do not:
+a server cannot know who else is in its session. Log owners and the store get 3, because they flush and transfer but also acknowledge writes.
+The effect on a full-size cluster was not measured by itself.
