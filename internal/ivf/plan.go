@@ -231,6 +231,7 @@ func (s *Searcher) planSearch() (isProbing bool) {
 			p.rankLists(min(s.getProbeCount(p), maxEncodedProbes), s.query.ProbeCount <= 0)
 		}
 		p.targetCount = p.limitCount(s.getProbeCount(p))
+		p.deviations = getCodeDeviations(s.query.K, s.query.HashFraction, p.difficulty)
 		if p.candidateShare < 1 {
 			s.startSparse(p, rowCount)
 		}
@@ -242,7 +243,6 @@ func (s *Searcher) planSearch() (isProbing bool) {
 			p.setListDistance(probe.list, probe.distance)
 		}
 		p.table.Build(p.query)
-		p.deviations = getCodeDeviations(s.query.K, s.query.HashFraction, p.difficulty)
 		p.tableVariance, p.probedLists = p.table.GetErrorVariance(), resetBitmap(p.probedLists, p.codebook.ListCount())
 		isProbing = isProbing || len(p.sources) > 0
 	}
@@ -315,12 +315,17 @@ func (s *Searcher) startSparse(p *plan, totalRowCount float32) {
 	if s.listCandidates(p); !s.isCorrelated(p) {
 		return
 	}
+	p.widenBound()
 	if p.candidateShare*float32(p.codebook.ListCount()) <= float32(p.targetCount) {
 		p.targetCount = p.codebook.ListCount()
 		return
 	}
 	s.selectMethods(p, totalRowCount, false)
 }
+
+// widenBound undoes the reduction of getCodeDeviations. Results that are deeper than planned are
+// closer to each other than the error of their codes, so a share's threshold leaves them no margin.
+func (p *plan) widenBound() { p.deviations = max(p.deviations, codeDeviations) }
 
 func (s *Searcher) preparePlan(p *plan) {
 	if !p.isPrepared {
@@ -446,6 +451,7 @@ func (s *Searcher) widenPlans() (isWidened bool) {
 			}
 			continue
 		}
+		p.widenBound()
 		count := float32(maxWideningFactor * p.probedCount)
 		if !isShort {
 			previousDepth := p.depth

@@ -20,13 +20,14 @@ const (
 )
 
 const (
-	// maxSparseShare is the share of candidates above which a scan reads most cache lines anyway.
-	maxSparseShare = 0.15
+	// maxSparseShare is the share of candidates above which a sparse scan saves too little to give up
+	// the measured depth of scanSlices.
+	maxSparseShare = 0.07
 	// The correlation test uses as many of the best lists as hold this many candidates on average.
-	correlationTestRows = 48
+	correlationTestRows = 96
 	minNearLists        = 12
-	// It fails below this share of that number, by chance once in 10,000 searches.
-	minNearShare = 0.5
+	// It fails below this share of that number, by chance once in 3,000 searches.
+	minNearShare = 0.65
 )
 
 // maskRows returns a bit for each of rows [first, end) that may match. Those are 1 to 64 rows.
