@@ -127,7 +127,7 @@ func (s *Searcher) prefetchFilter(entry *candidate) {
 // acceptCandidate tests a candidate against its source's filter, and records the outcome.
 func (s *Searcher) acceptCandidate(p *plan, hit hitEntry, list uint32) bool {
 	source, state := &s.sources[hit.Source], &s.states[hit.Source]
-	if int(hit.Row) >= source.RowCount || s.isLosingDuplicate(hit) || s.isRepeated(hit.Hit) {
+	if int(hit.Row) >= source.RowCount || s.isLosingDuplicate(hit) {
 		return false
 	}
 	if source.Filter != nil && !source.Filter.Matches(hit.Row) {

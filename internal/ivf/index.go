@@ -101,8 +101,6 @@ type Index struct {
 	codebook *Codebook
 	layout   Layout
 	refiner  Refiner
-	// isSpilled is set if each row has two positions.
-	isSpilled bool
 	// origins is empty unless the index is merged.
 	origins Origins
 	// groups and filledLists map a position to its list. filledLists has the lists that hold a row.

@@ -13,7 +13,6 @@ type Searcher struct {
 	scorer  exactScorer
 	collector
 	statistics Statistics
-	testedRows hitSet
 
 	// plans has one entry per codebook of the sources.
 	plans []plan
@@ -68,7 +67,6 @@ func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 	}
 	s.acceptedBounds, s.rejectedBounds = s.acceptedBounds[:0], s.rejectedBounds[:0]
 	s.listedRows, s.listedLists = s.listedRows[:0], s.listedLists[:0]
-	s.testedRows.reset()
 	pruneCount := query.K
 	if s.planSearch() {
 		pruneCount = getPruneCount(query.K, s.query.HashFraction)
