@@ -1,4 +1,4 @@
-// Package indexv2 is version 2 of the index file: the codes of version 1, then a 4-bit rerank row
+// Package indexv2 is version 2 of the index file: the codes of version 1, then an 8-bit rerank row
 // per position. A search reads float32 vectors only for its final results.
 package indexv2
 
@@ -13,13 +13,12 @@ import (
 	"github.com/segue-db/segue/internal/simd"
 )
 
-// A rerank row is a float32 bias, a float32 scale and one nibble per rotated dimension: the first half in
-// the low nibbles. The residual is about scale * codes, where a code is the int8 16 * nibble + 8, and
-// bias = Residual.Constant + 2 * scale * <centroid, codes>.
+// A rerank row is a float32 bias, a float32 scale and one int8 per rotated dimension. The residual
+// is about scale * codes, and bias = Residual.Constant + 2 * scale * <centroid, codes>.
 const rowHeaderSize = 8
 
 func getRowSize(codebook *ivf.Codebook) int {
-	return rowHeaderSize + ivf.GetCodeDimension(codebook.Dimension())/2
+	return rowHeaderSize + ivf.GetCodeDimension(codebook.Dimension())
 }
 
 // Codec implements index.Codec.
@@ -38,16 +37,11 @@ func (c Codec) Encode(input ivf.BuildInput) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, codes := rerankRows{tail, rowSize}, make([]int8, 2*(rowSize-rowHeaderSize))
+	rows := rerankRows{tail, rowSize}
 	layout.EncodeCodes(input, func(position int, residual *ivf.Residual) {
 		row := rows.getRow(uint32(position))
+		codes := column.Cast[int8](row[rowHeaderSize:])
 		scale := ivf.QuantizeVector(residual.Values, codes)
-		for index := range codes {
-			codes[index] = codes[index]&^15 | 8
-		}
-		for index := range len(codes) / 2 {
-			row[rowHeaderSize+index] = byte(codes[index])>>4 | byte(codes[len(codes)/2+index])&0xf0
-		}
 		binary.LittleEndian.PutUint32(row, math.Float32bits(residual.Constant+2*scale*simd.DotInt8(residual.Centroid, codes)))
 		binary.LittleEndian.PutUint32(row[4:], math.Float32bits(scale))
 	})
@@ -76,18 +70,8 @@ func (r *rerankRows) Prefetch(position uint32) {
 
 func (r *rerankRows) EstimateDistance(query []float32, position uint32) (term, deviation float32) {
 	// Rounding is uniform within one step, and the distance holds twice the inner product.
-	const deviationPerScale = 16 * 0.5773503 // 16 * 2 / sqrt(12)
+	const deviationPerScale = 0.5773503 // 2 / sqrt(12)
 	row := r.getRow(position)
 	bias, scale := math.Float32frombits(binary.LittleEndian.Uint32(row)), math.Float32frombits(binary.LittleEndian.Uint32(row[4:]))
-	const highNibbles, midpoints = 0xf0f0f0f0f0f0f0f0, 0x0808080808080808
-	var low, high [8]uint64
-	var dot float32
-	for words, first := column.Cast[uint64](row[rowHeaderSize:]), 0; len(words) > 0; words, first = words[min(len(words), 8):], first+64 {
-		count := min(len(words), 8)
-		for index, word := range words[:count] {
-			low[index], high[index] = word<<4&highNibbles|midpoints, word&highNibbles|midpoints
-		}
-		dot += simd.DotInt8(query[first:][:8*count], column.Cast[int8](low[:])) + simd.DotInt8(query[len(query)/2+first:][:8*count], column.Cast[int8](high[:]))
-	}
-	return bias - 2*scale*dot, deviationPerScale * scale
+	return bias - 2*scale*simd.DotInt8(query, column.Cast[int8](row[rowHeaderSize:])), deviationPerScale * scale
 }
