@@ -109,6 +109,7 @@ func applyMutation(hashRange *seguepb.HashRange, segments []liveSegment, unflush
 			unflushed.deleteKey(sequence, key, hash)
 		default:
 			unflushed.putRow(sequence, mutation.Rows, row, hash)
+			unflushed.noteList(&mutation, row)
 		}
 	}
 }
