@@ -97,16 +97,6 @@ func (b *Buffer) convertToLists(rows []uint32) {
 	}
 }
 
-// AppendAssigned is Append for the rows whose lists are known. It appends nothing if a list is out of range.
-func (b *Buffer) AppendAssigned(vectors column.Vectors, lists []uint32) {
-	if len(lists) == 0 || int(slices.Max(lists)) >= b.codebook.ListCount() {
-		return
-	}
-	b.encodeRows(b.encoder, vectors, b.RowCount(), lists, 0, 1)
-	rowLists := append(*b.rowLists.Load(), lists...)
-	b.rowLists.Store(&rowLists)
-}
-
 // Append assigns and encodes rows [b.RowCount(), rowCount) of vectors. It does not retain vectors.
 func (b *Buffer) Append(vectors column.Vectors, rowCount int) {
 	firstRow := b.RowCount()

@@ -30,9 +30,6 @@ type tail struct {
 	history  history
 	// snapshot is the last copy of rowSet, or nil if a row was appended since.
 	snapshot *rowSet
-	// lists holds the logged lists of the rows that follow those of listedColumn's buffer.
-	lists        []uint32
-	listedColumn int
 }
 
 // history lists a tail's operations in log order, so that a load can replay them on new segments.
@@ -99,17 +96,6 @@ func (t *tail) putRow(sequence uint64, source column.Batch, row int, hash keyind
 	t.snapshot = nil
 }
 
-// noteList keeps the logged list of the last row, if all rows since the last snapshot have one.
-func (t *tail) noteList(mutation *record.Mutation, row int) {
-	for index := range t.vectors {
-		buffer := t.vectors[index].Buffer
-		if len(mutation.Lists) > 0 && buffer != nil && buffer.Codebook().Fingerprint() == mutation.Fingerprint && buffer.RowCount()+len(t.lists) == t.rowCount-1 {
-			t.lists, t.listedColumn = append(t.lists, mutation.Lists[row]), index
-			return
-		}
-	}
-}
-
 func (t *tail) grow() {
 	t.capacity = max(2*t.capacity, minTailCapacity)
 	t.deletes = t.deletes.clone(t.capacity)
@@ -122,10 +108,6 @@ func (t *tail) grow() {
 // takeSnapshot indexes the new vectors and returns the current rows.
 func (t *tail) takeSnapshot() part {
 	if t.snapshot == nil {
-		if listed := &t.vectors[t.listedColumn]; len(t.lists) > 0 {
-			listed.Buffer.AppendAssigned(listed.Vectors, t.lists)
-			t.lists = t.lists[:0]
-		}
 		for _, source := range t.vectors {
 			if source.Buffer != nil && source.Buffer.RowCount() < t.rowCount {
 				source.Buffer.Append(source.Vectors, t.rowCount)

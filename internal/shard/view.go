@@ -109,7 +109,6 @@ func applyMutation(hashRange *seguepb.HashRange, segments []liveSegment, unflush
 			unflushed.deleteKey(sequence, key, hash)
 		default:
 			unflushed.putRow(sequence, mutation.Rows, row, hash)
-			unflushed.noteList(&mutation, row)
 		}
 	}
 }

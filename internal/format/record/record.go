@@ -26,9 +26,6 @@ type Mutation struct {
 	Operation Operation
 	// Rows has the columns of schema.NewBatch, or only the primary key for a Delete.
 	Rows column.Batch
-	// Lists is empty, or has each row's list under the codebook with Fingerprint. Version 1 drops both.
-	Lists       []uint32
-	Fingerprint uint32
 }
 
 // NewBatch returns the empty columns of a mutation with the given operation.

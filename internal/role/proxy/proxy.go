@@ -39,13 +39,11 @@ func New(env *node.Env, config Config) (node.Component, error) {
 	}
 	proxyMetrics := newMetrics(env.Metrics)
 	routes := newRouter(newNodePool(env.ReadDialer, env.Logger), newCodebookCache(env.Cache, env.Logger))
-	writes := newWriter(env.Log, env.Gate.AcquireWriteGeneration, env.Codecs.Records, proxyMetrics, config)
-	writes.router = routes
 	return &component{env: env, config: config, metrics: proxyMetrics, backend: backend{
 		router:       routes,
 		leaderClient: &leaderClient{connect: env.GetLeaderConnection, retryTimeout: config.RetryTimeout},
 		reader:       newReader(routes, env.Log, proxyMetrics, config),
-		writer:       writes,
+		writer:       newWriter(env.Log, env.Gate.AcquireWriteGeneration, env.Codecs.Records, proxyMetrics, config),
 		idAllocator:  newIDAllocator(env.Catalog, config.RetryTimeout),
 	}}, nil
 }

@@ -40,8 +40,6 @@ type writer struct {
 	config            Config
 	inFlight          limiter
 	queue             writeQueue
-	// router is nil if the records carry no lists.
-	router *router
 }
 
 // logPart is the share of a write that goes to one log.
@@ -117,9 +115,6 @@ func (w *writer) prepareParts(ctx context.Context, collection *milvusapi.Collect
 	if err != nil {
 		return nil, newRefusal(err)
 	}
-	if w.router != nil && codec.Version() >= 2 && mutation.Operation != record.Delete {
-		w.assignLists(collectionRecord, &mutation)
-	}
 	encodedBytes := 0
 	for index, rows := range rowsByShard {
 		if len(rows) == 0 {
@@ -128,10 +123,6 @@ func (w *writer) prepareParts(ctx context.Context, collection *milvusapi.Collect
 		shardMutation := mutation
 		if len(rows) < mutation.Rows.Len() {
 			shardMutation.Rows = mutation.Rows.Select(rows)
-			shardMutation.Lists = nil
-			for _, row := range rows[:min(len(rows), len(mutation.Lists))] {
-				shardMutation.Lists = append(shardMutation.Lists, mutation.Lists[row])
-			}
 		}
 		data, err := codec.Encode(collectionRecord.GetSchema(), shardMutation)
 		if err != nil {
@@ -146,22 +137,6 @@ func (w *writer) prepareParts(ctx context.Context, collection *milvusapi.Collect
 		})
 	}
 	return parts, nil
-}
-
-// assignLists sets the mutation's lists under the first loaded codebook of the collection.
-func (w *writer) assignLists(collection *seguepb.CollectionRecord, mutation *record.Mutation) {
-	w.router.mutex.Lock()
-	entries := w.router.codebooks.listActive(collection)
-	w.router.mutex.Unlock()
-	for _, entry := range entries {
-		if entry == nil || entry.loaded.Load() == nil {
-			continue
-		}
-		codebook, vectors := entry.loaded.Load(), mutation.Rows.Find(entry.reference.GetFieldId())
-		mutation.Lists, mutation.Fingerprint = make([]uint32, mutation.Rows.Len()), codebook.Fingerprint()
-		codebook.Assign(column.NewVectors(column.Cast[float32](vectors.Data), codebook.Dimension()), 0, mutation.Lists)
-		return
-	}
 }
 
 // splitRows returns the ascending rows of each shard, with only the last row of each key.

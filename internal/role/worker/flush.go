@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,8 +28,6 @@ type logPart struct {
 	rows column.Batch
 	// tombstones has the key and position of every row and of every delete.
 	tombstones tombstone.Set
-	// lists holds the logged lists of the rows, by codebook fingerprint.
-	lists map[uint32][]uint32
 }
 
 // flushLog runs a FlushTask.
@@ -62,11 +59,6 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 		tombstones = keyindex.MergeTombstones(sets...)
 		for index := range parts {
 			sources[index] = a.newLogSource(parts[index].rows, len(fields), tombstones)
-			for fieldIndex, field := range fields {
-				if lists := parts[index].lists[field.codebook.Fingerprint()]; len(lists) > 0 && len(lists) == sources[index].rowCount && int(slices.Max(lists)) < field.codebook.ListCount() {
-					sources[index].lists[fieldIndex] = lists
-				}
-			}
 		}
 		return nil
 	})
@@ -125,7 +117,7 @@ func (a *attempt) readLogEntries(ctx context.Context, endSequence uint64) (group
 }
 
 func (a *attempt) decodeEntries(entries []wal.Entry) (logPart, error) {
-	part := logPart{rows: segment.NewBatch(a.schema), lists: map[uint32][]uint32{}}
+	part := logPart{rows: segment.NewBatch(a.schema)}
 	part.tombstones.Keys = *part.rows.Keys()
 	mutations, putCount := make([]record.Mutation, len(entries)), 0
 	for index, entry := range entries {
@@ -158,9 +150,6 @@ func (a *attempt) decodeEntries(entries []wal.Entry) (logPart, error) {
 				part.rows[columnIndex].AppendRow(&mutation.Rows[columnIndex], row)
 			}
 			part.rows[len(part.rows)-1].AppendInt64(int64(position))
-			if len(mutation.Lists) > 0 {
-				part.lists[mutation.Fingerprint] = append(part.lists[mutation.Fingerprint], mutation.Lists[row])
-			}
 		}
 	}
 	return part, nil

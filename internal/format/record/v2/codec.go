@@ -5,8 +5,6 @@
 //	24      4     record.Operation
 //	28      4     column count
 //	32            one column block (package columnar) per column of record.NewBatch
-//
-// An optional trailer has a codebook's fingerprint and the list of each row (uint32).
 package recordv2
 
 import (
@@ -14,7 +12,6 @@ import (
 	"fmt"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/columnar"
 	"github.com/segue-db/segue/internal/format/record"
@@ -49,9 +46,6 @@ func (Codec) Encode(schema *seguepb.Schema, mutation record.Mutation) ([]byte, e
 	object = binary.LittleEndian.AppendUint32(object, uint32(len(mutation.Rows)))
 	for index := range mutation.Rows {
 		object = columnar.AppendBlock(object, &mutation.Rows[index])
-	}
-	if len(mutation.Lists) > 0 {
-		object = append(binary.LittleEndian.AppendUint32(object, mutation.Fingerprint), column.Cast[byte](mutation.Lists)...)
 	}
 	return format.Seal(format.KindRecord, version, object), nil
 }
@@ -92,9 +86,7 @@ func decodeMutation(schema *seguepb.Schema, payload []byte) (mutation record.Mut
 			return mutation, err
 		}
 	}
-	if len(payload) == 4+4*mutation.Rows.Len() {
-		mutation.Fingerprint, mutation.Lists = binary.LittleEndian.Uint32(payload), column.Cast[uint32](payload[4:])
-	} else if len(payload) > 0 {
+	if len(payload) > 0 {
 		return mutation, fmt.Errorf("payload has %d trailing bytes", len(payload))
 	}
 	return mutation, nil
