@@ -5,10 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"strconv"
 	"strings"
@@ -27,6 +25,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/dev/milvusrequest"
 	"github.com/segue-db/segue/internal/rawsocket"
 	"github.com/segue-db/segue/internal/syncutil"
@@ -125,9 +124,9 @@ func callWithRetry[Request, Response any](ctx context.Context, c *client, timeou
 }
 
 func findInt64Column(columns []*schemapb.FieldData, name string) []int64 {
-	for _, column := range columns {
-		if column.GetFieldName() == name {
-			return column.GetScalars().GetLongData().GetData()
+	for _, data := range columns {
+		if data.GetFieldName() == name {
+			return data.GetScalars().GetLongData().GetData()
 		}
 	}
 	return nil
@@ -180,12 +179,8 @@ func (c *client) write(ctx context.Context, timeout time.Duration, m *model, bat
 
 // search fills the keys, scores and, if withVersions is set, the versions of a.
 func (c *client) search(ctx context.Context, a *answer, filter string, limit int, withVersions bool) error {
-	vector := make([]byte, 0, 4*len(a.query))
-	for _, value := range a.query {
-		vector = binary.LittleEndian.AppendUint32(vector, math.Float32bits(value))
-	}
 	placeholders, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
-		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{vector}},
+		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{column.Cast[byte](a.query)}},
 	}})
 	if err != nil {
 		return err

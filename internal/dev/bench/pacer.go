@@ -26,36 +26,72 @@ func getRateFactor(at time.Duration) float64 {
 // runOpenLoop schedules Poisson arrivals until ctx ends, and returns when their requests have finished.
 // No request waits for another. send gets the scheduled time, and drop that of a request that was not sent.
 func runOpenLoop(ctx context.Context, origin time.Time, rate float64, seed uint64, send func(scheduledAt time.Duration, random *rand.Rand), drop func(scheduledAt time.Duration)) {
-	// Workers persist, because a new goroutine would grow its stack in every gRPC call.
 	timer := newPreciseTimer()
 	defer timer.close()
-	arrivals := make(chan time.Duration)
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	defer close(arrivals)
-	random, workerCount := rand.New(rand.NewPCG(seed, 0)), 0
+	pool := workerPool{send: send, seed: seed}
+	defer pool.stopWorkers()
+	random := rand.New(rand.NewPCG(seed, 0))
 	for next := time.Since(origin); rate > 0 && ctx.Err() == nil; {
 		if remaining := next - time.Since(origin); remaining > 0 {
 			timer.sleepFor(min(remaining, 50*time.Millisecond))
 			continue
 		}
-		select {
-		case arrivals <- next:
-		default:
-			if workerCount == maxWorkerCount {
-				drop(next)
-				break
-			}
-			workerCount++
-			scheduledAt, workerRandom := next, rand.New(rand.NewPCG(seed, uint64(workerCount)))
-			workers.Go(func() {
-				for open := true; open; scheduledAt, open = <-arrivals {
-					send(scheduledAt, workerRandom)
-				}
-			})
+		if !pool.tryStartRequest(next) {
+			drop(next)
 		}
 		next += time.Duration(random.ExpFloat64() / (rate * getRateFactor(next)) * float64(time.Second))
 	}
+}
+
+// workerPool keeps its goroutines, because a new one would grow its stack in every gRPC call. The worker that
+// finished last gets the next request, since its stack is still in the caches.
+type workerPool struct {
+	send func(scheduledAt time.Duration, random *rand.Rand)
+	seed uint64
+	// inboxes has the channel of each worker.
+	inboxes []chan time.Duration
+	workers sync.WaitGroup
+
+	mutex       sync.Mutex
+	idleInboxes []chan time.Duration
+}
+
+// tryStartRequest returns false if maxWorkerCount requests are in progress.
+func (p *workerPool) tryStartRequest(scheduledAt time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idleInboxes) == 0 {
+		if len(p.inboxes) == maxWorkerCount {
+			return false
+		}
+		p.addWorker()
+	}
+	last := len(p.idleInboxes) - 1
+	p.idleInboxes[last] <- scheduledAt
+	p.idleInboxes = p.idleInboxes[:last]
+	return true
+}
+
+func (p *workerPool) addWorker() {
+	inbox := make(chan time.Duration, 1)
+	p.inboxes, p.idleInboxes = append(p.inboxes, inbox), append(p.idleInboxes, inbox)
+	random := rand.New(rand.NewPCG(p.seed, uint64(len(p.inboxes))))
+	p.workers.Go(func() {
+		for scheduledAt := range inbox {
+			p.send(scheduledAt, random)
+			p.mutex.Lock()
+			p.idleInboxes = append(p.idleInboxes, inbox)
+			p.mutex.Unlock()
+		}
+	})
+}
+
+// stopWorkers returns when the requests in progress have finished.
+func (p *workerPool) stopWorkers() {
+	for _, inbox := range p.inboxes {
+		close(inbox)
+	}
+	p.workers.Wait()
 }
 
 // runClosedLoop runs clientCount clients that each send their next request when the previous one ends.
