@@ -55,3 +55,46 @@ The tables above were measured with a floor of 32 reads per proxy. In a `headlin
 made shedding permanent: the delay came from the scheduler and stayed above the 5 ms target at any limit, so two proxies admitted about
 4,000 of 9,000 searches per second while cores were idle, and the retries kept the refusals going. The floor is now 96, which sustains
 3,000 searches per second and proxy at a latency of 32 ms. It raises the latency of admitted reads in a real overload in proportion.
+
+## Shedding only a backlog that does not drain
+
+A stall of 0.5 to 1 s put more than 768 reads in a proxy. The refusals started shedding, and the clients' retries kept it going. Each
+waiting read also woke every 15 ms to consider a hedge.
+
+- The fixed limit is 8,192, with a weight per 128 KiB instead of per MiB, so large reads have the same bound.
+- Shedding needs 1.5 s of congestion in which the backlog does not shrink.
+- The floor of 96 is replaced by a rule: the limit is not lowered once the throughput is below 85% of that without a limit.
+- A waiting read is checked at geometric intervals, and hedged only to a replica that is fast at present.
+
+These were not timed one by one. All processes of a run with one proxy, 6 shards and 3,500 searches/s on 8 cores were paused for 1 s:
+
+| | Before (b0c2b86) | After, in two runs |
+| --- | --- | --- |
+| Failed searches | 2,567 | 0 and 0 |
+| Time until p99 was normal again | Over 9 s, the rest of the run | Under 5 s |
+
+The first version failed a tenfold overload: by the end of the 1.5 s, the backlog was longer than the clients' timeout of 10 s, and nothing
+was answered in time for 18 s. Shedding now also starts when the backlog exceeds 2 s of work.
+
+`bench --generation 2 --rows 200000 --proxies 2 --query-nodes 2 --shards 1 --server-env GOMAXPROCS=1 --search-params '{"nprobe":2000}'
+--search-rate 600 --write-rate 100 --baseline 10s`, on 8 cores of a busy host, one run each. Before the surge, p50 was 3.1 ms and p99 6.0 to 6.5 ms.
+
+| `--surge-search-rate` | 3,000 | 8,000 |
+| --- | --- | --- |
+| Surge searches answered per second | 2,323 | 1,193 |
+| Their p50 and p99, ms | 5.7 and 19 | 9.4 and 50 |
+| p99 of a refusal, ms | 12 | 83 |
+| p99 of strong searches, with retries, ms | 1,252 | 3,806 |
+| Regular searches that failed after 10 s of retries | 0 | 123 |
+| p50 and p99 in the 10 s after the surge, ms | 2.4 and 5.2 | 3.1 and 13 |
+| Peak memory of both proxies, MiB | 255 | 447 |
+
+The price of tolerating a stall is the onset of a real overload: up to 2 s of backlog is admitted, and every read is refused while that
+drains. It is the probable cause of the strong searches' p99, which was 151 ms with the early start.
+
+## A byte limit for writes
+
+Once the age rule has fired, a limit on the bytes in progress now moves towards a duration of 400 ms. With a store of 30 MiB/s and a surge
+of 120,000 rows/s, one run acknowledged 23,600 rows/s instead of 14,700, and the regular writes' p99 per second stayed at 0.9 to 1.5 s for
+8 s. Then they stopped for 4 s, so the p99 of acknowledged surge writes is still 4.4 s. The guess is the logs' own backpressure: a write that
+one log has accepted must wait for the others. That was not investigated.

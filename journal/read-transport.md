@@ -45,4 +45,4 @@ and 147 µs per search to 116, 119 and 137.
 ## Not tried
 
 Spinning, because 80 processes share 32 cores. A hand-written HTTP/2 server for the public port: gRPC's server is about a quarter of
-the proxy, too little for the risk to client compatibility. The next real gain for wide fan-outs is fewer nodes per search.
+the proxy, too little for the risk to client compatibility (measured later, in [public-transport.md](public-transport.md)). The next real gain for wide fan-outs is fewer nodes per search.
