@@ -43,5 +43,4 @@ of a version 2 search, and 47% of a version 1 search of one sixth of 10M rows.
 
 ## Not built
 
-Spilled assignment, two-level ranking, and NEON kernels. The prototype study found no gain from spilling at
-1M rows, and it would need deduplication and a row map in every segment.
+NEON kernels. [index-v2-contents.md](index-v2-contents.md) has the options that were built and rejected.

@@ -57,6 +57,32 @@ On the `headline` shards, in interleaved runs, the lower limit cost 18% from dif
 Fewer probes by default do not pay: on `headline`, 85% of them gave 0.962 instead of 0.971, but real text embeddings and
 the inner product are at 0.96 already.
 
+## A stale codebook
+
+With twice the lists, the codebook from the first half of the clusters had recall 0.933. Queries into the unseen half had a median difficulty
+of 3.3 and needed 3.5 times more lists than that gives. Their distance to the centroids was below the 90th percentile of ordinary queries,
+so a higher power of that excess failed: 0.936 with 6 and 0.937 with 10. Their lists, however, have grown since training, which costs an
+unchanged collection nothing to test. For lists that have grown by half:
+
+| Share limit, from a difficulty of | Codes | Recall |
+| --- | --- | --- |
+| As elsewhere | 77,000 | 0.933 |
+| 0.14, 3 | 196,000 | 0.955 |
+| **0.18, 2** | 168,000 | 0.970 |
+| 0.14, 2 | 261,000 | 0.980 |
+
+The cost for a collection that has grown without new clusters was not measured.
+
+## Small collections
+
+`bench --collections 1000` once had recall 0.940. Stale reads were the first guess, and wrong: 4 collections of 1,000 rows under 1,500 written
+rows/s had 1.000. A new run of the 1,000 had 1.000 until its busiest collection passed 4,096 rows and got a codebook, then 0.992 and 0.986. That
+collection drifts about 100 times faster than the mean, away from the queries, and a codebook of under 32 lists measures no difficulty.
+
+A search now probes at least 8,192 rows, which is all of such a codebook's lists. With that floor, a stale codebook for 100,000 rows went from
+0.893 to 0.958, and 4,400 quickly drifting rows in a cluster from 0.985 to 0.997. The figure of 0.940 itself was not reproduced, and the run
+of 1,000 collections was not repeated with the floor.
+
 ## Repeated vectors
 
 A benchmark whose sample happened to hold only copies of 10 vectors had recall 0.45: identical centroids filled the best

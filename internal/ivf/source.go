@@ -97,7 +97,7 @@ type RankOptions struct {
 	K int
 	// ProbeCount is Query.ProbeCount.
 	ProbeCount int
-	// Filtered adds the levels of all lists, so that a node can widen the search without ranking.
+	// Filtered adds the levels of the nearer lists, so that a node can widen the search without ranking.
 	Filtered bool
 }
 
