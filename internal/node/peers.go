@@ -24,11 +24,12 @@ type Peers struct {
 	options     []grpc.DialOption
 	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
+	transients  map[string]*transientEntry
 }
 
 // NewPeers returns an empty pool. options override the defaults, which include plaintext.
 func NewPeers(options ...grpc.DialOption) *Peers {
-	return &Peers{connections: map[string]*grpc.ClientConn{}, options: append([]grpc.DialOption{
+	return &Peers{connections: map[string]*grpc.ClientConn{}, transients: map[string]*transientEntry{}, options: append([]grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
@@ -52,11 +53,18 @@ func (p *Peers) GetConnection(address string) (*grpc.ClientConn, error) {
 	if connection := p.connections[address]; connection != nil {
 		return connection, nil
 	}
+	connection, err := p.createConnection(address)
+	if err == nil {
+		p.connections[address] = connection
+	}
+	return connection, err
+}
+
+func (p *Peers) createConnection(address string) (*grpc.ClientConn, error) {
 	connection, err := grpc.NewClient("passthrough:///"+address, p.options...)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
-	p.connections[address] = connection
 	return connection, nil
 }
 
@@ -66,6 +74,9 @@ func (p *Peers) Close() {
 	defer p.mutex.Unlock()
 	for _, connection := range p.connections {
 		_ = connection.Close()
+	}
+	for _, entry := range p.transients {
+		_ = entry.connection.Close()
 	}
 }
 

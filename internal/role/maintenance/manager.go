@@ -87,7 +87,9 @@ func New(env *node.Env, mirror *catalog.Mirror, host Host, config Config) (*Mana
 	if err := config.Validate(); err != nil {
 		return nil, fmt.Errorf("maintenance: %w", err)
 	}
-	connect := func(address string) (grpc.ClientConnInterface, error) { return env.Peers.GetConnection(address) }
+	connect := func(address string) (grpc.ClientConnInterface, error) {
+		return env.Peers.GetTransientConnection(address), nil
+	}
 	return newManager(env, mirror, host, config, env.Log, env.Membership, connect), nil
 }
 
