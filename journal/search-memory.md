@@ -40,6 +40,7 @@ indexes and delete bits, so that a small process does not grow.
 `BenchmarkScenario/compacted` has one run per shard, which is the most that a merged in-memory copy could gain. On generation 2 the mix
 took 502 and 486 µs, against 611 and 636 with 4 runs and unflushed rows. We did not build the copy: it would be rewritten at each flush, or
 hold only the small runs, and adds 24 bytes per row to the generation whose purpose is less memory. Merging runs sooner gives the same gain.
+[merged-index.md](merged-index.md) reverses this decision.
 
 ## Generation 2 under a memory limit
 

@@ -2,16 +2,16 @@
 // returns an error. journal/search-memory.md has the measurements.
 package paging
 
-import "github.com/segue-db/segue/internal/column"
+import "unsafe"
 
 // HugePageBytes is the size of a huge page.
 const HugePageBytes = 2 << 20
 
 // Allocate returns count zeros on the heap, in huge pages if they fill at least one. That also
 // saves the faults of the small pages.
-func Allocate[Element column.Number](count int) []Element {
+func Allocate[Element uint8 | uint32 | int64 | uint64](count int) []Element {
 	values := make([]Element, count)
-	if data := column.Cast[byte](values); len(data) >= HugePageBytes {
+	if data := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), count*int(unsafe.Sizeof(values[0]))); len(data) >= HugePageBytes {
 		// The kernel skips a range that has no page yet.
 		for offset := 0; offset < len(data); offset += HugePageBytes {
 			data[offset] = 0
