@@ -39,5 +39,8 @@ allocate. Unmapping the binary's pages would lower the figure by up to 25 MiB, a
 ## What remains
 
 Resident memory counts 25 MiB of the binary, which all processes share, and the replica's mapped files, which the checksum
-verification touches. With 21 MiB of files, that leaves a query node 14 MiB of heap and stacks. The leader holds 304 streams and
-has about 50 MiB of its own.
+verification touches. With 21 MiB of files, that leaves a query node 14 MiB of heap and stacks. The leader still misses the
+limit. With 304 processes on 3 cores and 64,000 rows it had 84 to 89 MiB, of which 17 MiB were stacks: it kept a client connection to each
+node that it had ever asked to prefetch, with three goroutines even when idle. Closing those after 5 s gave 72 MiB (one run, sampled near the
+end of the idle period). With no such connection ever opened it has 60 MiB, so the rest is probably heap fragmentation from that burst, above
+five goroutines for each node's stream.
