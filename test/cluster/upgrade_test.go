@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -24,6 +25,9 @@ func (c *testCluster) readChunks() map[format.Version]map[string][]byte {
 	chunks := map[format.Version]map[string][]byte{1: {}, 2: {}, 3: {}}
 	for _, object := range objects {
 		data, _, err := objstore.Read(c.ctx, c.store, object.Key)
+		if errors.Is(err, objstore.ErrNotFound) {
+			continue // The chunk was trimmed after the listing.
+		}
 		require.NoError(c.t, err)
 		_, records, err := chunk.Decode(data)
 		require.NoError(c.t, err)
