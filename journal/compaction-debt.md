@@ -54,10 +54,22 @@ disturbed by the host to compare. The full-size 30-minute run was not part of th
 
 ## Control run
 
-A search never waits for the store, so saturating the store harms writes first. One run each on 7 shared cores, with
-`segue-dev bench --rows 600000 --shards 2 --query-nodes 4 --data-nodes 4 --proxies 1 --search-rate 700 --write-rate 2000 --mib-per-second 30`:
+A search never waits for the store, so saturating the store harms writes first. One run each on 7 cores of a shared host. The host was quieter
+during the later, throttled runs of the last two pairs, and the baselines show it, so only the write latencies are comparable.
 
-| Throttle | Search p99 in the conversion | Strong p99 | Write p99 | Staleness | Conversion |
-| --- | --- | --- | --- | --- | --- |
-| On | 10.9 ms | 28 ms | 233 ms | 0 ms | 71 s |
-| Off | 15.9 ms | 20 ms | 1,349 ms | 0 ms | 67 s |
+```sh
+bin/segue-dev bench --shards 2 --query-nodes 4 --proxies 1 --search-rate 700 --write-rate 2000 --baseline 15s \
+  --rows 1500000 --data-nodes 8 --mib-per-second 60 --server-flag coordinator:--disable-throttle
+```
+
+| Rows, data nodes, store | Throttle | Search p99: baseline, worst window | Strong p99 | Write p99 | Staleness | Conversion |
+| --- | --- | --- | --- | --- | --- | --- |
+| 600,000, 4, 30 MiB/s, before query nodes limited their downloads | Off | 10.9, 33.7 ms | 20 ms | 1,349 ms | 0 ms | 67 s |
+| | On | 17.3, 22.1 ms | 28 ms | 233 ms | 0 ms | 71 s |
+| The same, with that limit | Off | 8.0, 13.9 ms | 17 ms | 263 ms | 0 ms | 66 s |
+| | On | 3.3, 4.2 ms | 4.4 ms | 187 ms | 0 ms | 67 s |
+| 1,500,000, 8, 60 MiB/s, with that limit | Off | 7.2, 34.7 ms | 28 ms | 586 ms | 0 ms | 81 s |
+| | On | 3.9, 6.4 ms | 5.8 ms | 191 ms | 0 ms | 91 s |
+
+The emulator delays a request by 3.9 ms per concurrent transfer at any bandwidth, so the harm grows with the number of nodes and segments, not
+with a tighter store. The last run was not valid: its recall was 0.942 in one stage.

@@ -37,3 +37,20 @@ Three runs on one 8-core machine gave 19,168, 19,221 and 21,453 rows/s, which is
 for a quarter of the time. The limit has moved to the shard's flush: one task at a time, which gathers and encodes one segment after another, and
 shares the 8 cores with the replica, the store and the client. Next would be several flushes of one shard in flight, committed in order. It
 was not built. The parallel append and the larger tail were not measured by themselves.
+
+## Pipelined flushes
+
+Up to 4 flushes of a shard now run at a time and commit in order, and a flush on the log's owner shares its records instead of copying them
+through a connection to itself. Loads of 800,000 rows, with every process on 7 cores of a busy host:
+
+| Build | Rows/s | Log owner's CPU seconds |
+| --- | --- | --- |
+| Serial flushes | 16,662; 19,474 | 53; 42 |
+| Pipelined | 24,854 | 49 |
+| Pipelined, shared records | 19,531; 19,825; 18,063 | 37; 38; 42 |
+
+The noise exceeds the differences, so these runs show no gain, and 25,000 is still missed here. The cluster used 4.6 to 6 of the 7 cores, the
+replica most of all. On an idle 8-core machine, five loads with both changes reached 18,400, 19,700, 21,400, 24,400 and 27,900 rows/s; the
+first two ran on untouched memory. Before, that kind of machine reached 19,200 to 21,500.
+
+Sending ranges of an object with `sendfile` in the emulator failed: its S3 library wraps the file in a private reader.
