@@ -69,4 +69,7 @@ Three alternated runs of the mix at 05ba407, which includes the doubled list cou
 1,123 at 0.973 before. The goal was 43% of the earlier time, and this is 61 to 75%. Scanning codes is 39% of an unfiltered search, at about 15 ns
 per line.
 
+On generation 2, at d80ffb9, `headline` took 563, 631 and 661 µs against 702, 848 and 987, and `pangolin` 543, 639 and 600 against 871, 882
+and 1,041. Filters of 0.01% and 0.03% gained little or nothing.
+
 A query next to 20,000 identical vectors became slower, from 840-920 µs to 1,530-1,990. Each of its ties now finds its key through the row map.
