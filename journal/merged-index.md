@@ -46,6 +46,9 @@ Unfiltered `headline` searches, 2,000 queries, variants interleaved in one proce
 We lowered the coverage target from 0.977 to 0.973 to get the 0.85. That was a wrong guess at 10M rows: the retrained codebook scans 64,000
 codes for a recall of 0.974. We left that margin, because a live cluster of one shard had 0.960 to 0.972.
 
+That margin was too small. Nine stages of three live `headline` runs had 0.953 to 0.970, and a run with one stage below 0.95 is invalid. Half of
+the queries are in a few clusters, so a stage varies more than its sample size suggests. The target is now 0.978.
+
 The lower bound took a filter on one region of 10% to 0.947 on 6 shards. Such a search now returns to 2 deviations and is detected
 sooner (05ba407), for 0.970 at 45% more time.
 
