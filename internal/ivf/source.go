@@ -88,7 +88,7 @@ type Query struct {
 	MinDistance, MaxDistance *float32
 	// HashFraction is the share of a hash-sharded collection that the sources hold; 0 means 1.
 	HashFraction float32
-	// CompareTies orders hits of equal distance. Nil orders them by (Source, Row).
+	// CompareTies orders hits of equal distance. Nil orders them by (Source, Row). Filter may reject left.
 	CompareTies func(left, right Hit) int
 }
 

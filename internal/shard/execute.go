@@ -91,8 +91,12 @@ func (e *executor) reset() {
 	}
 }
 
+// compareKeys implements ivf.Query.CompareTies. A row whose segment has left the manifest has no key, and loses.
 func (e *executor) compareKeys(left, right ivf.Hit) int {
 	leftPart, leftRow := e.locateHit(left)
+	if leftPart == nil {
+		return 1
+	}
 	rightPart, rightRow := e.locateHit(right)
 	return column.CompareKeys(leftPart.getKeys(), leftRow, rightPart.getKeys(), rightRow)
 }

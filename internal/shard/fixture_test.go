@@ -48,8 +48,14 @@ type storedRow struct {
 	position    schema.Position
 }
 
+// The serials in [firstDuplicateSerial, 2*firstDuplicateSerial) have the same vector.
+const firstDuplicateSerial = 1 << 20
+
 // makeVector has small integer elements, so that distances are exact and some are equal.
 func makeVector(serial int) []float32 {
+	if serial/firstDuplicateSerial == 1 {
+		serial = firstDuplicateSerial
+	}
 	random := rand.New(rand.NewPCG(uint64(serial), 2))
 	vector := make([]float32, testDimension)
 	for index := range vector {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/filter"
 	"github.com/segue-db/segue/internal/format/record"
 )
@@ -71,6 +72,28 @@ func TestMergedIndexServesAfterItsSegmentsAreReplacedAndTheirRowsDeleted(t *test
 	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { return true }))
 	require.Nil(t, getMergedIndex(replica))
 	c.checkReads(replica)
+}
+
+func TestSearchAmongIdenticalVectorsSkipsTheRowsOfReplacedSegments(t *testing.T) {
+	for replaced := 1; replaced <= 4; replaced++ {
+		c := newTestCluster(t, seguepb.DataType_DATA_TYPE_INT64)
+		c.trainCodebook(2000)
+		c.lastSerial = firstDuplicateSerial
+		for segment := range 4 {
+			c.writeChunk(testWrite{record.Insert, makeKeyRange(segment*segmentKeyCount, (segment+1)*segmentKeyCount)})
+			c.flushLog(c.getEndSequence())
+		}
+		replica := c.loadWithoutMerger()
+		replica.MergeIndexes()
+		segment := 0
+		c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { segment++; return segment == replaced }))
+		require.Contains(t, getMergedIndex(replica).partIndexes, int32(-1))
+
+		view, _ := replica.AcquireView()
+		search := &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(firstDuplicateSerial))}
+		c.checkColumns(c.getExpectedRows(view)[:10], c.executeRead([]*View{view}, "", &seguepb.ReadRequest{Limit: 10, Search: search}), "lowest keys")
+		view.Release()
+	}
 }
 
 func TestMergedIndexCopiesOnlyTheColumnsThatSearchesFilterOn(t *testing.T) {
