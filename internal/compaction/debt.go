@@ -8,11 +8,13 @@ const (
 	// required rate of a shard without debt. The required rate grows with the debt up to maxPressure times that.
 	minWriteAmplification = 2
 	maxPressure           = 4
-	// Writes are refused at overloadRunCount runs, and at overloadDeadRatio with overloadSegmentCount
-	// full segments of dead rows.
+	// Writes are refused at overloadRunCount runs or overloadDeadRatio, if the newer runs or the dead rows
+	// amount to overloadSegmentCount full segments. One small merge ends a smaller debt.
 	overloadRunCount     = 100
 	overloadDeadRatio    = 1.5
 	overloadSegmentCount = 4
+	// They are also refused at overloadSmallRunCount runs of any size, which bounds the manifest.
+	overloadSmallRunCount = 500
 )
 
 // Debt is how far the compaction of a shard is behind its writes.
@@ -40,7 +42,9 @@ func MeasureDebt(input Input) Debt {
 	replacedBytes := min(debt.DeadBytes, storedBytes-largestRunBytes)
 	deadRatio := float64(replacedBytes) / float64(max(largestRunBytes, debt.LiveBytes, 1))
 	debt.Pressure = min(max(float64(len(runs))/maxRunCount, deadRatio/maxDeadRatio, 1), maxPressure)
-	debt.IsOverloaded = len(runs) >= overloadRunCount || deadRatio >= overloadDeadRatio && replacedBytes >= overloadSegmentCount*input.SegmentBytes
+	overloadBytes := overloadSegmentCount * input.SegmentBytes
+	debt.IsOverloaded = len(runs) >= overloadSmallRunCount || len(runs) >= overloadRunCount && storedBytes-largestRunBytes >= overloadBytes ||
+		deadRatio >= overloadDeadRatio && replacedBytes >= overloadBytes
 	for _, task := range input.Running {
 		debt.IsMerging = debt.IsMerging || task.Trigger == TriggerDeadRows && task.RunID == ""
 	}

@@ -73,10 +73,12 @@ func TestOnlyReplacedRowsAndRunsOverloadAShard(t *testing.T) {
 		pressure     float64
 		isOverloaded bool
 	}{
-		"no debt":     {func(*Input) {}, 1, false},
-		"mass delete": {func(i *Input) { i.deleteRows(60_000, 60_000, 59_000) }, 1, false},
-		"40 runs":     {func(i *Input) { i.addRuns(slices.Repeat([]uint64{1000}, 39)...) }, 2, false},
-		"100 runs":    {func(i *Input) { i.addRuns(slices.Repeat([]uint64{1000}, 99)...) }, 4, true},
+		"no debt":       {func(*Input) {}, 1, false},
+		"mass delete":   {func(i *Input) { i.deleteRows(60_000, 60_000, 59_000) }, 1, false},
+		"40 runs":       {func(i *Input) { i.addRuns(slices.Repeat([]uint64{1000}, 39)...) }, 2, false},
+		"100 runs":      {func(i *Input) { i.addRuns(slices.Repeat([]uint64{3000}, 99)...) }, 4, true},
+		"499 tiny runs": {func(i *Input) { i.addRuns(slices.Repeat([]uint64{10}, 498)...) }, 4, false},
+		"500 tiny runs": {func(i *Input) { i.addRuns(slices.Repeat([]uint64{10}, 499)...) }, 4, true},
 		"replaced rows": {func(i *Input) {
 			i.addRuns(180_000, 180_000)
 			i.deleteRows(60_000, 60_000, 60_000, 180_000)
