@@ -2,6 +2,7 @@ package filecache
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -137,5 +138,35 @@ func TestDownloadBuffersAreReusedAndThenUnmapped(t *testing.T) {
 		time.Sleep(bufferRetention)
 		synctest.Wait()
 		require.Empty(t, cache.buffers.free)
+	})
+}
+
+// failingStore fails every ranged read of one key with an error that is retried.
+type failingStore struct {
+	objstore.Store
+	failingKey string
+}
+
+func (s failingStore) GetRange(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	if key == s.failingKey {
+		return 0, errors.New("status 500")
+	}
+	return s.Store.GetRange(ctx, key, offset, buffer)
+}
+
+func TestFailingObjectDoesNotBlockOtherDownloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, reference, data := newCache(t)
+		cache.store = failingStore{cache.store, "failing"}
+		cache.LimitDownloads(1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var failing errgroup.Group
+		failing.Go(func() error {
+			return cache.Fetch(ctx, catalog.NewFileReference("failing", format.KindSegment, 1, data), nil)
+		})
+		synctest.Wait()
+		require.NoError(t, cache.Fetch(ctx, reference, nil))
+		require.ErrorIs(t, failing.Wait(), context.DeadlineExceeded)
 	})
 }

@@ -1,6 +1,7 @@
 package filecache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -120,7 +121,7 @@ func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileRef
 
 // download passes the object to write in concurrent parts.
 func (c *Cache) download(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer, write func(part []byte, offset int64) error) error {
-	size, downloadBytes := int64(reference.GetSizeBytes()), c.downloadBytes.Load()
+	size := int64(reference.GetSizeBytes())
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(downloadConcurrency)
 	for offset := int64(0); offset < size && groupContext.Err() == nil; offset += partBytes {
@@ -131,28 +132,41 @@ func (c *Cache) download(ctx context.Context, reference *seguepb.FileReference, 
 					return err
 				}
 			}
-			if err := downloadBytes.Acquire(groupContext, int64(length)); err != nil {
-				return err
-			}
-			defer downloadBytes.Release(int64(length))
-			buffer, err := c.buffers.takeBuffer()
-			if err != nil {
-				return err
-			}
-			defer c.buffers.returnBuffer(buffer)
-			part := buffer[:length]
-			byteCount, err := objstore.ReadRange(groupContext, c.store, reference.GetKey(), offset, part)
-			if err != nil {
-				return err
-			}
-			if byteCount != length {
-				return format.NewCorruptError(format.Kind(reference.GetKind()), "the object ends before byte %d of %d", offset+int64(length), size)
-			}
-			return write(part, offset)
+			return c.downloadPart(groupContext, reference, offset, length, write)
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	return ctx.Err()
+}
+
+// downloadPart holds its share of downloadBytes only during an attempt. An object that keeps failing would
+// otherwise block the downloads of all others.
+func (c *Cache) downloadPart(ctx context.Context, reference *seguepb.FileReference, offset int64, length int, write func(part []byte, offset int64) error) error {
+	downloadBytes := c.downloadBytes.Load()
+	// finalError is the result of the steps that are not retried.
+	var finalError error
+	err := objstore.Retry(ctx, func(ctx context.Context) error {
+		if finalError = downloadBytes.Acquire(ctx, int64(length)); finalError != nil {
+			return nil
+		}
+		defer downloadBytes.Release(int64(length))
+		var buffer []byte
+		if buffer, finalError = c.buffers.takeBuffer(); finalError != nil {
+			return nil
+		}
+		defer c.buffers.returnBuffer(buffer)
+		byteCount, err := c.store.GetRange(ctx, reference.GetKey(), offset, buffer[:length])
+		if err != nil {
+			return err
+		}
+		if byteCount == length {
+			finalError = write(buffer[:length], offset)
+		} else {
+			finalError = format.NewCorruptError(format.Kind(reference.GetKind()), "the object ends before byte %d of %d", offset+int64(length), reference.GetSizeBytes())
+		}
+		return nil
+	})
+	return cmp.Or(err, finalError)
 }
