@@ -3,6 +3,7 @@ package proxy
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,18 +19,37 @@ import (
 	"github.com/segue-db/segue/internal/objstore"
 )
 
-func TestSearchCarriesProbesOnceTheCodebookIsLoadedAndNeverWaitsForIt(t *testing.T) {
+func trainCodebook(t *testing.T) *ivf.Codebook {
 	random, sample := rand.New(rand.NewPCG(7, 8)), make([]float32, 2000)
 	for index := range sample {
 		sample[index] = 40 * random.Float32()
 	}
 	trained, err := ivf.Train(t.Context(), sample, ivf.TrainConfig{Dimension: 1, Metric: seguepb.Metric_METRIC_L2, CollectionRowCount: len(sample)})
 	require.NoError(t, err)
+	return trained
+}
+
+func TestProbesOfALargeBatchAreBounded(t *testing.T) {
+	// The vector count compensates for a codebook whose probes are small.
+	const queryCount = 300_000
+	entry := &codebookEntry{reference: &seguepb.CodebookReference{Id: 9}}
+	entry.loaded.Store(trainCodebook(t))
+	search := &seguepb.Search{Metric: seguepb.Metric_METRIC_L2, Vectors: make([]byte, 4*queryCount)}
+	r := &read{readPlan: readPlan{search: search, queryCount: queryCount}}
+	r.rankCentroids(t.Context(), &route{codebooks: []*codebookEntry{entry}})
+	require.Equal(t, queryCount, len(search.Probes))
+	require.InDelta(t, maxProbeBytes, len(slices.Concat(search.Probes...)), float64(len(search.Probes[0])))
+	require.Empty(t, search.Probes[queryCount-1])
+}
+
+func TestSearchCarriesProbesOnceTheCodebookIsLoadedAndNeverWaitsForIt(t *testing.T) {
+	trained := trainCodebook(t)
 	data, store := codebook.Encode(trained), objstore.NewMemory()
 	nodes := startNodes(t, 2)
 	r := newTestReader(t, Config{}, makeCollection(nodes[:1], nodes[1:]))
-	r.router.codebooks.files, err = filecache.New(t.TempDir(), store, slog.New(slog.DiscardHandler))
+	files, err := filecache.New(t.TempDir(), store, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
+	r.router.codebooks.files = files
 	collection := makeCollection(nodes[:1], nodes[1:])
 	collection.Collection.Codebooks = []*seguepb.CodebookReference{{Id: 9, FieldId: 101, Active: true, File: &seguepb.FileReference{
 		Key: "codebook", Kind: uint32(format.KindCodebook), Version: codebook.Version, SizeBytes: uint64(len(data)), Checksum: format.Checksum(data),

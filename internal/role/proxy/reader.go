@@ -19,6 +19,9 @@ const (
 	maxLightRowCount = 256
 	// bytesPerReadWeight of request and result count as one more read.
 	bytesPerReadWeight = 128 << 10
+	// maxProbeBytes keeps the request of a large batch below framed.MaxFrameBytes. The probes of one
+	// filtered query can have 26 kB. A query node ranks the vectors whose probes are empty.
+	maxProbeBytes = 16 << 20
 	// variableWidthBytes is the assumed size of a string, JSON or array value.
 	variableWidthBytes = 64
 	// A filter query whose limit permits a large result first runs with a limit of firstResultBytes, which
@@ -206,11 +209,12 @@ func (r *read) rankCentroids(ctx context.Context, target *route) {
 		options := ivf.RankOptions{K: plan.options.Offset + plan.options.Limit, ProbeCount: int(search.ProbeCount), Filtered: plan.options.Filter != nil}
 		probes := make([][]byte, plan.queryCount)
 		probes[0] = r.probeBuffer[:0]
-		for index := range probes {
+		for index, totalBytes := 0, 0; index < len(probes) && totalBytes < maxProbeBytes; index++ {
 			if index%64 == 63 && ctx.Err() != nil {
 				return
 			}
 			probes[index] = codebook.Rank(probes[index], vectors[index*dimension:(index+1)*dimension], options)
+			totalBytes += len(probes[index])
 		}
 		r.probeBuffer = probes[0]
 		search.CodebookId, search.Probes = entry.reference.GetId(), probes
