@@ -7,14 +7,10 @@ import (
 	"github.com/segue-db/segue/internal/format"
 )
 
-// firstRefinedSegmentVersion is the first segment version whose indexes rank without the float32 vectors,
-// so that a search reads only those of its results.
-const firstRefinedSegmentVersion = 2
-
 // shouldEvictAfterCheck reports whether the file's pages should leave the page cache once they are
 // verified. They would otherwise displace the indexes, which every search reads.
 func (c *Cache) shouldEvictAfterCheck(reference *seguepb.FileReference) bool {
-	isRarelyRead := format.Kind(reference.GetKind()) == format.KindSegment && reference.GetVersion() >= firstRefinedSegmentVersion
+	isRarelyRead := format.Kind(reference.GetKind()) == format.KindSegment && format.HasRerankRows(reference.GetVersion())
 	return isRarelyRead && uint64(max(c.storedBytes.Load(), c.openBytes.Load())) > c.memoryLimitBytes/4*3
 }
 

@@ -59,6 +59,10 @@ func GetVersion(generation Generation, kind Kind) Version {
 	return max(Generations[generation][kind], 1)
 }
 
+// HasRerankRows reports whether the generations that write segmentVersion write indexes with rerank rows,
+// so that a search reads only the float32 vectors of its results.
+func HasRerankRows(segmentVersion Version) bool { return segmentVersion >= 2 }
+
 // ErrCorrupt marks an object that is damaged, or that is not what its reference states.
 var ErrCorrupt = errors.New("corrupt object")
 
