@@ -128,11 +128,6 @@ func (c *Column) Validate(rowCount int) error {
 	return nil
 }
 
-// ToProto returns the wire form, which aliases the column.
-func (c *Column) ToProto() *seguepb.ColumnData {
-	return &seguepb.ColumnData{FieldId: c.FieldID, Width: uint32(c.Width), Data: c.Data, Offsets: c.Offsets, Nulls: c.Nulls}
-}
-
 // FromProto returns a column that aliases data.
 func FromProto(data *seguepb.ColumnData) Column {
 	return Column{FieldID: data.GetFieldId(), Width: int(data.GetWidth()), Data: data.GetData(), Offsets: data.GetOffsets(), Nulls: data.GetNulls()}

@@ -137,7 +137,7 @@ func Plan(input Input) []*Task {
 		p.planSegmentRewrites()
 		p.planTombstoneMerge()
 	}
-	// The deadest inputs come first, because their rewrite releases the most memory.
+	// The inputs with the highest dead fraction come first, because their rewrite releases the most memory.
 	slices.SortStableFunc(p.tasks, func(left, right *Task) int {
 		return cmp.Or(cmp.Compare(left.Trigger, right.Trigger), cmp.Compare(left.liveFraction, right.liveFraction))
 	})

@@ -8,8 +8,8 @@ import (
 const (
 	// maxUtilization is the share of its cores above which a query node counts as overloaded.
 	maxUtilization = 0.8
-	// minRelief is the least decrease of a utilization that is worth a wait.
-	minRelief = 0.05
+	// minUtilizationDecrease is the least decrease of a utilization that justifies a wait.
+	minUtilizationDecrease = 0.05
 )
 
 // shardDemand is the cores that the replicas of a shard use together.
@@ -68,7 +68,7 @@ func (m loadModel) predictUtilizations(stopped *Node) map[*Node]float64 {
 }
 
 // capacityPlanner delays a restart that would overload the remaining replicas, but only while a delay
-// helps. An overload that nothing can relieve delays no permit: every search visits every shard, so
+// helps. An overload that nothing can reduce delays no permit: every search visits every shard, so
 // narrower waves would only prolong it.
 type capacityPlanner struct {
 	// current has the replicas that serve now, and settled those that serve once the running restarts and
@@ -128,7 +128,7 @@ func (p *capacityPlanner) stopNode(node *Node) {
 	p.nodes = slices.DeleteFunc(p.nodes, func(other *Node) bool { return other == node })
 }
 
-// findBlocker returns the overload that node must wait for, or "". It adds the copies that relieve it.
+// findBlocker returns the overload that node must wait for, or "". It adds the copies that end it.
 func (p *capacityPlanner) findBlocker(node *Node) string {
 	current := p.current.predictUtilizations(node)
 	if len(current) == 0 {
@@ -137,9 +137,9 @@ func (p *capacityPlanner) findBlocker(node *Node) string {
 	p.addCopies(node)
 	settled := p.settled.predictUtilizations(node)
 	for _, holder := range p.nodes {
-		// The copies of other restarts make room for this one's when they are dropped.
-		awaitsRoom := p.hasCopies && p.isSettling && settled[holder] > maxUtilization+minRelief
-		if current[holder] > maxUtilization && (current[holder] > settled[holder]+minRelief || awaitsRoom) {
+		// When the copies of other restarts are dropped, their nodes can take this one's.
+		awaitsCopyTarget := p.hasCopies && p.isSettling && settled[holder] > maxUtilization+minUtilizationDecrease
+		if current[holder] > maxUtilization && (current[holder] > settled[holder]+minUtilizationDecrease || awaitsCopyTarget) {
 			return fmt.Sprintf("%s would be overloaded by its searches until other replicas have restarted or loaded", holder.ID)
 		}
 	}
@@ -147,7 +147,7 @@ func (p *capacityPlanner) findBlocker(node *Node) string {
 }
 
 // addCopies gives shards of node a temporary replica if that ends the overload of its restart. A partial
-// relief is not worth the loads and the narrower waves.
+// decrease does not justify the loads and the narrower waves.
 func (p *capacityPlanner) addCopies(node *Node) {
 	targets, utilizations := map[*shardDemand]*Node{}, p.settled.predictUtilizations(node)
 	for _, shard := range p.settled.shards[node] {
@@ -160,9 +160,9 @@ func (p *capacityPlanner) addCopies(node *Node) {
 			targets[shard], utilizations = target, p.settled.predictUtilizations(node)
 		}
 	}
-	isRelieved := !slices.ContainsFunc(p.nodes, func(holder *Node) bool { return utilizations[holder] > maxUtilization+minRelief })
+	endsOverload := !slices.ContainsFunc(p.nodes, func(holder *Node) bool { return utilizations[holder] > maxUtilization+minUtilizationDecrease })
 	for _, shard := range p.settled.shards[node] {
-		if target := targets[shard]; target != nil && isRelieved {
+		if target := targets[shard]; target != nil && endsOverload {
 			p.copies[shard.Key], p.hasCopies, p.isSettling = target.ID, true, true
 		} else if target != nil {
 			p.settled.removeReplica(shard, target)

@@ -105,7 +105,7 @@ func TestCopiesLowerThePeakOfARestartUnderLoad(t *testing.T) {
 		}
 		t.Logf("%+v: waves %v, peaks %.2f", test, waveCounts, peaks)
 		require.LessOrEqual(t, peaks[1], min(test.maxPeak, peaks[0])+1e-9, "%+v", test)
-		if peaks[1] > peaks[0]-minRelief/2 {
+		if peaks[1] > peaks[0]-minUtilizationDecrease/2 {
 			require.Equal(t, waveCounts[0], waveCounts[1], "%+v: narrower waves gained nothing", test)
 		}
 	}

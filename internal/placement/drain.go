@@ -38,7 +38,7 @@ type drainPlanner struct {
 // one, not serving. The others take their searches.
 // Invariant: no grant leaves a capability without a ready node, or more than a quarter of the proxies
 // (at least one) not ready.
-// Invariant: no grant overloads a query node if a restart, a load or a temporary copy can relieve it first.
+// Invariant: no grant overloads a query node if a restart, a load or a temporary copy can prevent that.
 func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []string) DrainPlan {
 	plan := DrainPlan{Blockers: map[string]string{}}
 	var waiting []*Node

@@ -95,7 +95,7 @@ func (m *merger) runMerge() {
 }
 
 // MergeIndexes brings the merged indexes up to date, and returns the approximate size of those that
-// it has replaced. A replica calls it in the background after a load, and after a search has filtered
+// it has built. A replica calls it in the background after a load, and after a search has filtered
 // on a new field.
 func (r *Replica) MergeIndexes() (byteCount int) {
 	r.merger.buildMutex.Lock()

@@ -50,7 +50,8 @@ func (c *testCluster) executeRead(views []*View, text string, request *seguepb.R
 // checkColumns compares every output field with the expected rows.
 func (c *testCluster) checkColumns(expected []storedRow, response *seguepb.ReadResponse, description string) {
 	for index, values := range c.makeBatch(expected) {
-		if !assert.True(c.t, proto.Equal(values.ToProto(), response.GetColumns()[index]), "%s: field %d, %d rows expected", description, values.FieldID, len(expected)) {
+		data := &seguepb.ColumnData{FieldId: values.FieldID, Width: uint32(values.Width), Data: values.Data, Offsets: values.Offsets, Nulls: values.Nulls}
+		if !assert.True(c.t, proto.Equal(data, response.GetColumns()[index]), "%s: field %d, %d rows expected", description, values.FieldID, len(expected)) {
 			return
 		}
 	}

@@ -81,7 +81,7 @@ type histogram struct {
 	weight float64
 }
 
-func (h *histogram) add(latencies []uint32, decay float64) {
+func (h *histogram) addLatencies(latencies []uint32, decay float64) {
 	if len(latencies) == 0 {
 		return
 	}
@@ -129,9 +129,9 @@ func (s *latencySignal) clearBaseline() {
 }
 
 func (s *latencySignal) addSamples(latencies []uint32, isBaseline bool) {
-	s.recent.add(latencies, s.decay)
+	s.recent.addLatencies(latencies, s.decay)
 	if isBaseline {
-		s.baseline.add(latencies, s.decay)
+		s.baseline.addLatencies(latencies, s.decay)
 	}
 }
 

@@ -64,7 +64,7 @@ func (p *workerPool) tryStartRequest(scheduledAt time.Duration) bool {
 		if len(p.inboxes) == maxWorkerCount {
 			return false
 		}
-		p.addWorker()
+		p.addWorkerLocked()
 	}
 	last := len(p.idleInboxes) - 1
 	p.idleInboxes[last] <- scheduledAt
@@ -72,7 +72,7 @@ func (p *workerPool) tryStartRequest(scheduledAt time.Duration) bool {
 	return true
 }
 
-func (p *workerPool) addWorker() {
+func (p *workerPool) addWorkerLocked() {
 	inbox := make(chan time.Duration, 1)
 	p.inboxes, p.idleInboxes = append(p.inboxes, inbox), append(p.idleInboxes, inbox)
 	random := rand.New(rand.NewPCG(p.seed, uint64(len(p.inboxes))))

@@ -38,7 +38,7 @@ type candidate struct {
 // runningSizes has the input sizes of the running tasks, by whether they are conversions.
 type runningSizes map[bool][]uint64
 
-func (r runningSizes) add(task *compaction.Task) {
+func (r runningSizes) addTask(task *compaction.Task) {
 	isConversion := task.Trigger == compaction.TriggerConversion
 	r[isConversion] = append(r[isConversion], task.InputBytes)
 }
@@ -66,7 +66,7 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 		}
 		for _, shard := range collection.shards {
 			for _, task := range shard.running {
-				running.add(task)
+				running.addTask(task)
 			}
 			if freeCount <= 0 || collection.training.running || shard.manual != shard.options.manual {
 				continue
@@ -98,7 +98,7 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 		request := workerRequest{capability: getCapability(candidate.task), inputs: candidate.task.Inputs, lastResortID: candidate.shard.failedNodeID}
 		if worker := m.pool.selectWorker(request); worker != nil {
 			m.startCompactionLocked(candidate.shard, worker, candidate.task)
-			running.add(candidate.task)
+			running.addTask(candidate.task)
 			freeCount, m.compactionStartTime = freeCount-1, now
 		}
 	}

@@ -68,7 +68,7 @@ func (m *Manager) measureConversionLocked(now time.Time) {
 		}
 	}
 	state.filesConverted = state.filesConverted && remainingBytes == 0
-	state.byteRate.add(max(float64(state.remainingBytes)-float64(remainingBytes), 0), now, rateTimeConstant)
+	state.byteRate.addAmount(max(float64(state.remainingBytes)-float64(remainingBytes), 0), now, rateTimeConstant)
 	state.remainingBytes = remainingBytes
 }
 

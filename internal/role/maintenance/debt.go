@@ -1,7 +1,6 @@
 package maintenance
 
 import (
-	"math"
 	"time"
 
 	"github.com/segue-db/segue/internal/compaction"
@@ -10,19 +9,8 @@ import (
 // flushRateTimeConstant spans several flushes of a shard.
 const flushRateTimeConstant = time.Minute
 
-// rateMeter is an exponential moving average of a rate.
-type rateMeter struct {
-	perSecond  float64
-	sampleTime time.Time
-}
-
-func (r *rateMeter) add(amount float64, now time.Time, timeConstant time.Duration) {
-	r.perSecond = r.perSecond*math.Exp(-now.Sub(r.sampleTime).Seconds()/timeConstant.Seconds()) + amount/timeConstant.Seconds()
-	r.sampleTime = now
-}
-
 func (m *Manager) recordFlushLocked(shard *shardState, sizeBytes uint64) {
-	shard.flush.byteRate.add(float64(sizeBytes), time.Now(), flushRateTimeConstant)
+	shard.flush.byteRate.addAmount(float64(sizeBytes), time.Now(), flushRateTimeConstant)
 	shard.flush.replicaCount = len(m.host.ListReplicas(shard.collection.id, shard.Shard.Shard.GetId()))
 }
 
@@ -52,7 +40,7 @@ func (m *Manager) applyDebtLocked(now time.Time) {
 			if collection.training.loading {
 				shard.flush.byteRate = rateMeter{}
 			}
-			shard.flush.byteRate.add(0, now, flushRateTimeConstant)
+			shard.flush.byteRate.addAmount(0, now, flushRateTimeConstant)
 			requiredRate += compaction.ComputeRequiredRate(shard.debt, shard.flush.byteRate.perSecond, shard.flush.replicaCount)
 			if shard.isOverloaded() {
 				overloadedLogs[shard.Shard.Shard.GetLog()] = true

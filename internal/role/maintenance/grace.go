@@ -3,11 +3,11 @@ package maintenance
 import (
 	"bytes"
 	"context"
-	"hash/fnv"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -62,12 +62,6 @@ func (m *Manager) collectGraceTimes() *seguepb.GraceTimes {
 	return &seguepb.GraceTimes{Collections: maps.Clone(m.graceTimes)}
 }
 
-func hashKey(key string) uint64 {
-	hash := fnv.New64a()
-	hash.Write([]byte(key))
-	return hash.Sum64()
-}
-
 // recordGraceTimesLocked records the result of a pass. During a conversion it adds the suspects.
 func (m *Manager) recordGraceTimesLocked(collection *collectionState, startTimes gc.GraceTimes) {
 	state, times := &collection.garbage, &seguepb.CollectionGraceTimes{StartUnixMs: startTimes}
@@ -78,7 +72,7 @@ func (m *Manager) recordGraceTimesLocked(collection *collectionState, startTimes
 	if generation > m.cluster.GetConvertedGeneration() {
 		times.SuspectGeneration = generation
 		for key := range state.suspects {
-			times.SuspectKeyHashes = append(times.SuspectKeyHashes, hashKey(key))
+			times.SuspectKeyHashes = append(times.SuspectKeyHashes, xxhash.Sum64String(key))
 		}
 		slices.Sort(times.SuspectKeyHashes)
 	}
@@ -91,7 +85,7 @@ func selectSuspects(unreferenced map[string]uint64, inherited *seguepb.Collectio
 	suspects := maps.Clone(unreferenced)
 	if inherited.GetSuspectGeneration() == generation {
 		maps.DeleteFunc(suspects, func(key string, _ uint64) bool {
-			_, isSuspect := slices.BinarySearch(inherited.GetSuspectKeyHashes(), hashKey(key))
+			_, isSuspect := slices.BinarySearch(inherited.GetSuspectKeyHashes(), xxhash.Sum64String(key))
 			return !isSuspect
 		})
 	}

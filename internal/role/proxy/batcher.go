@@ -61,7 +61,7 @@ func (b *batcher) addRead(nodes []*queryNode, now time.Duration) (sendTime time.
 	if b.heldCount++; b.heldCount == 1 {
 		b.dueTime = b.flushTime + min(computeInterval(nodes, now), b.maxDelay)
 	}
-	if peakCount := b.updatePeakCount(now); b.heldCount >= min(peakCount/2, maxHeldReads) || now >= b.dueTime || b.maxDelay < 0 {
+	if peakCount := b.updatePeakCountLocked(now); b.heldCount >= min(peakCount/2, maxHeldReads) || now >= b.dueTime || b.maxDelay < 0 {
 		b.flushAndUnlock(now)
 		return now
 	}
@@ -85,8 +85,8 @@ func computeInterval(nodes []*queryNode, now time.Duration) time.Duration {
 
 func (b *batcher) finishRead() { b.readCount.Add(-1) }
 
-// updatePeakCount counts a new read, and returns the recent peak of concurrent reads.
-func (b *batcher) updatePeakCount(now time.Duration) int64 {
+// updatePeakCountLocked counts a new read, and returns the recent peak of concurrent reads.
+func (b *batcher) updatePeakCountLocked(now time.Duration) int64 {
 	if elapsed := now - b.windowStart; elapsed >= 2*peakWindow {
 		b.windowStart, b.peakCounts = now, [2]int64{}
 	} else if elapsed >= peakWindow {

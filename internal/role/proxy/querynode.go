@@ -104,15 +104,15 @@ func (n *queryNode) startCall(c *call, request encoding.BinaryAppender) {
 		n.calls.addCall(c)
 		c.sendTime = notSent
 		if err := connection.QueueFrame(request); err != nil {
-			n.removeCall(c.requestID).fail(seguepb.ReadError_READ_ERROR_INVALID, "encode the request: "+err.Error())
+			n.removeCallLocked(c.requestID).fail(seguepb.ReadError_READ_ERROR_INVALID, "encode the request: "+err.Error())
 			return
 		}
 		n.queuedIDs = append(n.queuedIDs, c.requestID)
 	}
 }
 
-// removeCall returns nil unless the call is unanswered. It requires the mutex.
-func (n *queryNode) removeCall(requestID uint64) *call {
+// removeCallLocked returns nil unless the call is unanswered.
+func (n *queryNode) removeCallLocked(requestID uint64) *call {
 	c := n.calls.removeCall(requestID)
 	if c != nil && c.sendTime != notSent {
 		n.callCount.Add(-1)
@@ -179,7 +179,7 @@ func (n *queryNode) finishCall(frame []byte, now time.Duration) error {
 		return err
 	}
 	n.mutex.Lock()
-	c := n.removeCall(requestID)
+	c := n.removeCallLocked(requestID)
 	n.progressTime.Store(int64(now))
 	n.mutex.Unlock()
 	if c == nil {
@@ -210,7 +210,7 @@ func (n *queryNode) failCalls(cause error) {
 	n.connection.Store(nil)
 	for _, c := range n.calls.slots {
 		if c != nil {
-			n.removeCall(c.requestID).fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "the connection ended: "+cause.Error())
+			n.removeCallLocked(c.requestID).fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "the connection ended: "+cause.Error())
 		}
 	}
 }
@@ -221,7 +221,7 @@ func (n *queryNode) expireCalls(now time.Duration) {
 	defer n.mutex.Unlock()
 	for _, c := range n.calls.slots {
 		if c != nil && now > c.read.deadline {
-			n.removeCall(c.requestID).fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "no response before the deadline")
+			n.removeCallLocked(c.requestID).fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "no response before the deadline")
 		}
 	}
 }

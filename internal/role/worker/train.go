@@ -25,7 +25,7 @@ const (
 	denseSampleRatio  = 4
 	denseReadBytes    = 4 << 20
 	sampleConcurrency = 48
-	// The pilot, which gives the mean, is about this many rows, from at least sampleConcurrency reads.
+	// The pilot sample, which gives the mean, is about this many rows, from at least sampleConcurrency reads.
 	pilotRowCount = 8192
 )
 
