@@ -525,8 +525,10 @@ type StorageStatus struct {
 	UnreferencedBytes    uint64   `protobuf:"varint,11,opt,name=unreferenced_bytes,json=unreferencedBytes,proto3" json:"unreferenced_bytes,omitempty"`
 	PendingIndexRowCount uint64   `protobuf:"varint,12,opt,name=pending_index_row_count,json=pendingIndexRowCount,proto3" json:"pending_index_row_count,omitempty"`
 	SearchP99Ms          float32  `protobuf:"fixed32,13,opt,name=search_p99_ms,json=searchP99Ms,proto3" json:"search_p99_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The highest pressure of any shard, from 1 to 4, or 0 without shards.
+	CompactionPressure float32 `protobuf:"fixed32,14,opt,name=compaction_pressure,json=compactionPressure,proto3" json:"compaction_pressure,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StorageStatus) Reset() {
@@ -650,6 +652,13 @@ func (x *StorageStatus) GetSearchP99Ms() float32 {
 	return 0
 }
 
+func (x *StorageStatus) GetCompactionPressure() float32 {
+	if x != nil {
+		return x.CompactionPressure
+	}
+	return 0
+}
+
 type ClusterStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -665,8 +674,10 @@ type ClusterStatus struct {
 	UnderReplicatedShardCount     uint32 `protobuf:"varint,9,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
 	ConversionPaused              bool   `protobuf:"varint,10,opt,name=conversion_paused,json=conversionPaused,proto3" json:"conversion_paused,omitempty"`
 	ConversionLimitBytesPerSecond uint64 `protobuf:"varint,11,opt,name=conversion_limit_bytes_per_second,json=conversionLimitBytesPerSecond,proto3" json:"conversion_limit_bytes_per_second,omitempty"`
-	unknownFields                 protoimpl.UnknownFields
-	sizeCache                     protoimpl.SizeCache
+	// The logs that refuse writes for lagging replicas or compaction debt.
+	RefusingLogCount uint32 `protobuf:"varint,12,opt,name=refusing_log_count,json=refusingLogCount,proto3" json:"refusing_log_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -776,6 +787,13 @@ func (x *ClusterStatus) GetConversionLimitBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetRefusingLogCount() uint32 {
+	if x != nil {
+		return x.RefusingLogCount
+	}
+	return 0
+}
+
 var File_seguepb_admin_proto protoreflect.FileDescriptor
 
 const file_seguepb_admin_proto_rawDesc = "" +
@@ -813,7 +831,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x0fdrain_permitted\x18\x05 \x01(\bR\x0edrainPermitted\x12#\n" +
 	"\rdrain_blocker\x18\x06 \x01(\tR\fdrainBlocker\x12#\n" +
 	"\rreplica_count\x18\a \x01(\rR\freplicaCount\x12\x12\n" +
-	"\x04logs\x18\b \x03(\rR\x04logs\"\xbb\x06\n" +
+	"\x04logs\x18\b \x03(\rR\x04logs\"\xec\x06\n" +
 	"\rStorageStatus\x12N\n" +
 	"\x0esegment_counts\x18\x01 \x03(\v2'.segue.StorageStatus.SegmentCountsEntryR\rsegmentCounts\x12R\n" +
 	"\x10bytes_by_version\x18\x02 \x03(\v2(.segue.StorageStatus.BytesByVersionEntryR\x0ebytesByVersion\x12\x1c\n" +
@@ -828,13 +846,14 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	" \x01(\x04R\x13untrimmedChunkCount\x12-\n" +
 	"\x12unreferenced_bytes\x18\v \x01(\x04R\x11unreferencedBytes\x125\n" +
 	"\x17pending_index_row_count\x18\f \x01(\x04R\x14pendingIndexRowCount\x12\"\n" +
-	"\rsearch_p99_ms\x18\r \x01(\x02R\vsearchP99Ms\x1a@\n" +
+	"\rsearch_p99_ms\x18\r \x01(\x02R\vsearchP99Ms\x12/\n" +
+	"\x13compaction_pressure\x18\x0e \x01(\x02R\x12compactionPressure\x1a@\n" +
 	"\x12SegmentCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13BytesByVersionEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf0\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9e\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -848,7 +867,8 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x1cunder_replicated_shard_count\x18\t \x01(\rR\x19underReplicatedShardCount\x12+\n" +
 	"\x11conversion_paused\x18\n" +
 	" \x01(\bR\x10conversionPaused\x12H\n" +
-	"!conversion_limit_bytes_per_second\x18\v \x01(\x04R\x1dconversionLimitBytesPerSecond2\xcb\x04\n" +
+	"!conversion_limit_bytes_per_second\x18\v \x01(\x04R\x1dconversionLimitBytesPerSecond\x12,\n" +
+	"\x12refusing_log_count\x18\f \x01(\rR\x10refusingLogCount2\xcb\x04\n" +
 	"\x05Admin\x12:\n" +
 	"\tGetStatus\x12\x17.segue.GetStatusRequest\x1a\x14.segue.ClusterStatus\x12F\n" +
 	"\x0fFinalizeUpgrade\x12\x1d.segue.FinalizeUpgradeRequest\x1a\x14.segue.ClusterStatus\x12B\n" +

@@ -22,6 +22,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: More than 1% of {{ $labels.operation }} requests fail.
+      # A refusal ends with each merge and may then return, so the rule tests its share of the time.
+      - alert: SegueWritesRefused
+        expr: avg_over_time(max(segue_logs_refusing_writes > bool 0)[10m:15s]) > 0.1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: A log refuses writes, because a shard's replicas lag or its compaction is far behind.
+      - alert: SegueCompactionBehind
+        expr: max(segue_compaction_pressure) > 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Compaction is falling behind the writes. Check the store's bandwidth, the data nodes and the operator's limit.
       - alert: SegueSearchSlow
         expr: >-
           histogram_quantile(0.99, sum by (le) (rate(segue_proxy_request_duration_seconds_bucket{operation="search"}[5m]))) > 0.05
@@ -58,7 +71,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: A background task keeps failing or has no worker. `seguectl status` names it.
+          summary: A background task keeps failing, has no worker or is far behind. `seguectl status` names it.
       - alert: SegueConversionStalled
         expr: >-
           max(segue_conversion_remaining_bytes) > 0

@@ -39,3 +39,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, operation: write}
             exp_annotations: {summary: More than 1% of write requests fail.}
+  - name: recurring write refusals alert, and a single short one does not
+    interval: 15s
+    input_series:
+      - {series: segue_logs_refusing_writes, values: 0x39 2x1 0x77 1x3 0x7 1x3 0x7 1x3 0x7 1x3 0x7 1x3 0x7}
+    alert_rule_test:
+      - {alertname: SegueWritesRefused, eval_time: 18m, exp_alerts: []}
+      - alertname: SegueWritesRefused
+        eval_time: 44m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A log refuses writes, because a shard's replicas lag or its compaction is far behind."}

@@ -30,6 +30,7 @@ func (c *coordinator) collectMetrics(metrics chan<- prometheus.Metric) {
 	addFlag("segue_rollback_allowed", "Whether the previous generation's binaries can still start.", cluster.GetRollbackAllowed(), nil)
 	addFlag("segue_cluster_serving", "Whether every log has an active owner and every shard a serving replica.", cluster.GetServing(), nil)
 	addGauge("segue_under_replicated_shards", "Shards with fewer serving replicas than assigned.", float64(cluster.GetUnderReplicatedShardCount()), nil)
+	addGauge("segue_logs_refusing_writes", "Logs that refuse writes for lagging replicas or compaction debt.", float64(cluster.GetRefusingLogCount()), nil)
 	type nodeClass struct {
 		role       string
 		generation uint32
@@ -64,6 +65,7 @@ func (c *coordinator) collectMetrics(metrics chan<- prometheus.Metric) {
 	}
 	addGauge("segue_maintenance_blockers", "Reasons that prevent progress, such as a failing segment.", float64(len(storage.GetBlockers())), nil)
 	addGauge("segue_background_budget_bytes_per_second", "The throttle's current budget.", float64(storage.GetBudgetBytesPerSecond()), nil)
+	addGauge("segue_compaction_pressure", "The highest factor by which a shard exceeds its limit of runs or dead rows.", float64(storage.GetCompactionPressure()), nil)
 	addGauge("segue_unflushed_bytes", "Logged bytes that are in no segment yet.", float64(storage.GetUnflushedBytes()), nil)
 	addGauge("segue_unreferenced_bytes", "Bytes that await garbage collection.", float64(storage.GetUnreferencedBytes()), nil)
 	addGauge("segue_search_p99_seconds", "The recent p99 of searches, over all proxies.", float64(storage.GetSearchP99Ms())/1000, nil)

@@ -37,6 +37,8 @@ type logState struct {
 	activeTime time.Time
 	// previousOwnerDown is set if the log was last taken from a node that was not live.
 	previousOwnerDown bool
+	// refusesWrites is the last value of LogAssignment.refuse_writes.
+	refusesWrites bool
 	// assignment goes to every node, and ownerAssignment, which adds the shards, to the owner.
 	assignment, ownerAssignment *seguepb.LogAssignment
 }
@@ -341,10 +343,11 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 			state.ownerAssignment = nil
 		}
 		lagging, overloaded := laggingLogs[uint32(log)], s.overloadedLogs[uint32(log)]
-		if refuse := lagging || overloaded; state.ownerAssignment == nil || state.ownerAssignment.GetRefuseWrites() != refuse {
-			if refuse && !state.ownerAssignment.GetRefuseWrites() {
+		if refuse := lagging || overloaded; state.ownerAssignment == nil || state.refusesWrites != refuse {
+			if refuse && !state.refusesWrites {
 				s.logger.Warn("refusing writes", "log", log, "replicas_lagging", lagging, "compaction_overloaded", overloaded)
 			}
+			state.refusesWrites = refuse
 			state.ownerAssignment = &seguepb.LogAssignment{
 				Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address, Shards: state.shards,
 				RefuseWrites: refuse, PreviousOwnerDown: state.previousOwnerDown,

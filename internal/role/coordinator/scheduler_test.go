@@ -349,6 +349,7 @@ func TestWritesAreRefusedOnlyWhileEveryReplicaOfAShardLags(t *testing.T) {
 					count++
 				}
 			}
+			require.EqualValues(c, count, c.getStatus().GetRefusingLogCount())
 			return count
 		}
 		require.Zero(c, countLaggingLogs("query-0"))

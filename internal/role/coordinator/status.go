@@ -29,6 +29,9 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 	logsByOwner := map[string][]uint32{}
 	for log := range s.logs {
 		logsByOwner[s.logs[log].ownerID] = append(logsByOwner[s.logs[log].ownerID], uint32(log))
+		if s.logs[log].refusesWrites {
+			result.RefusingLogCount++
+		}
 	}
 	for _, node := range s.listMembersLocked() {
 		id := node.registration.GetId()

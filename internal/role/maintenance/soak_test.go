@@ -255,11 +255,15 @@ func (c *soakCluster) Invoke(ctx context.Context, _ string, request, response an
 	return c.transferFiles(ctx, append(catalog.ListFiles(inputs), listOutputs()...), &seguepb.BudgetRequest{Conversion: task.GetConversion()})
 }
 
+// alertPressure is the threshold of SegueCompactionBehind in deploy/prometheus/alerts.yml.
+const alertPressure float32 = 2
+
 // soakResult summarizes a period.
 type soakResult struct {
 	minSpaceRatio, maxSpaceRatio       float64
 	maxRunCount                        int
 	storeMiBPerSecond, refusedFraction float64
+	maxPressure                        float32
 }
 
 func (c *soakCluster) measure(duration time.Duration) soakResult {
@@ -272,6 +276,7 @@ func (c *soakCluster) measure(duration time.Duration) soakResult {
 		spaceRatio, runCount := c.measureShards()
 		result.minSpaceRatio, result.maxSpaceRatio = min(result.minSpaceRatio, spaceRatio), max(result.maxSpaceRatio, spaceRatio)
 		result.maxRunCount = max(result.maxRunCount, runCount)
+		result.maxPressure = max(result.maxPressure, c.manager.GetStorageStatus().GetCompactionPressure())
 	}
 	c.soakMutex.Lock()
 	defer c.soakMutex.Unlock()
@@ -306,6 +311,7 @@ func TestCompactionKeepsUpWithTheHeadlineLoadOnANoisyHost(t *testing.T) {
 				require.Less(t, result.maxSpaceRatio, 1.5)
 				require.Less(t, result.maxSpaceRatio, 1.25*result.minSpaceRatio)
 				require.LessOrEqual(t, result.maxRunCount, 28)
+				require.Less(t, result.maxPressure, alertPressure)
 				require.Zero(t, result.refusedFraction)
 			})
 		})
@@ -319,6 +325,7 @@ func TestStoreThatCannotSustainTheWritesCausesBackpressure(t *testing.T) {
 		time.Sleep(20 * time.Minute)
 		result := c.measure(40 * time.Minute)
 		require.Less(t, result.maxSpaceRatio, 3.0)
+		require.Greater(t, result.maxPressure, alertPressure)
 		require.Greater(t, result.refusedFraction, 0.0)
 		require.Less(t, result.refusedFraction, 0.7)
 		c.soakMutex.Lock()

@@ -112,6 +112,7 @@ func (m *Manager) GetStorageStatus() *seguepb.StorageStatus {
 		storage.PendingIndexRowCount += collection.countPendingIndexRows()
 		for _, shard := range collection.shards {
 			storage.UnflushedBytes += shard.logState.GetUnflushedBytes()
+			storage.CompactionPressure = max(storage.CompactionPressure, float32(shard.debt.Pressure))
 			for version, count := range shard.summary.SegmentCounts {
 				storage.SegmentCounts[version] += count
 			}
