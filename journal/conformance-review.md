@@ -29,6 +29,19 @@ Each row has a test. All but the stalled PUT's were also run on the earlier code
 Two requirements were corrected in docs/operations.md: the permission and the lifecycle rule for multipart uploads, and
 etcd's retention, since 1 MB/s of assignments for 1 h exceeds its quota of 2 GiB.
 
+## Second review
+
+A model that had not written them read the changes after commit b0c2b86 against the same sources. Both tests failed on the earlier code.
+
+| Mismatch | Effect | Fix |
+| --- | --- | --- |
+| S3 can fail one key with status 5xx for a long time, and a part kept its share of the download limit while it was retried. | On a query node with two cores, one such object blocked the downloads of every shard. | The share is held for one attempt. |
+| The probes of a filtered query have up to 26 kB, and a search up to 16,384 vectors. | With a large codebook, a valid search exceeded the frame limit of 256 MiB and was refused as invalid. | The proxy sends 16 MiB of probes, and the nodes rank the other vectors. |
+| The SDKs retry `UNAVAILABLE` for 0.14 s (Node), 22 s (Go) and 210 s (pymilvus), computed from their source. | Shedding and compaction debt outlast the first two. | Documented. Holding a refused write in the proxy would use the memory that the refusal protects. |
+
+No mismatch: the sample's bound of 4 GiB limits a codebook to about 180 MB. It is one PUT, is read in ranges of 4 MiB, and passes through
+no message. The grace periods in etcd stop at 1 MiB, below the request limit, and a missing or outdated value changes only delays.
+
 ## No mismatch
 
 - S3: 409 and 503 are retried with the same condition. A 404 on `If-Match` is a failed precondition. A 403 is never
@@ -47,3 +60,5 @@ etcd's retention, since 1 MB/s of assignments for 1 h exceeds its quota of 2 GiB
   grants no drain permit. The shard count at that size was not measured.
 - etcd's user and password authentication is not supported.
 - A search, or a query without a filter, is still charged for its limit.
+- A GET that stalls holds its share of the download limit until it times out, after 10 s or more.
+- A read's weight does not include its probes, which can add 16 MiB for each node that it calls.

@@ -45,6 +45,22 @@ The first seed barely gained: its faults gave 11 leaders in 105 s, and one term 
 query node connected. A fresh seed with such a schedule can miss the timeout; none of the runs here did. Storing the time at
 which an object became garbage later removed that ([garbage-collection.md](garbage-collection.md#grace-periods-across-leaders)).
 
+## Second review
+
+Another model read the production code that changed after commit b0c2b86, other than the kernel generator, and every page of `docs/`
+but the two with the headline figures.
+
+| Finding | Change |
+| --- | --- |
+| The file cache compared a segment version with its own constant, the only such branch outside `format` | `format.HasRerankRows`, beside the table. `test/generation3` needed no change. |
+| No metric showed a write refusal or compaction debt, and the warning was repeated at every flush | Two gauges and two alerts. The simulation checks that the headline load stays below the alert's threshold, and that a slow store exceeds it. |
+| `Column.ToProto` had no caller but a test; one string hash was written by hand; `rateMeter` was in the file of one of its two users | Removed, replaced and moved |
+| Three methods needed a mutex and lacked the suffix `Locked`; "deadest", "relief" and "room" | Renamed |
+| Three pages repeated the table of metrics; one link was broken; six tables of figures predate the current index and read path | One table; each of the six names the commit that recorded it |
+
+The duplicate-line finder reported import blocks, declarations, forwarding methods and generated code. It missed three copies of "extend a
+slice of pointers and reuse the element" in `readcodec`, the proxy and `shard`. They are on the measured read path, and were left.
+
 ## The cost of a generation
 
 `test/generation3` has about 130 lines: a record codec, a segment codec, a row of `format.Generations` and a `main`

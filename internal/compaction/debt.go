@@ -70,8 +70,8 @@ func (d Debt) GetDeadRatio() float64 { return float64(d.DeadBytes) / float64(max
 
 // SelectEarlyMerge returns the index of the shard of a collection that should be merged before it
 // reaches maxDeadRatio, or -1. Hash shards collect dead rows at the same rate, and would all reach it
-// together. Merging the deadest one whenever the mean ratio is that of evenly staggered shards keeps
-// the collection's size and its background traffic constant.
+// together. Merging the one with the highest ratio whenever the mean is that of evenly staggered shards
+// keeps the collection's size and its background traffic constant.
 func SelectEarlyMerge(debts []Debt) int {
 	var total Debt
 	selected := -1

@@ -92,7 +92,7 @@ func TestOnlyReplacedRowsAndRunsOverloadAShard(t *testing.T) {
 	}
 }
 
-func TestEarlyMergeSelectsTheDeadestShardThatIsNotMerging(t *testing.T) {
+func TestEarlyMergeSelectsTheHighestDeadRatioThatIsNotMerging(t *testing.T) {
 	debts := []Debt{{LiveBytes: 100, DeadBytes: 30}, {LiveBytes: 100, DeadBytes: 40}, {LiveBytes: 100, DeadBytes: 35}}
 	require.Equal(t, -1, SelectEarlyMerge(debts))
 	debts[1].DeadBytes = 58
@@ -119,7 +119,7 @@ func TestPlanSelectsTasks(t *testing.T) {
 		"an early merge needs half of the limit": {
 			func(i *Input) { i.addRuns(60_000); i.deleteRows(25_000, 25_000, 25_000); i.MergeEarly = true }, []string{"dead rows [s0 a b c] into a new run"},
 		},
-		"conversion drops dead rows itself, the deadest first": {func(i *Input) {
+		"conversion drops dead rows itself, the highest dead fraction first": {func(i *Input) {
 			i.addRuns(10_000)
 			i.deleteRows(24_000, 28_000, 26_000)
 			i.Generation = 2

@@ -266,7 +266,7 @@ type soakResult struct {
 	maxPressure                        float32
 }
 
-func (c *soakCluster) measure(duration time.Duration) soakResult {
+func (c *soakCluster) measurePeriod(duration time.Duration) soakResult {
 	result, start := soakResult{minSpaceRatio: math.Inf(1)}, time.Now()
 	c.soakMutex.Lock()
 	c.transferredBytes, c.stepCount, c.refusedStepCount = 0, 0, 0
@@ -285,7 +285,7 @@ func (c *soakCluster) measure(duration time.Duration) soakResult {
 	return result
 }
 
-func (c *soakCluster) convert() time.Duration {
+func (c *soakCluster) measureConversion() time.Duration {
 	start := time.Now()
 	c.armGate()
 	c.waitUntil(time.Hour, "conversion", func() bool { return c.manager.GetStorageStatus().GetConverted() })
@@ -305,9 +305,9 @@ func TestCompactionKeepsUpWithTheHeadlineLoadOnANoisyHost(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newSoakCluster(t, test.seed, test.replicaCount, test.storeMiBPerSecond)
 				time.Sleep(time.Minute)
-				require.Less(t, c.convert(), 300*time.Second)
+				require.Less(t, c.measureConversion(), 300*time.Second)
 				time.Sleep(5 * time.Minute)
-				result := c.measure(test.duration)
+				result := c.measurePeriod(test.duration)
 				require.Less(t, result.maxSpaceRatio, 1.5)
 				require.Less(t, result.maxSpaceRatio, 1.25*result.minSpaceRatio)
 				require.LessOrEqual(t, result.maxRunCount, 28)
@@ -323,7 +323,7 @@ func TestStoreThatCannotSustainTheWritesCausesBackpressure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newSoakCluster(t, 1, 2, 60)
 		time.Sleep(20 * time.Minute)
-		result := c.measure(40 * time.Minute)
+		result := c.measurePeriod(40 * time.Minute)
 		require.Less(t, result.maxSpaceRatio, 3.0)
 		require.Greater(t, result.maxPressure, alertPressure)
 		require.Greater(t, result.refusedFraction, 0.0)
@@ -332,7 +332,7 @@ func TestStoreThatCannotSustainTheWritesCausesBackpressure(t *testing.T) {
 		c.storeRate = 300 * mebibyte
 		c.soakMutex.Unlock()
 		time.Sleep(5 * time.Minute)
-		result = c.measure(5 * time.Minute)
+		result = c.measurePeriod(5 * time.Minute)
 		require.Less(t, result.maxSpaceRatio, 1.5)
 		require.Zero(t, result.refusedFraction)
 	})
