@@ -43,6 +43,7 @@ func newVerifyCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Endpoints, "endpoint", nil, "HOST:PORT of each proxy or balancer of a running cluster")
 	flags.StringVar(&config.Token, "token", "", "with --endpoint: the cluster's token")
 	flags.IntVar(&config.CollectionCount, "collections", 4, "number of collections; the first is idle")
+	flags.IntVar(&config.RowCount, "rows", 1000, "initial rows per collection; shards and segments grow with it, and from about 50000 on, searches probe the index")
 	flags.IntVar(&config.ShardCount, "shards", 0, "initial shards per collection (default: 1 to 3)")
 	flags.Float64Var(&config.WriteRate, "write-rate", 40, "write requests per second")
 	flags.Float64Var(&config.ReadRate, "read-rate", 80, "read requests per second")

@@ -108,6 +108,19 @@ var defects = []defect{
 		faults:        []string{"isolation"}, faultRoles: []string{"query"},
 	},
 	{
+		name: "strong-read-ignores-read-index-of-proxy", path: "internal/role/query/read.go",
+		original:      "held.shard.GetEndSequence() < ends[log]",
+		replacement:   "held.shard.GetEndSequence() == 0",
+		expectedRules: lostWriteRules,
+		faults:        []string{"isolation"}, faultRoles: []string{"query"},
+	},
+	{
+		name: "merged-index-ignores-deletes", path: "internal/shard/source.go",
+		original:      "return part != nil && !part.deletes.isDeleted(partRow)",
+		replacement:   "return part != nil && (s.merged != nil || !part.deletes.isDeleted(partRow))",
+		expectedRules: []history.Rule{history.RuleStaleRow, history.RuleDuplicateRow},
+	},
+	{
 		name: "replica-ignores-staleness", path: "internal/wal/readindex.go",
 		original:      "	samples := *c.getLog(log).readIndexSamples.Load()\n",
 		replacement:   "	samples := *c.getLog(log).readIndexSamples.Load()\n	if len(samples) > 0 {\n		return true\n	}\n",

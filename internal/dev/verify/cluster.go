@@ -36,13 +36,14 @@ var baseConditions = emulator.Conditions{LatencyP50Milliseconds: 2, LatencyP99Mi
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|unexpected fault address).*`)
 
 // drawCoordinatorFlags returns thresholds at which the small collections flush, compact, train and split all the time.
-func drawCoordinatorFlags(random *rand.Rand) []string {
+// Segments and shards grow with scale.
+func drawCoordinatorFlags(random *rand.Rand, scale int) []string {
 	return []string{
 		"--flush-interval=" + drawElement(random, "1s", "2s", "4s", "10s"),
 		"--flush-bytes=" + drawElement(random, "8192", "32768", "1048576"),
-		"--segment-bytes=" + drawElement(random, "32768", "131072", "1048576"),
+		fmt.Sprint("--segment-bytes=", scale*drawElement(random, 32768, 131072, 1048576)),
 		"--min-training-rows=" + drawElement(random, "256", "512", "2048"),
-		"--split-rows=" + drawElement(random, "400", "700", "1200"),
+		fmt.Sprint("--split-rows=", scale*drawElement(random, 400, 700, 1200)),
 		"--gc-grace-period=" + drawElement(random, "-1s", "-1s", "1s", "10s"),
 		"--crash-grace-period=" + drawElement(random, "1s", "3s", "15s"),
 	}
@@ -57,7 +58,7 @@ func (r *run) startCluster(ctx context.Context, random *rand.Rand) (state *local
 	if logCount := 1 + random.IntN(4); config.LogCount == 0 {
 		config.LogCount = logCount
 	}
-	flags := append(drawCoordinatorFlags(random), config.ServerFlags[localcluster.RoleCoordinator]...)
+	flags := append(drawCoordinatorFlags(random, r.config.RowCount/minSlotCount), config.ServerFlags[localcluster.RoleCoordinator]...)
 	config.ServerFlags = map[string][]string{}
 	maps.Copy(config.ServerFlags, r.config.Cluster.ServerFlags)
 	config.ServerFlags[localcluster.RoleCoordinator] = flags

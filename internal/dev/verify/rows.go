@@ -21,6 +21,8 @@ const (
 	dimension = 16
 	// driftVersionCount is the number of versions after which new vectors have other cluster centers.
 	driftVersionCount = 8192
+	// The versions that are multiples of duplicateVersionStride have one vector, so that searches have ties.
+	duplicateVersionStride = 16
 )
 
 // errWrongContent marks a response that contradicts itself or the content of the written rows.
@@ -42,6 +44,9 @@ type table struct {
 }
 
 func getVector(version int64) []float32 {
+	if version%duplicateVersionStride == 0 {
+		version = 0
+	}
 	noise := rand.New(rand.NewPCG(uint64(version), 1))
 	center := rand.New(rand.NewPCG(uint64(version/driftVersionCount), 2+noise.Uint64N(24)))
 	vector := make([]float32, dimension)

@@ -54,6 +54,8 @@ type Config struct {
 	FaultRoles []string
 	// CollectionCount defaults to 4, and ShardCount to a random value from 1 to 3 for each collection.
 	CollectionCount, ShardCount int
+	// RowCount is the number of initial rows of each collection, at least and by default 1,000.
+	RowCount int
 	// WriteRate and ReadRate are requests per second, by default 40 and 80.
 	WriteRate, ReadRate float64
 	// Progress, if not nil, receives a line for each stage and fault.
@@ -62,11 +64,14 @@ type Config struct {
 
 func (c *Config) applyDefaults() error {
 	c.CollectionCount, c.WriteRate, c.ReadRate = cmp.Or(c.CollectionCount, 4), cmp.Or(c.WriteRate, 40), cmp.Or(c.ReadRate, 80)
+	c.RowCount = cmp.Or(c.RowCount, minSlotCount)
 	switch {
 	case c.Duration < time.Second:
 		return fmt.Errorf("the duration is %s, expected at least 1s", c.Duration)
 	case c.CollectionCount < 2 || c.ShardCount < 0:
 		return fmt.Errorf("%d collections with %d shards, expected at least 2 collections and no negative shard count", c.CollectionCount, c.ShardCount)
+	case c.RowCount < minSlotCount:
+		return fmt.Errorf("the row count is %d, expected at least %d", c.RowCount, minSlotCount)
 	case !(c.WriteRate > 0 && c.ReadRate > 0):
 		return fmt.Errorf("the write rate is %g and the read rate is %g, expected positive values", c.WriteRate, c.ReadRate)
 	case len(c.Endpoints) > 0 && (c.OutageDuration > 0 || len(c.Faults) > 0):

@@ -18,9 +18,9 @@ const (
 	// The slots below permanentSlotCount are replaced but never deleted, so their count is constant.
 	permanentSlotCount = 400
 	// The next hotSlotCount slots are written concurrently by all clients.
-	hotSlotCount     = 24
-	initialSlotCount = 1000
-	scanSlotCount    = 2000
+	hotSlotCount  = 24
+	minSlotCount  = 1000
+	scanSlotCount = 2000
 
 	// maxBacklog, times the rate, bounds the writes or the reads in progress.
 	maxBacklog = 4 * time.Second
@@ -61,9 +61,9 @@ func (w *workload) loadCollections(ctx context.Context, random *rand.Rand, confi
 		}
 		w.collections = append(w.collections, c)
 		err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error { return w.client.createCollection(ctx, c.table, shardCount) })
-		for err == nil && c.endSlot.Load() < initialSlotCount {
+		for err == nil && c.endSlot.Load() < int64(config.RowCount) {
 			err = retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
-				return w.putRows(ctx, c, c.allocateSlots(initialSlotCount/4), false)
+				return w.putRows(ctx, c, c.allocateSlots(minSlotCount/4), false)
 			})
 		}
 		if err != nil {
@@ -192,10 +192,15 @@ func (w *workload) sendRandomRead(ctx context.Context, random *rand.Rand) {
 		operation.EndSlot = permanentSlotCount
 		_ = w.sendRead(ctx, c.table, operation, formatRangeFilter(0, permanentSlotCount), 0)
 	case choice < 38:
-		w.readRange(ctx, random, c, strong, firstSlot/2, firstSlot/2+initialSlotCount)
+		w.readRange(ctx, random, c, strong, firstSlot/2, firstSlot/2+minSlotCount)
 	case choice < 55:
 		w.readRange(ctx, random, c, strong, permanentSlotCount, permanentSlotCount+hotSlotCount)
-	case choice < 70:
+	case choice < 62:
+		// The filter matches more rows than the limit, at any selectivity.
+		operation.Kind, operation.Limit, operation.Detail = history.KindSearch, 10<<random.IntN(3), "Search"
+		operation.FirstSlot, operation.EndSlot = firstSlot, firstSlot+operation.Limit+c.endSlot.Load()>>random.IntN(7)
+		_ = w.sendRead(ctx, c.table, operation, formatRangeFilter(operation.FirstSlot, operation.EndSlot), random.Int64N(w.lastVersion.Load()))
+	case choice < 77:
 		firstSlot = c.recentSlot.Load()
 		fallthrough
 	default:
