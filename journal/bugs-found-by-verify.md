@@ -106,3 +106,21 @@ Every named test exists and asserts its rule, with these gaps:
 | Compaction before the rollback; version 1 records in the long takeover | No bug |
 | Files that disagree with the manifest | A replica compared only the first file of a segment with the manifest's version. It read the others by that version, so no answer was wrong. Mixed versions are now refused. |
 | Conversion while restores continue | No bug. `verify` now pauses its restores only after the other collections list no old file, within the same timeout. |
+
+## Second audit, after the speed work
+
+A model that wrote none of it read the changes from b0c2b86 to adc5e12 against the ordering rules. It found no wrong answer.
+
+| Finding | Cause | Fix and test |
+| --- | --- | --- |
+| A search among identical vectors could panic a query node after a compaction, and its retry the next replica. | A tie is broken by key before the filter is applied, and a merged index can hold rows of a replaced segment, which have no key. | Such a row loses the tie. `TestSearchAmongIdenticalVectorsSkipsTheRowsOfReplacedSegments` |
+| 100 runs refused the writes of a whole log, however small they were. The split test met that once on starved cores. | The limit counted runs only. | It also needs 4 full segments, or 500 runs. `TestOnlyReplacedRowsAndRunsOverloadAShard` |
+| `verify` used merged indexes, but by coverage never a sparse scan or the tie above. | Its shards had at most 1,200 rows, its vectors were distinct, and its filtered searches matched fewer rows than their limit. | `--rows`, one vector for 1 row in 16, and wide filters. With `--rows 50000`, coverage shows both. Two new broken builds were caught on their first seed. |
+
+| Commit | Change to a check | Verdict |
+| --- | --- | --- |
+| b29d1a8 | Restores pause only after the other collections have converted | Stricter: one more condition within the same timeout. |
+| bec0cf1 | A test skips a chunk that is trimmed between its listing and its read | As strict: it equals a listing a moment later, and the test that compares old chunks still fails on an absent one. |
+
+Left as it is: once compaction debt refuses writes, the flush rate falls, and the required rate with it. If compaction then slows
+searches, it runs at the rate that they tolerate, and the refusal lasts that much longer.
