@@ -129,15 +129,20 @@ func TestOpenFileOutlivesRemoval(t *testing.T) {
 func TestDownloadBuffersAreReusedAndThenUnmapped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache, reference, data := newCache(t)
+		countFreeBuffers := func() int {
+			cache.buffers.mutex.Lock()
+			defer cache.buffers.mutex.Unlock()
+			return len(cache.buffers.free)
+		}
 		for range 3 {
 			requireContents(t, cache, reference, data)
 			cache.Remove(reference)
-			require.NotEmpty(t, cache.buffers.free)
-			require.LessOrEqual(t, len(cache.buffers.free), downloadConcurrency)
+			require.Positive(t, countFreeBuffers())
+			require.LessOrEqual(t, countFreeBuffers(), downloadConcurrency)
 		}
 		time.Sleep(bufferRetention)
 		synctest.Wait()
-		require.Empty(t, cache.buffers.free)
+		require.Zero(t, countFreeBuffers())
 	})
 }
 
