@@ -122,5 +122,8 @@ A model that wrote none of it read the changes from b0c2b86 to adc5e12 against t
 | b29d1a8 | Restores pause only after the other collections have converted | Stricter: one more condition within the same timeout. |
 | bec0cf1 | A test skips a chunk that is trimmed between its listing and its read | As strict: it equals a listing a moment later, and the test that compares old chunks still fails on an absent one. |
 
+Seed 328462544, with `--rows 50000` on two shared cores, missed the liveness rule: bounded reads succeeded in 53 of 110 seconds. The
+initial load, which sends no read, took 20 of those. It now uses larger requests, and the rule is unchanged.
+
 Left as it is: once compaction debt refuses writes, the flush rate falls, and the required rate with it. If compaction then slows
 searches, it runs at the rate that they tolerate, and the refusal lasts that much longer.

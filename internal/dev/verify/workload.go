@@ -21,6 +21,8 @@ const (
 	hotSlotCount  = 24
 	minSlotCount  = 1000
 	scanSlotCount = 2000
+	// The initial rows are loaded in few requests, because the liveness rule counts those seconds, which have no read.
+	maxLoadBatchRows = 25_000
 
 	// maxBacklog, times the rate, bounds the writes or the reads in progress.
 	maxBacklog = 4 * time.Second
@@ -63,7 +65,7 @@ func (w *workload) loadCollections(ctx context.Context, random *rand.Rand, confi
 		err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error { return w.client.createCollection(ctx, c.table, shardCount) })
 		for err == nil && c.endSlot.Load() < int64(config.RowCount) {
 			err = retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
-				return w.putRows(ctx, c, c.allocateSlots(minSlotCount/4), false)
+				return w.putRows(ctx, c, c.allocateSlots(min(int64(config.RowCount+3)/4, maxLoadBatchRows)), false)
 			})
 		}
 		if err != nil {
