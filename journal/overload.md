@@ -98,3 +98,12 @@ Once the age rule has fired, a limit on the bytes in progress now moves towards 
 of 120,000 rows/s, one run acknowledged 23,600 rows/s instead of 14,700, and the regular writes' p99 per second stayed at 0.9 to 1.5 s for
 8 s. Then they stopped for 4 s, so the p99 of acknowledged surge writes is still 4.4 s. The guess is the logs' own backpressure: a write that
 one log has accepted must wait for the others. That was not investigated.
+
+## A throughput that was measured during a stall
+
+One `pangolin` run stalled in its first seconds, started shedding, and never stopped: it answered about 6,500 of 9,000 searches/s with a
+quarter of the host idle, and 224,858 failed. The next run of the same binaries had no such stall and held the load until we interrupted it.
+The controller had kept 85% of a throughput that it had measured during the stall, and nothing ever measured it again.
+
+It now probes a higher limit every 1.5 s. `TestSheddingEndsWhenTheCapacityReturnsOnABusyHost` failed before. The first version doubled the
+limit, which took the simulated delay of a real overload from under 10 to 15 ms and refused strong reads after each probe; a quarter does neither.

@@ -19,11 +19,15 @@ const (
 	maxBacklog          = 2 * time.Second
 	// Shedding ends after exitWindowCount windows without a refusal.
 	exitWindowCount = 10
-	// targetDelay is the median queue delay while shedding, as far as minThroughputShare of the throughput
-	// without a limit remains. On a busy host, no limit achieves the target.
-	targetDelay        = 5 * time.Millisecond
-	minThroughputShare = 0.85
-	minReadLimit       = 8
+	// targetDelay is the median queue delay while shedding. On a busy host no limit achieves it, so the limit is
+	// lowered only above highThroughputShare of the full throughput, and is raised below lowThroughputShare.
+	targetDelay                             = 5 * time.Millisecond
+	lowThroughputShare, highThroughputShare = 0.88, 0.95
+	minReadLimit                            = 8
+	// The full throughput may have been measured during a stall. So after probeIntervalWindows, the limit is raised by
+	// a quarter for probeWindowCount windows, and again as long as each step raises the throughput by minProbeGain.
+	probeIntervalWindows, probeWindowCount = 15, 3
+	minProbeGain                           = 1.05
 	// strongLimitFactor times the limit applies to strong reads, so that other reads cannot starve them.
 	strongLimitFactor = 2
 )
@@ -44,11 +48,19 @@ type overloadController struct {
 	// peakWeight is the highest readWeight of the streak.
 	peakWeight int64
 	// throughput is a moving average of the completed reads per second. fullThroughput is its value when the
-	// reads last queued for standingDelay.
+	// reads last queued for standingDelay, or the throughput of the last probe.
 	throughput, fullThroughput float64
+	probe                      limitProbe
 	// baseDelay is the part of every delay that is not queueing, such as the round trip. It follows the
 	// lowest delay of each window: down at once, and up slowly and only without congestion.
 	baseDelay time.Duration
+}
+
+// limitProbe is the state of the periodic test of a higher limit.
+type limitProbe struct {
+	// windowCount counts the windows since the last probe, and then those of the next one.
+	windowCount                      int
+	initialThroughput, throughputSum float64
 }
 
 type overloadCounts struct {
@@ -100,7 +112,8 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 		return
 	}
 	o.windowStart, o.window = now, overloadCounts{}
-	o.throughput += (float64(counts.completedCount)/elapsed.Seconds() - o.throughput) / 4
+	windowThroughput := float64(counts.completedCount) / elapsed.Seconds()
+	o.throughput += (windowThroughput - o.throughput) / 4
 	isSlow, weight := 2*counts.slowCount > counts.completedCount, o.readWeight.Load()
 	isStanding := 10*counts.standingCount > 9*counts.completedCount
 	extendsStreak := counts.refusedCount == 0
@@ -118,16 +131,39 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 	}
 	switch {
 	case elapsed > exitWindowCount*overloadWindow || limit > 0 && o.streakCount >= exitWindowCount:
-		limit, o.streakCount, o.peakWeight = 0, 0, 0
+		limit, o.streakCount, o.peakWeight, o.probe = 0, 0, 0, limitProbe{}
 	case limit == 0 && (o.streakCount >= enterWindowCount || o.streakCount >= minEnterWindowCount && float64(weight) > o.throughput*maxBacklog.Seconds()):
 		// By Little's law, this limit keeps the throughput at a queue delay of twice the target.
 		limit, o.streakCount = max(int64(o.throughput*(o.baseDelay+2*targetDelay).Seconds()), minReadLimit), 0
 	case limit == 0 || counts.refusedCount == 0 || weight > strongLimitFactor*limit:
 		// The limit has no effect, or the backlog from before it is still draining.
-	case isSlow && o.throughput >= minThroughputShare*o.fullThroughput:
-		limit = max(limit-limit/8, minReadLimit)
 	default:
-		limit += limit / 8
+		limit = o.adjustLimit(limit, windowThroughput, isSlow)
 	}
 	o.readLimit.Store(min(limit, maxCallsPerNode))
+}
+
+// adjustLimit returns the limit after a window in which it has refused reads.
+func (o *overloadController) adjustLimit(limit int64, windowThroughput float64, isSlow bool) int64 {
+	probe := &o.probe
+	switch probe.windowCount++; {
+	case probe.windowCount == probeIntervalWindows:
+		probe.initialThroughput, probe.throughputSum = o.throughput, 0
+		return limit + limit/4
+	case probe.windowCount > probeIntervalWindows:
+		if probe.throughputSum += windowThroughput; probe.windowCount < probeIntervalWindows+probeWindowCount {
+			return limit
+		}
+		if o.fullThroughput = probe.throughputSum / probeWindowCount; o.fullThroughput < minProbeGain*probe.initialThroughput {
+			*probe = limitProbe{}
+			return max(limit-limit/5, minReadLimit)
+		}
+		*probe = limitProbe{windowCount: probeIntervalWindows, initialThroughput: o.fullThroughput}
+		return limit + limit/4
+	case !isSlow || o.throughput < lowThroughputShare*o.fullThroughput:
+		return limit + limit/8
+	case o.throughput >= highThroughputShare*o.fullThroughput:
+		return max(limit-limit/8, minReadLimit)
+	}
+	return limit
 }

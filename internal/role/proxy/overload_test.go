@@ -96,6 +96,17 @@ func TestSheddingKeepsTheThroughputIfNoLimitAchievesTheTargetDelay(t *testing.T)
 	assert.False(t, simulation.controller.isShedding())
 }
 
+func TestSheddingEndsWhenTheCapacityReturnsOnABusyHost(t *testing.T) {
+	var simulation queueSimulation
+	simulation.runFor(time.Second, 16, 20)
+	simulation.roundTrip = 6 * targetDelay
+	simulation.runFor(15*time.Second, 16, 8)
+	assert.True(t, simulation.controller.isShedding())
+
+	simulation.runFor(6*time.Second, 16, 20)
+	assert.False(t, simulation.controller.isShedding())
+}
+
 func TestSheddingEndsAlthoughTheRoundTripExceedsTheTargetDelay(t *testing.T) {
 	simulation := queueSimulation{roundTrip: 4 * targetDelay}
 	simulation.runFor(time.Minute, 10, 20)
