@@ -350,12 +350,15 @@ func (p *planner) findSegmentTrigger(segment *seguepb.Segment) (trigger Trigger,
 	// Replicas also count unflushed deletes, which a rewrite cannot apply.
 	threshold := max(deadFraction*float64(segment.GetRowCount()), 1)
 	switch {
+	// A conversion does the work of the next two triggers too, and only it has a reserved share of the slots.
+	case p.needsConversion(segment):
+		return TriggerConversion, true
 	case p.isOutOfRange(segment):
 		return TriggerOutOfRange, true
 	case float64(p.DeadRowCounts[segment.GetId()]) >= threshold && float64(countTombstones(p.listTombstoneFiles(segment))) >= threshold:
 		return TriggerDeadRows, true
 	case isOldSegment(segment, p.Generation):
-		return TriggerConversion, !p.ConversionPaused
+		return TriggerConversion, false
 	}
 	return TriggerRetry, p.isIsolated(segment)
 }

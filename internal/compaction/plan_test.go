@@ -345,3 +345,11 @@ func BenchmarkPlan(b *testing.B) {
 		Summarize(input.Shard, input.Generation)
 	}
 }
+
+func TestOldSegmentOfASplitShardUsesTheSlotsOfTheConversion(t *testing.T) {
+	input := newInput()
+	input.Generation, input.Shard.Shard.Range = 2, &seguepb.HashRange{End: schema.HashSpace / 2}
+	require.Equal(t, TriggerConversion, Plan(input)[0].Trigger)
+	input.ConversionPaused = true
+	require.Equal(t, TriggerOutOfRange, Plan(input)[0].Trigger)
+}
