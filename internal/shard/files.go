@@ -9,6 +9,7 @@ import (
 	"weak"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/filecache"
@@ -29,13 +30,17 @@ type fileSet struct {
 	references atomic.Int64
 }
 
+// Opening a file below smallFileBytes waits for the store's latency instead of using a processor, so
+// smallFilesPerSlot of them count as one towards the concurrency.
+const smallFileBytes, smallFilesPerSlot = 256 << 10, 8
+
 // openFileSet returns the files of references with a reference count of 1. It opens only those
 // that previous, which may be nil, does not hold. The caller holds a reference to previous.
 func openFileSet(ctx context.Context, opener FileOpener, references []*seguepb.FileReference, previous *fileSet, concurrency int) (*fileSet, error) {
 	set := &fileSet{byKey: make(map[string]*sharedFile, len(references))}
 	set.references.Store(1)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
+	slots := semaphore.NewWeighted(int64(concurrency) * smallFilesPerSlot)
 	for _, reference := range references {
 		key := reference.GetKey()
 		if set.byKey[key] != nil {
@@ -46,6 +51,11 @@ func openFileSet(ctx context.Context, opener FileOpener, references []*seguepb.F
 			file = previous.byKey[key]
 		} else {
 			group.Go(func() (err error) {
+				weight := int64(min(1+reference.GetSizeBytes()/smallFileBytes, smallFilesPerSlot))
+				if err := slots.Acquire(ctx, weight); err != nil {
+					return err
+				}
+				defer slots.Release(weight)
 				if file.File, err = opener.Open(ctx, reference, nil); err != nil {
 					return fmt.Errorf("open %s: %w", key, err)
 				}
