@@ -114,7 +114,7 @@ func NewScenario(name string) (Scenario, error) {
 	}
 	scenario := Scenario{
 		Name:     name,
-		Cluster:  localcluster.Config{Generation: localcluster.OldGeneration, ProxyCount: 4, QueryNodeCount: 12, DataNodeCount: 4, ReplicaCount: 2},
+		Cluster:  localcluster.Config{Generation: localcluster.OldGeneration, ProxyCount: 4, QueryNodeCount: 12, DataNodeCount: 4, ReplicaCount: 2, Prioritized: true},
 		Store:    emulator.NewS3Conditions(300),
 		RowCount: 10_000_000, Dimension: 128, CollectionCount: 1, ShardCount: 6,
 		SearchRate: 9000, WriteRate: 25_000, FilteredFraction: 0.3, StrongFraction: 0.02, ConnectionCount: 16,

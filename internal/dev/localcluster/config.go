@@ -95,6 +95,9 @@ type Config struct {
 	DevBinary string `json:"dev_binary"`
 	// Relayed starts every node behind the relay, so that PartitionNode needs no restart.
 	Relayed bool `json:"relayed,omitempty"`
+	// Prioritized lowers the priority of the processes that serve no search. On a saturated host they then fall
+	// behind, so it is only for latency measurements (journal/worker-scheduling.md).
+	Prioritized bool `json:"prioritized,omitempty"`
 	// Secure generates tokens and certificates, and turns on authentication and TLS for clients and nodes.
 	Secure bool `json:"secure,omitempty"`
 	// External is read only by Create. It holds a secret, so it is kept out of benchmark results.

@@ -124,7 +124,9 @@ func (c *Cluster) launchLocked(state *State, node *Node) error {
 		return fmt.Errorf("start %s: %w", node.ID, err)
 	}
 	node.Process, node.Stopped = Process{command.Process.Pid, readStartTime(command.Process.Pid)}, false
-	go node.setSessionNiceValue(getNiceValue(node))
+	if state.Config.Prioritized {
+		go node.setSessionNiceValue(getNiceValue(node))
+	}
 	exit := &childExit{done: make(chan struct{})}
 	c.children.Store(node.PID, exit)
 	go func() {
