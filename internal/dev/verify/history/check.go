@@ -182,14 +182,13 @@ func (c *collectionChecker) attributeRows(read *Operation) {
 		case put.operation.Outcome == Refused:
 			c.addViolation(RuleRefusedWrite, read, "slot %d has version %d, from %s", row.Slot, row.Version, put.operation)
 		default:
-			put.appliedBy, put.currentAfter = min(put.appliedBy, read.Return), max(put.currentAfter, getInterval(read).start)
+			put.appliedBy = min(put.appliedBy, read.Return)
 			c.checkAutoID(read, put, row.AutoID)
 		}
 	}
 }
 
 func (c *collectionChecker) checkRead(read *Operation) {
-	window := getInterval(read)
 	returned := make(map[int64]bool, len(read.Rows))
 	for _, row := range read.Rows {
 		if returned[row.Slot] {
@@ -199,6 +198,8 @@ func (c *collectionChecker) checkRead(read *Operation) {
 			c.addViolation(RuleRowContent, read, "slot %d does not match the filter", row.Slot)
 		}
 		if put, register := c.puts[row.Version], c.registers[row.Slot]; put != nil && register != nil {
+			window := register.widenInterval(getInterval(read))
+			put.currentAfter = max(put.currentAfter, window.start)
 			if barrier := register.findBarrier(window.start); barrier != nil && put.appliedBy < barrier.operation.Call {
 				c.addViolation(RuleStaleRow, read, "slot %d has version %d, from %s, which was replaced by %s", row.Slot, row.Version, put.operation, barrier.operation)
 			}
@@ -221,6 +222,7 @@ func (c *collectionChecker) checkRead(read *Operation) {
 			continue
 		}
 		register := c.registers[slot]
+		window := register.widenInterval(getInterval(read))
 		mayBePresent, mayBeAbsent := register.getPossibleStates(window)
 		if mayBePresent {
 			maxCount++

@@ -69,6 +69,8 @@ func TestCheckAcceptsAllowedHistories(t *testing.T) {
 		"concurrent puts in either order":       {newPut(0, 5, Succeeded, 1), newPut(1, 2, Succeeded, 2), newScan(6, 7, 1)},
 		"bounded read within the bound":         {first, newPut(10, 11, Succeeded, 2), makeBounded(newScan(15, 16, 1))},
 		"bounded reads that go back in time":    {first, newPut(10, 11, Succeeded, 2), makeBounded(newScan(12, 13, 2)), makeBounded(newScan(14, 15, 1))},
+		"put in progress that a read misses":    {first, newPut(2, 9, Succeeded, 2), newScan(3, 4, 2), newScan(5, 6, 1), newScan(10, 11, 2)},
+		"delete in progress that a read misses": {first, newDelete(2, 9, Succeeded), newScan(3, 4), newScan(5, 6, 1)},
 		"unknown put that never applies":        {first, newPut(2, 3, Unknown, 2), newScan(50, 51, 1)},
 		"unknown put that applies late":         {newPut(0, 1, Unknown, 1), newPut(2, 3, Succeeded, 2), newScan(4, 5, 2), newScan(50, 51, 1)},
 		"unknown delete that applies late":      {newDelete(0, 1, Unknown), newPut(2, 3, Succeeded, 1), newScan(4, 5, 1), newScan(50, 51)},
@@ -104,8 +106,13 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 		"unknown delete applied twice": {RuleWriteOrder, []*Operation{
 			first, newDelete(2, 3, Unknown), newScan(4, 5), newPut(6, 7, Succeeded, 2), newScan(8, 9),
 		}},
-		"restores that differ": {RuleSnapshot, []*Operation{first, newPut(2, 5, Succeeded, 2), makeSnapshot(newScan(3, 4, 1)), makeSnapshot(newScan(3, 4, 2))}},
-		"one key for two rows": {RuleAutoID, []*Operation{newOperation(KindPut, 0, 1, Succeeded, Row{0, 1, 7}, Row{1, 2, 7})}},
+		"put in progress applied twice": {RuleStaleRow, []*Operation{newPut(0, 9, Succeeded, 1), newScan(1, 2, 1), newPut(3, 4, Succeeded, 2), newScan(5, 6, 1)}},
+		"acknowledged put missed beside one in progress": {RuleStaleRow, []*Operation{
+			first, newPut(2, 9, Succeeded, 2), newPut(3, 4, Succeeded, 3), newScan(5, 6, 1),
+		}},
+		"unknown put that disappears": {RuleStaleRow, []*Operation{first, newPut(2, 3, Unknown, 2), newScan(4, 5, 2), newScan(6, 7, 1)}},
+		"restores that differ":        {RuleSnapshot, []*Operation{first, newPut(2, 5, Succeeded, 2), makeSnapshot(newScan(3, 4, 1)), makeSnapshot(newScan(3, 4, 2))}},
+		"one key for two rows":        {RuleAutoID, []*Operation{newOperation(KindPut, 0, 1, Succeeded, Row{0, 1, 7}, Row{1, 2, 7})}},
 		"two keys for one row": {RuleAutoID, []*Operation{
 			newPut(0, 1, Unknown, 1), newOperation(KindScan, 2, 3, Succeeded, Row{0, 1, 7}), newOperation(KindScan, 4, 5, Succeeded, Row{0, 1, 8}),
 		}},
@@ -134,11 +141,41 @@ func TestLivenessNeedsMostRequestsAndMostSeconds(t *testing.T) {
 	require.Equal(t, map[Rule]int{RuleLiveness: 3}, Check(nil).ViolationCounts)
 }
 
+// findEarliestStart steps back from the start of a read while a write is in progress and none finishes.
+// A write with an unknown outcome finishes when it has returned, and a read has returned its row.
+func findEarliestStart(operations []*Operation, read *Operation) time.Duration {
+	readStart := getInterval(read).start
+	for start := readStart; ; start -= time.Second {
+		hasPendingWrite := false
+		for _, w := range operations {
+			if !w.IsWrite() || w.Outcome == Refused {
+				continue
+			}
+			hasPendingWrite = hasPendingWrite || w.Call < start && w.Return >= readStart
+			if w.Return < start && isAppliedBefore(operations, w, start) && (w.Return == start-time.Second || !isAppliedBefore(operations, w, start-time.Second)) {
+				return start
+			}
+		}
+		if !hasPendingWrite {
+			return start
+		}
+	}
+}
+
+func isAppliedBefore(operations []*Operation, w *Operation, end time.Duration) bool {
+	return w.Outcome == Succeeded || slices.ContainsFunc(operations, func(read *Operation) bool {
+		return read.IsRead() && read.Return < end && read.Return >= w.Call && slices.Equal(read.Rows, w.Rows)
+	})
+}
+
 // isLinearizable checks a history of slot 0 with a plain register, and without any reduction.
 func isLinearizable(operations []*Operation) bool {
 	var steps []porcupine.Operation
 	for _, operation := range operations {
 		next := porcupine.Operation{Input: operation, Call: int64(getInterval(operation).start), Return: int64(operation.Return)}
+		if operation.IsRead() {
+			next.Call = int64(findEarliestStart(operations, operation))
+		}
 		if operation.Outcome == Unknown {
 			next.Return = int64(maxTime)
 		}

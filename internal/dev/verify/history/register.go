@@ -67,6 +67,23 @@ func (r *register) buildIndex() {
 	}
 }
 
+// widenInterval moves the start of a read back while only writes in progress can take effect. A read
+// need not reflect such a write, even if an earlier read has returned it (docs/guarantees.md).
+func (r *register) widenInterval(read interval) interval {
+	firstPendingCall, lastFinishTime := read.start, minTime
+	for _, w := range r.writes {
+		if w.operation.Call >= read.start {
+			break
+		}
+		if w.operation.Return >= read.start {
+			firstPendingCall = min(firstPendingCall, w.operation.Call)
+		} else if finishTime := max(w.operation.Return, w.appliedBy); finishTime < read.start {
+			lastFinishTime = max(lastFinishTime, finishTime)
+		}
+	}
+	return interval{max(firstPendingCall, lastFinishTime+1), read.end}
+}
+
 // findBarrier returns the last-called write that was applied before start, or nil. It has replaced
 // every write that was applied before its call.
 func (r *register) findBarrier(start time.Duration) *write {
