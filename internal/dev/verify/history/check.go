@@ -125,6 +125,9 @@ func (c *collectionChecker) checkOperations(operations []*Operation) {
 	for _, read := range reads {
 		c.checkRead(read)
 	}
+	for _, read := range reads {
+		c.checkDeletedRows(read)
+	}
 	c.checkSnapshots(reads)
 	for _, slot := range c.slots {
 		if result := c.registers[slot].checkLinearizable(); result != porcupine.Ok {
@@ -245,6 +248,17 @@ func (c *collectionChecker) checkRead(read *Operation) {
 		}
 		if read.Count < minCount || read.Count > maxCount {
 			c.addViolation(RuleWrongCount, read, "the count is %d, expected %d to %d", read.Count, minCount, maxCount)
+		}
+	}
+}
+
+// checkDeletedRows reports rows that an earlier read found deleted. widenInterval alone would allow them after
+// a delete with an unknown outcome, because that has no appliedBy. It needs the absentReads of all reads.
+func (c *collectionChecker) checkDeletedRows(read *Operation) {
+	for _, row := range read.Rows {
+		put, register := c.puts[row.Version], c.registers[row.Slot]
+		if put != nil && register != nil && register.isObservedDeleted(put, getInterval(read).start) {
+			c.addViolation(RuleStaleRow, read, "slot %d has version %d, from %s, which an earlier read found deleted", row.Slot, row.Version, put.operation)
 		}
 	}
 }

@@ -110,6 +110,9 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 		"acknowledged put missed beside one in progress": {RuleStaleRow, []*Operation{
 			first, newPut(2, 9, Succeeded, 2), newPut(3, 4, Succeeded, 3), newScan(5, 6, 1),
 		}},
+		"unknown delete that disappears beside a put in progress": {RuleStaleRow, []*Operation{
+			first, newPut(2, 13, Succeeded, 2), newDelete(4, 5, Unknown), newScan(6, 7), newScan(8, 9, 1),
+		}},
 		"unknown put that disappears": {RuleStaleRow, []*Operation{first, newPut(2, 3, Unknown, 2), newScan(4, 5, 2), newScan(6, 7, 1)}},
 		"restores that differ":        {RuleSnapshot, []*Operation{first, newPut(2, 5, Succeeded, 2), makeSnapshot(newScan(3, 4, 1)), makeSnapshot(newScan(3, 4, 2))}},
 		"one key for two rows":        {RuleAutoID, []*Operation{newOperation(KindPut, 0, 1, Succeeded, Row{0, 1, 7}, Row{1, 2, 7})}},
@@ -168,12 +171,32 @@ func isAppliedBefore(operations []*Operation, w *Operation, end time.Duration) b
 	})
 }
 
+// returnsDeletedRow reports whether read has a row that an earlier read found absent after its put,
+// although no delete that the earlier read can reflect is still in progress.
+func returnsDeletedRow(operations []*Operation, read *Operation) bool {
+	start := getInterval(read).start
+	return len(read.Rows) > 0 && slices.ContainsFunc(operations, func(absent *Operation) bool {
+		if !absent.IsRead() || len(absent.Rows) > 0 || absent.Return >= start {
+			return false
+		}
+		absentStart := findEarliestStart(operations, absent)
+		return slices.ContainsFunc(operations, func(o *Operation) bool {
+			return o.Outcome == Succeeded && o.Return < absentStart && slices.Equal(o.Rows, read.Rows)
+		}) && !slices.ContainsFunc(operations, func(o *Operation) bool {
+			return o.Kind == KindDelete && o.Outcome != Refused && o.Call <= absent.Return && o.Return >= start
+		})
+	})
+}
+
 // isLinearizable checks a history of slot 0 with a plain register, and without any reduction.
 func isLinearizable(operations []*Operation) bool {
 	var steps []porcupine.Operation
 	for _, operation := range operations {
 		next := porcupine.Operation{Input: operation, Call: int64(getInterval(operation).start), Return: int64(operation.Return)}
 		if operation.IsRead() {
+			if returnsDeletedRow(operations, operation) {
+				return false
+			}
 			next.Call = int64(findEarliestStart(operations, operation))
 		}
 		if operation.Outcome == Unknown {

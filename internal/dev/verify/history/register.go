@@ -84,6 +84,19 @@ func (r *register) widenInterval(read interval) interval {
 	return interval{max(firstPendingCall, lastFinishTime+1), read.end}
 }
 
+// isObservedDeleted reports whether a read that ended before start found the slot absent after put was
+// applied, and every delete that it can reflect has returned before start.
+func (r *register) isObservedDeleted(put *write, start time.Duration) bool {
+	end := start
+	for _, w := range r.writes {
+		if w.isDelete() && w.operation.Return >= start {
+			end = min(end, w.operation.Call)
+			break
+		}
+	}
+	return slices.ContainsFunc(r.absentReads, func(read interval) bool { return read.start > put.appliedBy && read.end < end })
+}
+
 // findBarrier returns the last-called write that was applied before start, or nil. It has replaced
 // every write that was applied before its call.
 func (r *register) findBarrier(start time.Duration) *write {
