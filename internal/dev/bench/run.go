@@ -233,7 +233,7 @@ func (r *run) runStages(ctx context.Context, watchUpgrade bool, startWrites func
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.scenario.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, r.scenario.Timeout+r.scenario.TailDuration)
 	defer cancel()
 	if r.cluster == nil && watchUpgrade {
 		return r.watchUpgrade(ctx)
