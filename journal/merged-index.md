@@ -47,7 +47,8 @@ We lowered the coverage target from 0.977 to 0.973 to get the 0.85. That was a w
 codes for a recall of 0.974. We left that margin, because a live cluster of one shard had 0.960 to 0.972.
 
 That margin was too small. Nine stages of three live `headline` runs had 0.953 to 0.970, and a run with one stage below 0.95 is invalid. Half of
-the queries are in a few clusters, so a stage varies more than its sample size suggests. The target is now 0.978.
+the queries are in a few clusters, so a stage varies more than its sample size suggests. With a target of 0.978, one of the next ten full runs still had a stage at 0.949, so it is
+now 0.982.
 
 The lower bound took a filter on one region of 10% to 0.947 on 6 shards. Such a search now returns to 2 deviations and is detected
 sooner (05ba407), for 0.970 at 45% more time.

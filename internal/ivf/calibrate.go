@@ -12,7 +12,7 @@ import (
 const (
 	// targetCoverage is the share of true neighbors that the probed lists hold. Recall is about
 	// 0.006 lower: the groups that are not scored hold a few, and the error bound prunes a few.
-	targetCoverage = 0.978
+	targetCoverage = 0.982
 	// referenceNeighborCount is the first point of the curve; a smaller k probes as many lists.
 	referenceNeighborCount = 10
 	calibrationQueryCount  = 2048
