@@ -77,3 +77,11 @@ On generation 2, at d80ffb9, `headline` took 563, 631 and 661 µs against 702, 8
 and 1,041. Filters of 0.01% and 0.03% gained little or nothing.
 
 A query next to 20,000 identical vectors became slower, from 840-920 µs to 1,530-1,990. Each of its ties now finds its key through the row map.
+
+## The first seconds under load
+
+The copy was first built in the background, and got a column only after a search had filtered on it. When the full `headline` load began at
+once, 30% of the searches ran on up to 20 runs while every node sorted that column. Searches queued for seconds in each of three such starts, and in two of them
+4,420 and 32,939 failed. We first blamed the host's slow page faults; `vmstat` then showed 66% user time. A restarted node also began without its copy.
+
+A replica now builds the copy in its first load, with the fields that it indexes anyway.

@@ -40,14 +40,22 @@ type indexTarget struct {
 	lastUsed time.Time
 }
 
-func newIndexer(replica *Replica) *indexer {
-	var targets []*indexTarget
-	for _, field := range replica.config.Schema.GetFields() {
+// listInitialFields returns the IDs of the fields that are prepared before any filter reads them.
+func listInitialFields(collection *seguepb.Schema) (fieldIDs []uint32) {
+	for _, field := range collection.GetFields() {
 		isScalar := field.GetType() < seguepb.DataType_DATA_TYPE_STRING ||
 			field.GetType() == seguepb.DataType_DATA_TYPE_STRING && field.GetMaxLength() <= maxInitialStringLength
-		if isScalar && !field.GetPrimaryKey() && len(targets) < maxInitialTargets {
-			targets = append(targets, &indexTarget{IndexTarget: filter.GetFieldTarget(replica.config.Schema, field.GetId()), lastUsed: time.Now()})
+		if isScalar && !field.GetPrimaryKey() && len(fieldIDs) < maxInitialTargets {
+			fieldIDs = append(fieldIDs, field.GetId())
 		}
+	}
+	return fieldIDs
+}
+
+func newIndexer(replica *Replica) *indexer {
+	var targets []*indexTarget
+	for _, fieldID := range listInitialFields(replica.config.Schema) {
+		targets = append(targets, &indexTarget{IndexTarget: filter.GetFieldTarget(replica.config.Schema, fieldID), lastUsed: time.Now()})
 	}
 	x := &indexer{replica: replica}
 	x.targets.Store(&targets)

@@ -52,6 +52,10 @@ func (r *Replica) LoadManifest(ctx context.Context, collection *seguepb.Collecti
 	}
 	err := l.load(ctx)
 	if err == nil {
+		if l.previous == nil {
+			// A restarted replica takes its full share of the searches as soon as it serves.
+			r.MergeIndexes()
+		}
 		return nil
 	}
 	if l.next.files != nil {

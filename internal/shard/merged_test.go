@@ -27,10 +27,10 @@ func newSegmentedCluster(t *testing.T) *testCluster {
 	return c
 }
 
-// loadWithoutMerger returns a replica that merges only when the test calls MergeIndexes.
+// loadWithoutMerger returns a replica without initial columns. After its load, it merges only when the test calls MergeIndexes.
 func (c *testCluster) loadWithoutMerger() *Replica {
 	replica := c.newReplica(wholeRange)
-	replica.merger.isRunning = true
+	replica.merger.isRunning, replica.merger.initialColumns = true, 0
 	c.loadRecords(replica, c.getLatest())
 	return replica
 }
@@ -96,6 +96,18 @@ func TestSearchAmongIdenticalVectorsSkipsTheRowsOfReplacedSegments(t *testing.T)
 	}
 }
 
+func TestFirstLoadMergesTheInitialColumnsUntilASearchHasAFilter(t *testing.T) {
+	c := newSegmentedCluster(t)
+	replica := c.newReplica(wholeRange)
+	replica.merger.isRunning = true
+	c.loadRecords(replica, c.getLatest())
+	labelColumn := filter.GetColumnSet(filter.GetColumnIndex(c.schema, labelFieldID))
+	require.Equal(t, filter.GetColumnSet(filter.GetColumnIndex(c.schema, serialFieldID)), getMergedIndex(replica).copiedColumns)
+
+	replica.merger.recordUse(labelColumn)
+	require.Equal(t, labelColumn, replica.merger.getUsedColumns())
+}
+
 func TestMergedIndexCopiesOnlyTheColumnsThatSearchesFilterOn(t *testing.T) {
 	c := newSegmentedCluster(t)
 	replica := c.loadWithoutMerger()
@@ -115,6 +127,11 @@ func TestMergedIndexCopiesOnlyTheColumnsThatSearchesFilterOn(t *testing.T) {
 }
 
 func TestReplicaMergesInTheBackgroundAfterALoad(t *testing.T) {
-	replica := newSegmentedCluster(t).loadLatest(wholeRange)
-	require.Eventually(t, func() bool { return getMergedIndex(replica) != nil }, time.Minute, time.Millisecond)
+	c := newSegmentedCluster(t)
+	replica := c.loadLatest(wholeRange)
+	first := getMergedIndex(replica).mergedIndex
+	c.writeChunk(testWrite{record.Insert, makeKeyRange(6*segmentKeyCount, 7*segmentKeyCount)})
+	c.flushLog(c.getEndSequence())
+	c.loadRecords(replica, c.getLatest())
+	require.Eventually(t, func() bool { return getMergedIndex(replica).mergedIndex != first }, time.Minute, time.Millisecond)
 }

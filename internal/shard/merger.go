@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"sync"
@@ -32,9 +33,12 @@ type merger struct {
 	// and in the previous period of targetTimeout.
 	recentColumns, olderColumns atomic.Uint64
 
-	// buildMutex serializes MergeIndexes, and guards periodStart. It is taken before Replica.mutex.
+	// buildMutex serializes MergeIndexes, and guards the next two fields. It is taken before Replica.mutex.
 	buildMutex  sync.Mutex
 	periodStart time.Time
+	// initialColumns are copied until a search has a filter or the first period ends, so that filtered
+	// searches do not begin on the segments while their node builds the copy.
+	initialColumns filter.ColumnSet
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -43,6 +47,14 @@ type merger struct {
 	timer                            *time.Timer
 	isRequested, isUrgent, isRunning bool
 	nextStart                        time.Time
+}
+
+func newMerger(replica *Replica) *merger {
+	m := &merger{replica: replica, periodStart: time.Now()}
+	for _, fieldID := range listInitialFields(replica.config.Schema) {
+		m.initialColumns |= filter.GetColumnSet(filter.GetColumnIndex(replica.config.Schema, fieldID))
+	}
+	return m
 }
 
 // recordUse notes that a search filter reads columns. It never waits for a merge.
@@ -57,10 +69,10 @@ func (m *merger) recordUse(columns filter.ColumnSet) {
 // getUsedColumns needs buildMutex.
 func (m *merger) getUsedColumns() filter.ColumnSet {
 	if time.Since(m.periodStart) > targetTimeout {
-		m.periodStart = time.Now()
+		m.periodStart, m.initialColumns = time.Now(), 0
 		m.olderColumns.Store(m.recentColumns.Swap(0))
 	}
-	return filter.ColumnSet(m.recentColumns.Load() | m.olderColumns.Load())
+	return cmp.Or(filter.ColumnSet(m.recentColumns.Load()|m.olderColumns.Load()), m.initialColumns)
 }
 
 // scheduleMerge starts a merge after the pause of the last, or without it if isUrgent is set.
@@ -95,8 +107,8 @@ func (m *merger) runMerge() {
 }
 
 // MergeIndexes brings the merged indexes up to date, and returns the approximate size of those that
-// it has built. A replica calls it in the background after a load, and after a search has filtered
-// on a new field.
+// it has built. A replica calls it in its first load, and in the background after each other load
+// and after a search has filtered on a new field.
 func (r *Replica) MergeIndexes() (byteCount int) {
 	r.merger.buildMutex.Lock()
 	defer r.merger.buildMutex.Unlock()

@@ -74,7 +74,7 @@ func NewReplica(config Config) (*Replica, error) {
 		return nil, errors.New("replica config: Codecs must have a codec of each kind")
 	}
 	r := &Replica{config: config}
-	r.indexer, r.merger = newIndexer(r), &merger{replica: r}
+	r.indexer, r.merger = newIndexer(r), newMerger(r)
 	return r, nil
 }
 
