@@ -127,3 +127,22 @@ initial load, which sends no read, took 20 of those. It now uses larger requests
 
 Left as it is: once compaction debt refuses writes, the flush rate falls, and the required rate with it. If compaction then slows
 searches, it runs at the rate that they tolerate, and the refusal lasts that much longer.
+
+## Fifty seeds after the speed work
+
+On a0a5f63, 5 of 50 seeds (785888440 to 785888489) and 1 of 8 with large shards failed. The diagnoses come from logs and histories. The failed
+seeds were not run again; 56 fresh ones passed on 90f342f, on the same kind of machine. The three system changes were not tested one by one.
+
+| Seeds | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 441, probably 452 | No conversion in 3 minutes | An old segment of a split shard had the out-of-range trigger, which has no reserved slot, and small merges took all others. | Conversion is its trigger. `TestOldSegmentOfASplitShardUsesTheSlotsOfTheConversion` |
+| 450, 456 | No recovery in 45 s after a kill of the cluster | A replica opened two files at a time, and with 20 runs allowed a node had 4,000 small ones. | Eight small files count as one. `TestMoreSmallFilesThanLargeOnesOpenConcurrently` |
+| 450, 482 | Merges of 100 KB took up to 47 s | The local cluster lowered the priority of workers, on a saturated machine. | Only `bench` does that. |
+| 493 | `write-order`: a strong read returned an upsert in progress, and a later one did not | Probably one read index came from the bucket, which had the chunk, and the next from the owner, whose PUT had lost its response. | The checker was wrong; see below. |
+
+P3 covers acknowledged writes. To be monotonic for the others, an owner with an unresolved PUT and no bucket would have to refuse strong reads, which the
+promise about outages forbids. The checker now lets a read miss a write whose call has not returned. The obvious change, to ignore such a write
+until its acknowledgement, would have hidden a retry that is applied twice.
+
+An independent review compared both checkers with a brute-force model on 215,000 random histories. It found that the new one let a row return after an
+observed delete with an unknown outcome, and fixed that (e25806f), after the 56 seeds had run. Eight broken builds that depend on these rules were detected again on 90f342f.

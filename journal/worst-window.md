@@ -39,3 +39,17 @@ waiting for memory), 6% applying the log, and most of the rest is per-request wo
 
 With autogroups on, which is the default on many distributions, `nice` orders only the threads of one session. The workers' priority
 therefore protects a log owner in the same process, but not the other processes of a local cluster.
+
+## After the second round of speed work
+
+The [merged index](merged-index.md), two-level ranking and larger [batches](read-batching.md) took `headline` from about 2,600 to 1,650 CPU µs per search on
+the slower machine, and its worst window from seconds to 21 to 47 ms. The goal was half the CPU. The proxies did not get cheaper
+([public-transport.md](public-transport.md)), and the burst second still fills that machine.
+
+What is left, in the order of the expected gain:
+
+- Six shards cost twice as much as one shard of the same 10 million rows (535 against 246 µs), because each plans, prunes and reranks by itself. A
+  bound that the shards share would remove most of the reranks.
+- In `pangolin`, query nodes take 8 to 23% more CPU on generation 2 than on generation 1. Each shard reads the float32 vectors of all its k results,
+  from small pages. That guess was not tested.
+- The proxy that restarts last gets no client for up to a minute, so the others carry a third more at the start of the conversion.
