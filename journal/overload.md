@@ -107,3 +107,12 @@ The controller had kept 85% of a throughput that it had measured during the stal
 
 It now probes a higher limit every 1.5 s. `TestSheddingEndsWhenTheCapacityReturnsOnABusyHost` failed before. The first version doubled the
 limit, which took the simulated delay of a real overload from under 10 to 15 ms and refused strong reads after each probe; a quarter does neither.
+
+## Retries that arrive in groups
+
+In a `headline` run on b7a8265, a burst during the restart started the shedding at second 30. The host had idle cores again from second 33, but 381
+searches failed at second 41, many within the same 2 ms. The SDKs' backoff has no jitter, so reads that were refused together return together and exceed the limit
+again, and one refusal per second was enough to continue the shedding.
+
+It now ends when a second has at most one refusal per four answers. `TestSheddingEndsAlthoughRetriesArriveInGroups` failed before. The price is that
+an overload of less than 1.25 times alternates between a queue of up to 0.5 s and shedding.

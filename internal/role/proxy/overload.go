@@ -17,8 +17,10 @@ const (
 	// a severe overload would queue reads beyond their timeouts.
 	minEnterWindowCount = 2
 	maxBacklog          = 2 * time.Second
-	// Shedding ends after exitWindowCount windows without a refusal.
-	exitWindowCount = 10
+	// Shedding ends after a period of exitWindowCount windows with at most maxExitRefusalRatio refusals per completed
+	// read. Retries arrive in groups that exceed the limit, so refusals continue after the overload.
+	exitWindowCount     = 10
+	maxExitRefusalRatio = 0.25
 	// targetDelay is the median queue delay while shedding. On a busy host no limit achieves it, so the limit is
 	// lowered only above highThroughputShare of the full throughput, and is raised below lowThroughputShare.
 	targetDelay                             = 5 * time.Millisecond
@@ -43,8 +45,9 @@ type overloadController struct {
 	mutex       sync.Mutex
 	windowStart time.Duration
 	window      overloadCounts
-	// streakCount is the number of consecutive windows that call for a start or an end of shedding.
+	// streakCount is the number of consecutive windows that call for a start of shedding.
 	streakCount int
+	exitPeriod  exitPeriod
 	// peakWeight is the highest readWeight of the streak.
 	peakWeight int64
 	// throughput is a moving average of the completed reads per second. fullThroughput is its value when the
@@ -61,6 +64,21 @@ type limitProbe struct {
 	// windowCount counts the windows since the last probe, and then those of the next one.
 	windowCount                      int
 	initialThroughput, throughputSum float64
+}
+
+// exitPeriod sums the windows since the last test for the end of shedding.
+type exitPeriod struct{ windowCount, completedCount, refusedCount int }
+
+// addWindow reports whether the window completes a period that ends the shedding.
+func (p *exitPeriod) addWindow(counts overloadCounts) bool {
+	p.completedCount += counts.completedCount
+	p.refusedCount += counts.refusedCount
+	if p.windowCount++; p.windowCount < exitWindowCount {
+		return false
+	}
+	hasFewRefusals := float64(p.refusedCount) <= maxExitRefusalRatio*float64(p.completedCount)
+	*p = exitPeriod{}
+	return hasFewRefusals
 }
 
 type overloadCounts struct {
@@ -116,10 +134,7 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 	o.throughput += (windowThroughput - o.throughput) / 4
 	isSlow, weight := 2*counts.slowCount > counts.completedCount, o.readWeight.Load()
 	isStanding := 10*counts.standingCount > 9*counts.completedCount
-	extendsStreak := counts.refusedCount == 0
-	if limit == 0 {
-		extendsStreak = (isStanding || isSlow && counts.refusedCount > 0) && 8*weight >= 7*o.peakWeight
-	}
+	extendsStreak := limit == 0 && (isStanding || isSlow && counts.refusedCount > 0) && 8*weight >= 7*o.peakWeight
 	if o.streakCount, o.peakWeight = o.streakCount+1, max(o.peakWeight, weight); !extendsStreak {
 		o.streakCount, o.peakWeight = 0, 0
 	}
@@ -130,8 +145,8 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 		o.fullThroughput = o.throughput
 	}
 	switch {
-	case elapsed > exitWindowCount*overloadWindow || limit > 0 && o.streakCount >= exitWindowCount:
-		limit, o.streakCount, o.peakWeight, o.probe = 0, 0, 0, limitProbe{}
+	case elapsed > exitWindowCount*overloadWindow || limit > 0 && o.exitPeriod.addWindow(counts):
+		limit, o.streakCount, o.peakWeight, o.probe, o.exitPeriod = 0, 0, 0, limitProbe{}, exitPeriod{}
 	case limit == 0 && (o.streakCount >= enterWindowCount || o.streakCount >= minEnterWindowCount && float64(weight) > o.throughput*maxBacklog.Seconds()):
 		// By Little's law, this limit keeps the throughput at a queue delay of twice the target.
 		limit, o.streakCount = max(int64(o.throughput*(o.baseDelay+2*targetDelay).Seconds()), minReadLimit), 0

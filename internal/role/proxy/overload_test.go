@@ -115,6 +115,29 @@ func TestSheddingEndsAlthoughTheRoundTripExceedsTheTargetDelay(t *testing.T) {
 	assert.False(t, simulation.controller.isShedding())
 }
 
+func TestSheddingEndsAlthoughRetriesArriveInGroups(t *testing.T) {
+	var simulation queueSimulation
+	assert.Positive(t, simulation.runFor(8*time.Second, 60, 20).refusedCount)
+	// The SDKs' backoff has no jitter, so reads that were refused together return together.
+	var group simulationResult
+	for range 8 {
+		simulation.runFor(300*time.Millisecond, 16, 20)
+		group = simulation.runFor(time.Millisecond, 500, 20)
+	}
+	assert.Zero(t, group.refusedCount)
+}
+
+func TestSheddingContinuesInAModerateOverload(t *testing.T) {
+	var simulation queueSimulation
+	simulation.runFor(8*time.Second, 26, 20)
+	assert.LessOrEqual(t, simulation.runFor(10*time.Second, 26, 20).maxDelay, 3*targetDelay)
+}
+
+func TestSlightOverloadHasABoundedDelay(t *testing.T) {
+	var simulation queueSimulation
+	assert.Less(t, simulation.runFor(time.Minute, 24, 20).maxDelay, 500*time.Millisecond)
+}
+
 func TestWriteIsRefusedOnlyBehindALargeAndOldQueue(t *testing.T) {
 	var queue writeQueue
 	queue.tryAddWrite(0, 0)
