@@ -146,3 +146,9 @@ until its acknowledgement, would have hidden a retry that is applied twice.
 
 An independent review compared both checkers with a brute-force model on 215,000 random histories. It found that the new one let a row return after an
 observed delete with an unknown outcome, and fixed that (e25806f), after the 56 seeds had run. Eight broken builds that depend on these rules were detected again on 90f342f.
+
+## The relay at 300 processes
+
+Seed 858575919 with 256 query nodes did not recover from a fault. The ports of the relay, which carries all connections of `verify`, refused
+connections for 18 nodes from the same moment on, while its other ports worked. Its accept loop ended silently at the first error. The error was
+probably the limit of 20,000 file descriptors, but it was not logged. The servers' two accept loops already retried; all three are now one function, which also logs.

@@ -92,7 +92,8 @@ func newServeBalancerCommand() *cobra.Command {
 		}
 		// With a second processor, the runtime wakes a second thread for each message.
 		runtime.GOMAXPROCS(1)
-		return emulator.RunBalancer(command.Context(), listener, listBackends)
+		emulator.RunBalancer(command.Context(), listener, listBackends)
+		return nil
 	})
 	command.Flags().StringArrayVar(&proxies, "proxy", nil, "PUBLIC_ADDRESS=HTTP_ADDRESS of a proxy (repeatable; default: the proxies in --dir)")
 	return command

@@ -11,8 +11,6 @@ import (
 	"github.com/segue-db/segue/internal/security"
 )
 
-const acceptRetryDelay = 20 * time.Millisecond
-
 // Handler serves one connection. ctx ends, and the connection is closed, when the handler returns or
 // the listener is closed.
 type Handler func(ctx context.Context, connection *Conn) error
@@ -38,16 +36,7 @@ func Serve(listener net.Listener, policy *security.Policy, logger *slog.Logger, 
 
 func (l *splitListener) acceptConnections() {
 	defer l.cancel()
-	for {
-		switch connection, err := l.Listener.Accept(); {
-		case err == nil:
-			go l.routeConnection(connection)
-		case errors.Is(err, net.ErrClosed):
-			return
-		default:
-			time.Sleep(acceptRetryDelay)
-		}
-	}
+	rawsocket.AcceptConnections(l.Listener, l.logger, l.routeConnection)
 }
 
 func (l *splitListener) routeConnection(connection net.Conn) {

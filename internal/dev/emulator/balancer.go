@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -46,7 +47,7 @@ type balancer struct {
 
 // RunBalancer forwards each connection of listener to the ready backend with the fewest connections,
 // until ctx ends. It calls listBackends before each round of probes.
-func RunBalancer(ctx context.Context, listener net.Listener, listBackends func() []Backend) error {
+func RunBalancer(ctx context.Context, listener net.Listener, listBackends func() []Backend) {
 	server := balancer{probeClient: &http.Client{Transport: &http.Transport{}}}
 	defer server.probeClient.CloseIdleConnections()
 	server.probeBackends(ctx, listBackends())
@@ -56,25 +57,17 @@ func RunBalancer(ctx context.Context, listener net.Listener, listBackends func()
 			server.probeBackends(ctx, listBackends())
 		}
 	}()
-	return acceptConnections(ctx, listener, server.forwardConnection)
+	acceptConnections(ctx, listener, server.forwardConnection)
 }
 
 // acceptConnections runs serve for each connection. It closes the connection when serve returns or ctx ends.
-func acceptConnections(ctx context.Context, listener net.Listener, serve func(net.Conn)) error {
+func acceptConnections(ctx context.Context, listener net.Listener, serve func(net.Conn)) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	for {
-		connection, err := listener.Accept()
-		if ctx.Err() != nil {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		go func() {
-			defer context.AfterFunc(ctx, func() { connection.Close() })()
-			defer connection.Close()
-			serve(connection)
-		}()
-	}
+	rawsocket.AcceptConnections(listener, slog.Default(), func(connection net.Conn) {
+		defer context.AfterFunc(ctx, func() { connection.Close() })()
+		defer connection.Close()
+		serve(connection)
+	})
 }
 
 func (b *balancer) probeBackends(ctx context.Context, listed []Backend) {

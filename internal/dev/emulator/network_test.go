@@ -19,7 +19,7 @@ import (
 func startEchoServer(t *testing.T, name string) net.Listener {
 	listener := listenOnLoopback(t)
 	go func() {
-		_ = acceptConnections(t.Context(), listener, func(connection net.Conn) {
+		acceptConnections(t.Context(), listener, func(connection net.Conn) {
 			fmt.Fprint(connection, name)
 			_, _ = io.Copy(connection, connection)
 		})
@@ -63,7 +63,7 @@ func TestBalancerPrefersReadyBackendsAndSurvivesAFailedDial(t *testing.T) {
 		backends = append(backends, Backend{listeners[name].Addr().String(), readiness.Listener.Addr().String()})
 	}
 	front := listenOnLoopback(t)
-	go func() { _ = RunBalancer(t.Context(), front, func() []Backend { return backends }) }()
+	go RunBalancer(t.Context(), front, func() []Backend { return backends })
 	established := dialAddress(t, front.Addr().String())
 	expectByte(t, established, "a")
 

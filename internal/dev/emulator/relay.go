@@ -109,7 +109,7 @@ func (r *relay) listen(address string, serve func(net.Conn)) error {
 	}
 	listener, err := net.Listen("tcp", address)
 	if err == nil {
-		go func() { _ = acceptConnections(r.ctx, listener, serve) }()
+		go acceptConnections(r.ctx, listener, serve)
 	}
 	return err
 }

@@ -58,7 +58,7 @@ func TestDrainDeliversTheLastResponseToASlowClient(t *testing.T) {
 				front, err := net.Listen("tcp", "127.0.0.1:0")
 				require.NoError(t, err)
 				backends := []emulator.Backend{{Address: address, HTTPAddress: address}}
-				go func() { _ = emulator.RunBalancer(t.Context(), front, func() []emulator.Backend { return backends }) }()
+				go emulator.RunBalancer(t.Context(), front, func() []emulator.Backend { return backends })
 				address = front.Addr().String()
 			}
 

@@ -83,7 +83,7 @@ func (c *component) startPublicServer(listener net.Listener) *publicServer {
 	grpcQueue, restQueue := newConnectionQueue(listener.Addr()), newConnectionQueue(listener.Addr())
 	server.serving.Go(func() { _ = server.grpcServer.Serve(grpcQueue) })
 	server.serving.Go(func() { _ = server.restServer.Serve(restQueue) })
-	server.serving.Go(func() { splitConnections(listener, grpcQueue, restQueue, &server.linger) })
+	server.serving.Go(func() { splitConnections(listener, grpcQueue, restQueue, &server.linger, c.env.Logger) })
 	return server
 }
 

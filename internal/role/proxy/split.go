@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"syscall"
 	"time"
@@ -15,7 +16,6 @@ const (
 	// http2Prefix starts the HTTP/2 connection preface. A REST request starts with "POST".
 	http2Prefix       = "PR"
 	firstBytesTimeout = 30 * time.Second
-	acceptRetryDelay  = 50 * time.Millisecond
 )
 
 // connectionQueue is a net.Listener whose connections come from splitConnections.
@@ -58,33 +58,22 @@ func (q *connectionQueue) addConnection(connection net.Conn) {
 
 // splitConnections passes each connection of listener to the queue of its protocol, until listener is closed.
 // A connection that has sent nothing is closed with the HTTP/1 queue, which closes last.
-func splitConnections(listener net.Listener, http2, http1 *connectionQueue, linger *lingerPeriod) {
-	for {
-		connection, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
+func splitConnections(listener net.Listener, http2, http1 *connectionQueue, linger *lingerPeriod, logger *slog.Logger) {
+	rawsocket.AcceptConnections(listener, logger, func(connection net.Conn) {
+		cancelClose := context.AfterFunc(http1.ctx, func() { connection.Close() })
+		_ = connection.SetDeadline(time.Now().Add(firstBytesTimeout))
+		prefix := make([]byte, len(http2Prefix))
+		unread, err := peekPrefix(connection, prefix)
+		_ = connection.SetDeadline(time.Time{})
+		switch {
+		case !cancelClose() || err != nil:
+			connection.Close()
+		case string(prefix) == http2Prefix:
+			http2.addConnection(linger.wrapConnection(rawsocket.Wrap(unread), connection))
+		default:
+			http1.addConnection(unread)
 		}
-		if err != nil {
-			// The process is out of file descriptors, or the client has already reset the connection.
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
-		go func() {
-			cancelClose := context.AfterFunc(http1.ctx, func() { connection.Close() })
-			_ = connection.SetDeadline(time.Now().Add(firstBytesTimeout))
-			prefix := make([]byte, len(http2Prefix))
-			unread, err := peekPrefix(connection, prefix)
-			_ = connection.SetDeadline(time.Time{})
-			switch {
-			case !cancelClose() || err != nil:
-				connection.Close()
-			case string(prefix) == http2Prefix:
-				http2.addConnection(linger.wrapConnection(rawsocket.Wrap(unread), connection))
-			default:
-				http1.addConnection(unread)
-			}
-		}()
-	}
+	})
 }
 
 // peekPrefix fills prefix, and returns a connection that still reads those bytes. A TCP connection is returned

@@ -1,0 +1,29 @@
+package rawsocket
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+)
+
+const acceptRetryDelay = 50 * time.Millisecond
+
+// AcceptConnections runs serve in a goroutine for each connection, until listener is closed. It retries
+// every other error, such as an exhausted limit of file descriptors.
+func AcceptConnections(listener net.Listener, logger *slog.Logger, serve func(net.Conn)) {
+	for isFailing := false; ; {
+		connection, err := listener.Accept()
+		switch {
+		case err == nil:
+			go serve(connection)
+		case errors.Is(err, net.ErrClosed):
+			return
+		case isFailing:
+			time.Sleep(acceptRetryDelay)
+		default:
+			logger.Warn("cannot accept a connection; retrying", "error", err)
+		}
+		isFailing = err != nil
+	}
+}
