@@ -53,3 +53,13 @@ What is left, in the order of the expected gain:
 - In `pangolin`, query nodes take 8 to 23% more CPU on generation 2 than on generation 1. Each shard reads the float32 vectors of all its k results,
   from small pages. That guess was not tested.
 - The proxy that restarts last gets no client for up to a minute, so the others carry a third more at the start of the conversion.
+
+## Two mistakes in the local cluster
+
+**Query nodes had 3 processors.** One that serves a shard alone during a burst needs 2.7 cores, so it queued while the host had idle cores. With 5,
+the p99 of the restart stage was 51 and 114 ms, against 198 and 156 ms in alternated runs on a busy host.
+
+**The traffic began too early.** `bench` waited for the last indexing task, but the replicas then needed up to 14 s to load those files, on 12 cores
+in all. In each of four runs, the query nodes used twice their usual CPU time until their memory fell from 25 to 16 GB, and two runs had failed searches
+before the upgrade began. We had blamed the [merged index](merged-index.md#the-first-seconds-under-load) for that, and that change did not remove it. `bench` now waits
+until the query nodes are idle. The cost itself remains: a new codebook makes all replicas load all their files at about the same time.

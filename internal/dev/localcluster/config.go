@@ -166,9 +166,13 @@ func (c *Config) getNodeCounts() map[string]int {
 func (c *Config) getCoreCount(role string) int {
 	cores := runtime.NumCPU()
 	share := (cores + c.getNodeCounts()[role] - 1) / c.getNodeCounts()[role]
-	if role == RoleProxy {
+	switch role {
+	case RoleProxy:
 		// A proxy's goroutines are short, and each idle processor adds wakeups (journal/read-transport.md).
 		share = (share + 2) / 3
+	case RoleQuery:
+		// A node takes the searches of a replica that restarts, so it must be able to use that replica's cores.
+		share = 2 * cores / c.QueryNodeCount
 	}
 	return min(max(share, 2), 8, cores)
 }
