@@ -115,4 +115,7 @@ searches failed at second 41, many within the same 2 ms. The SDKs' backoff has n
 again, and one refusal per second was enough to continue the shedding.
 
 It now ends when a second has at most one refusal per four answers. `TestSheddingEndsAlthoughRetriesArriveInGroups` failed before. The price is that
-an overload of less than 1.25 times alternates between a queue of up to 0.5 s and shedding.
+an overload of less than 1.25 times alternates between a queue of up to 0.6 s and shedding.
+
+The independent check found a second price: each new start refused all reads until its backlog had drained, which was 4 to 11% of the strong reads in the
+simulation. Strong reads may now use half of the throughput during that time, and none is refused there.

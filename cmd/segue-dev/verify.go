@@ -35,7 +35,7 @@ func newVerifyCommand() *cobra.Command {
 	_ = errors.Join(flags.MarkHidden("generation"), flags.MarkHidden("relay"))
 	flags.Uint64Var(&config.Seed, "seed", 0, "the first seed (default: random)")
 	seedCount := flags.Uint64("seed-count", 1, "number of consecutive seeds")
-	parallelism := flags.Int("parallel", 1, "number of seeds that run at once; each needs about 1 core and 1 GiB")
+	parallelism := flags.Int("parallel", 1, "number of seeds that run at once; each needs about 2 cores and 1 GiB")
 	flags.DurationVar(&config.Duration, "duration", 2*time.Minute, "minimum time under load, for each seed")
 	flags.DurationVar(&config.OutageDuration, "outage", 0, "instead of the upgrade, stop the coordinators, etcd and the bucket for this time each")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "inject only these of "+strings.Join(verify.ListFaults(), ", "))

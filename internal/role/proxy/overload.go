@@ -30,7 +30,7 @@ const (
 	// a quarter for probeWindowCount windows, and again as long as each step raises the throughput by minProbeGain.
 	probeIntervalWindows, probeWindowCount = 15, 3
 	minProbeGain                           = 1.05
-	// strongLimitFactor times the limit applies to strong reads, so that other reads cannot starve them.
+	// At least strongLimitFactor times the limit applies to strong reads, so that other reads cannot starve them.
 	strongLimitFactor = 2
 )
 
@@ -39,6 +39,9 @@ const (
 type overloadController struct {
 	// readLimit is 0 unless the controller is shedding. It is written under mutex.
 	readLimit atomic.Int64
+	// backlogLimit admits strong reads while the backlog from before the shedding drains. It starts above that
+	// backlog and falls by half of the completed reads. It is written under mutex.
+	backlogLimit atomic.Int64
 	// readWeight is the collection's share of the reads in progress.
 	readWeight atomic.Int64
 
@@ -93,8 +96,8 @@ func (o *overloadController) isShedding() bool { return o.readLimit.Load() > 0 }
 // canAdmit reports whether a read may start.
 func (o *overloadController) canAdmit(isStrong bool) bool {
 	limit := o.readLimit.Load()
-	if isStrong {
-		limit *= strongLimitFactor
+	if isStrong && limit > 0 {
+		limit = max(strongLimitFactor*limit, o.backlogLimit.Load())
 	}
 	return limit == 0 || o.readWeight.Load() < limit
 }
@@ -144,12 +147,14 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 	if limit == 0 || 2*counts.standingCount > counts.completedCount {
 		o.fullThroughput = o.throughput
 	}
+	o.backlogLimit.Store(max(o.backlogLimit.Load()-int64(counts.completedCount+1)/2, 0))
 	switch {
 	case elapsed > exitWindowCount*overloadWindow || limit > 0 && o.exitPeriod.addWindow(counts):
 		limit, o.streakCount, o.peakWeight, o.probe, o.exitPeriod = 0, 0, 0, limitProbe{}, exitPeriod{}
 	case limit == 0 && (o.streakCount >= enterWindowCount || o.streakCount >= minEnterWindowCount && float64(weight) > o.throughput*maxBacklog.Seconds()):
 		// By Little's law, this limit keeps the throughput at a queue delay of twice the target.
 		limit, o.streakCount = max(int64(o.throughput*(o.baseDelay+2*targetDelay).Seconds()), minReadLimit), 0
+		o.backlogLimit.Store(weight + limit)
 	case limit == 0 || counts.refusedCount == 0 || weight > strongLimitFactor*limit:
 		// The limit has no effect, or the backlog from before it is still draining.
 	default:

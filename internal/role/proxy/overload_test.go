@@ -9,9 +9,10 @@ import (
 
 // queueSimulation is a server with one FIFO queue behind an overloadController, in steps of 1 ms.
 type queueSimulation struct {
-	controller overloadController
-	now        time.Duration
-	roundTrip  time.Duration
+	controller   overloadController
+	now          time.Duration
+	roundTrip    time.Duration
+	areAllStrong bool
 	// queue holds the arrival times.
 	queue []time.Duration
 }
@@ -25,7 +26,7 @@ type simulationResult struct {
 func (s *queueSimulation) runFor(duration time.Duration, arrivalCount, serviceCount int) (result simulationResult) {
 	for end := s.now + duration; s.now < end; s.now += time.Millisecond {
 		for index := range arrivalCount {
-			isStrong := index == arrivalCount-1
+			isStrong := s.areAllStrong || index == arrivalCount-1
 			if s.controller.readWeight.Store(int64(len(s.queue))); s.controller.canAdmit(isStrong) {
 				s.queue = append(s.queue, s.now)
 				continue
@@ -133,9 +134,19 @@ func TestSheddingContinuesInAModerateOverload(t *testing.T) {
 	assert.LessOrEqual(t, simulation.runFor(10*time.Second, 26, 20).maxDelay, 3*targetDelay)
 }
 
-func TestSlightOverloadHasABoundedDelay(t *testing.T) {
-	var simulation queueSimulation
-	assert.Less(t, simulation.runFor(time.Minute, 24, 20).maxDelay, 500*time.Millisecond)
+func TestSlightOverloadHasABoundedDelayAndRefusesNoStrongRead(t *testing.T) {
+	for arrivalCount := 51; arrivalCount <= 62; arrivalCount++ {
+		var simulation queueSimulation
+		result := simulation.runFor(20*time.Second, arrivalCount, 50)
+		assert.Less(t, result.maxDelay, 600*time.Millisecond, "arrivalCount %d", arrivalCount)
+		assert.Zero(t, result.refusedStrongCount, "arrivalCount %d", arrivalCount)
+	}
+}
+
+func TestOverloadOfOnlyStrongReadsIsShed(t *testing.T) {
+	simulation := queueSimulation{areAllStrong: true}
+	simulation.runFor(12*time.Second, 60, 20)
+	assert.LessOrEqual(t, simulation.runFor(5*time.Second, 60, 20).maxDelay, 3*targetDelay)
 }
 
 func TestWriteIsRefusedOnlyBehindALargeAndOldQueue(t *testing.T) {
