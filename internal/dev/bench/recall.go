@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -48,11 +49,11 @@ func computeRecall(ctx context.Context, m *model, samples []*recallSample) {
 	}
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	// The loaded rows come first and bound the distances. Most later versions are replaced ones of busy
-	// keys, and testing each of them for liveness would take minutes.
+	// The loaded rows come first and bound the distances, so that few later versions need a test for liveness.
+	lifetimes := listLifetimes(m)
 	nearestBySample := make([][]float32, len(samples))
-	extendNearest(ctx, m, samples, nearestBySample, 0, m.loadedCount)
-	extendNearest(ctx, m, samples, nearestBySample, m.loadedCount, m.loadedCount+int64(m.events.length))
+	extendNearest(ctx, m, lifetimes, samples, nearestBySample, 0, m.loadedCount)
+	extendNearest(ctx, m, lifetimes, samples, nearestBySample, m.loadedCount, m.loadedCount+int64(m.events.length))
 	if ctx.Err() != nil {
 		return // An incomplete search would overstate the recall.
 	}
@@ -65,14 +66,28 @@ func computeRecall(ctx context.Context, m *model, samples []*recallSample) {
 	}
 }
 
+// listLifetimes returns, by version, the time from its sending until that of the key's next write. A version is not live for
+// a read that ends outside it. isLiveLocked alone would visit every later write of a busy key.
+func listLifetimes(m *model) []interval {
+	lifetimes := slices.Repeat([]interval{{end: math.MaxInt64}}, int(m.loadedCount)+m.events.length)
+	written := lifetimes[m.loadedCount:]
+	for index := range written {
+		write := m.events.get(index)
+		if written[index].start = write.sentAt; write.previous != 0 {
+			written[write.previous-1].end = write.sentAt
+		}
+	}
+	return lifetimes
+}
+
 // extendNearest merges the live versions in [first, end) into each sample's lowest distances.
-func extendNearest(ctx context.Context, m *model, samples []*recallSample, nearest [][]float32, first, end int64) {
+func extendNearest(ctx context.Context, m *model, lifetimes []interval, samples []*recallSample, nearest [][]float32, first, end int64) {
 	workerCount := int64(runtime.GOMAXPROCS(0))
 	results := make([][][]float32, workerCount)
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
-			results[worker] = findNearest(ctx, m, samples, nearest, first+(end-first)*worker/workerCount, first+(end-first)*(worker+1)/workerCount)
+			results[worker] = findNearest(ctx, m, lifetimes, samples, nearest, first+(end-first)*worker/workerCount, first+(end-first)*(worker+1)/workerCount)
 		})
 	}
 	workers.Wait()
@@ -91,7 +106,7 @@ func isAmongNearest(nearest []float32, distance float32) bool {
 
 // findNearest returns, for each sample, its lowest distances to the live versions in [first, end) that
 // improve on known.
-func findNearest(ctx context.Context, m *model, samples []*recallSample, known [][]float32, first, end int64) [][]float32 {
+func findNearest(ctx context.Context, m *model, lifetimes []interval, samples []*recallSample, known [][]float32, first, end int64) [][]float32 {
 	// A block stays in the processor's cache while every query passes over it.
 	const blockRowCount = 48
 	type row struct {
@@ -112,7 +127,8 @@ func findNearest(ctx context.Context, m *model, samples []*recallSample, known [
 		for i, sample := range samples {
 			for j := range block {
 				candidate := &block[j]
-				if !sample.filter.contains(candidate.rank) {
+				lifetime := lifetimes[candidate.version]
+				if !sample.filter.contains(candidate.rank) || sample.read.end < lifetime.start || sample.read.end >= lifetime.end {
 					continue
 				}
 				distance := simd.SquaredL2(sample.query, candidate.vector)
