@@ -14,3 +14,7 @@ It comes late, after the first round of speed work, because no earlier commit go
 
 A comparison with the baseline therefore does not show the gains of `read-transport.md`, `filtered-search.md` and `search-memory.md`. Commit
 `5f26e4d` is the last one before them.
+
+The recall check was too slow once more, in the 30-minute run on 68661bd: after 17 minutes it had reached key 471, because the test for liveness visits every
+later write of a key. To keep that run, we cut the write history of the 8,192 busiest keys in the running generator with a debugger, after the traffic and all
+other checks had ended. It then took under a minute. The check now skips a version that was replaced before the search.
