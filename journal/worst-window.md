@@ -57,7 +57,8 @@ What is left, in the order of the expected gain:
 ## Two mistakes in the local cluster
 
 **Query nodes had 3 processors.** One that serves a shard alone during a burst needs 2.7 cores, so it queued while the host had idle cores. With 5,
-the p99 of the restart stage was 51 and 114 ms, against 198 and 156 ms in alternated runs on a busy host.
+the p99 of the restart stage was 51 and 114 ms, against 198 and 156 ms in alternated runs on a busy host. The Zen 3 host did not confirm that. In three
+alternated runs there, the worst window was 113, 85 and 81 ms with 5 processors, and 138, 35 and 61 ms with 3. The ranges overlap; 5 stayed.
 
 **The traffic began too early.** `bench` waited for the last indexing task, but the replicas then needed up to 14 s to load those files, on 12 cores
 in all. In each of four runs, the query nodes used twice their usual CPU time until their memory fell from 25 to 16 GB, and two runs had failed searches
