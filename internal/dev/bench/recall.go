@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -69,12 +68,14 @@ func computeRecall(ctx context.Context, m *model, samples []*recallSample) {
 // listLifetimes returns, by version, the time from its sending until that of the key's next write. A version is not live for
 // a read that ends outside it. isLiveLocked alone would visit every later write of a busy key.
 func listLifetimes(m *model) []interval {
-	lifetimes := slices.Repeat([]interval{{end: math.MaxInt64}}, int(m.loadedCount)+m.events.length)
+	lifetimes := slices.Repeat([]interval{{end: never}}, int(m.loadedCount)+m.events.length)
 	written := lifetimes[m.loadedCount:]
 	for index := range written {
 		write := m.events.get(index)
 		if written[index].start = write.sentAt; write.previous != 0 {
 			written[write.previous-1].end = write.sentAt
+		} else if int64(write.key) < m.loadedCount {
+			lifetimes[write.key].end = write.sentAt
 		}
 	}
 	return lifetimes
