@@ -81,7 +81,7 @@ collection drifts about 100 times faster than the mean, away from the queries, a
 
 A search now probes at least 8,192 rows, which is all of such a codebook's lists. With that floor, a stale codebook for 100,000 rows went from
 0.893 to 0.958, and 4,400 quickly drifting rows in a cluster from 0.985 to 0.997. The figure of 0.940 itself was not reproduced, and the run
-of 1,000 collections was not repeated with the floor.
+of 1,000 collections had a recall of 1.000 with the floor, on 68661bd.
 
 ## Repeated vectors
 
