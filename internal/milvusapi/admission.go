@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -28,6 +29,7 @@ const (
 // hook between the length prefix and the body (journal/request-admission.md). If a gRPC release changes these
 // methods, every call fails, and so does every test of this package that uses gRPC.
 type messageStream interface {
+	RecvCompress() string
 	ReadMessageHeader(header []byte) error
 	Read(length int) (mem.BufferSlice, error)
 	WriteStatus(status *status.Status) error
@@ -75,7 +77,8 @@ func (r *messageReceiver) receiveMessage(target any) error {
 	if length > MaxRequestBytes {
 		return status.Errorf(codes.ResourceExhausted, "the request has %d bytes, and the limit is %d", length, MaxRequestBytes)
 	}
-	if r.header[0] != 0 {
+	// A client with an encoding may send a small message uncompressed; gRPC would then compress the response.
+	if name := r.stream.RecvCompress(); r.header[0] != 0 || name != "" && name != encoding.Identity {
 		return status.Error(codes.InvalidArgument, newUnsupportedError("gRPC compression").Error())
 	}
 	// At any time a request exists in two forms: frames and bytes, bytes and message, or message and records.
