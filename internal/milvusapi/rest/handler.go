@@ -139,6 +139,9 @@ func classifyError(err error) (httpStatus, code int) {
 }
 
 func (h *Handler) executeCall(c *call, writer http.ResponseWriter, request *http.Request) (memberWriter, error) {
+	// The deadline precedes every refusal, because net/http discards an unread body before it sends the response.
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(milvusapi.BodyTimeout))
 	// The second check keeps a web page from calling an unauthenticated proxy on its visitor's loopback.
 	if err := errors.Join(h.authorize(request.Header.Get("Authorization")), h.crossOrigin.Check(request)); err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnauthenticated, err)
@@ -161,8 +164,6 @@ func (h *Handler) executeCall(c *call, writer http.ResponseWriter, request *http
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(seconds*float64(time.Second)))
 		defer cancel()
 	}
-	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(milvusapi.BodyTimeout))
 	body, err := readBody(request, &c.reservation)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,169 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/framed/readcodec"
+	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/node"
+)
+
+// memoryListener reports its close with net.ErrClosed, as a TCP listener does.
+type memoryListener struct{ *bufconn.Listener }
+
+func (l memoryListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, net.ErrClosed
+	}
+	return connection, nil
+}
+
+// memoryPort is the public port of a proxy without collections, on in-memory connections for a synctest bubble.
+type memoryPort struct {
+	listener *bufconn.Listener
+	client   *grpc.ClientConn
+	// dialCount counts the connections of client.
+	dialCount atomic.Int64
+}
+
+func startMemoryPort(t *testing.T) *memoryPort {
+	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers()}
+	created, err := New(env, Config{})
+	require.NoError(t, err)
+	proxy, port := created.(*component), &memoryPort{listener: bufconn.Listen(1 << 20)}
+	server := proxy.startPublicServer(memoryListener{port.listener})
+	port.client, err = grpc.NewClient("passthrough:///proxy", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			port.dialCount.Add(1)
+			return port.listener.DialContext(ctx)
+		}))
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		port.client.Close()
+		server.drainConnections(0)
+		proxy.backend.closeRoutes()
+		env.Peers.Close()
+	})
+	return port
+}
+
+// openCall sends the headers of a unary call, whose request ends only with CloseSend.
+func (p *memoryPort) openCall(t *testing.T, method string) grpc.ClientStream {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	t.Cleanup(cancel)
+	stream, err := p.client.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, milvusapi.MethodPrefix+method)
+	require.NoError(t, err)
+	return stream
+}
+
+func TestIncompleteGRPCRequestIsRefusedAfter60Seconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream, startTime := startMemoryPort(t).openCall(t, "Delete"), time.Now()
+		require.NoError(t, stream.SendMsg(&milvuspb.DeleteRequest{Expr: strings.Repeat(" ", 16<<10)}))
+		err := stream.RecvMsg(&milvuspb.MutationResult{})
+		require.Equal(t, codes.Unavailable, status.Code(err))
+		require.ErrorContains(t, err, "the request did not arrive")
+		require.Equal(t, 60*time.Second, time.Since(startTime))
+	})
+}
+
+func TestIncompleteRESTBodyEndsItsConnectionAfter60Seconds(t *testing.T) {
+	// net/http reads the body of a refused request too, before it sends the response.
+	for path, expectedStatus := range map[string]string{"entities/insert": "503", "entities/unknown": "404"} {
+		synctest.Test(t, func(t *testing.T) {
+			connection, err := startMemoryPort(t).listener.Dial()
+			require.NoError(t, err)
+			defer connection.Close()
+			startTime := time.Now()
+			require.NoError(t, connection.SetReadDeadline(startTime.Add(time.Hour)))
+			_, err = fmt.Fprintf(connection, "POST /v2/vectordb/%s HTTP/1.1\r\nHost: proxy\r\nContent-Length: 2\r\n\r\n{", path)
+			require.NoError(t, err)
+			response, err := io.ReadAll(connection)
+			require.NoError(t, err, path)
+			require.Contains(t, string(response), "HTTP/1.1 "+expectedStatus)
+			require.Equal(t, 60*time.Second, time.Since(startTime), path)
+		})
+	}
+}
+
+func TestClientReconnectsAfterAMinuteAndItsRunningCallFinishes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		port := startMemoryPort(t)
+		requireDialCount := func(expected int64) {
+			_, err := milvuspb.NewMilvusServiceClient(port.client).GetVersion(t.Context(), &milvuspb.GetVersionRequest{})
+			require.NoError(t, err)
+			require.Equal(t, expected, port.dialCount.Load())
+		}
+		requireDialCount(1)
+		// gRPC varies the age of a connection by up to 10%.
+		time.Sleep(53 * time.Second)
+		running := port.openCall(t, "GetVersion")
+		requireDialCount(1)
+		time.Sleep(14 * time.Second)
+		requireDialCount(2)
+
+		time.Sleep(40 * time.Second)
+		require.NoError(t, running.SendMsg(&milvuspb.GetVersionRequest{}))
+		require.NoError(t, running.CloseSend())
+		require.NoError(t, running.RecvMsg(&milvuspb.GetVersionResponse{}))
+	})
+}
+
+func TestNodeWith16384UnansweredCallsGetsNoCallUntilItAnswers(t *testing.T) {
+	const callLimit = 16384
+	mocks := startNodes(t, 1)
+	mocks[0].setHook(dropResponse)
+	r := newTestReader(t, Config{}, makeCollection(mocks))
+	silent := r.router.table.Load().byID[1].shards[0].nodes[0]
+	pending := &read{deadline: readClock() + time.Hour}
+	// These references keep the read out of the pool.
+	pending.referenceCount.Store(2 * callLimit)
+	sendCall := func() *call {
+		c := &call{read: pending}
+		silent.startCall(c, emptyCountRequest{})
+		silent.flushCalls(readClock())
+		return c
+	}
+	var last *call
+	for range callLimit {
+		last = sendCall()
+		require.False(t, last.isFinished.Load())
+	}
+	refused := sendCall()
+	require.True(t, refused.isFinished.Load())
+	require.Equal(t, seguepb.ReadError_READ_ERROR_OVERLOADED, refused.getResponse().GetError())
+
+	response, err := (&readcodec.Response{RequestId: last.requestID}).AppendBinary(nil)
+	require.NoError(t, err)
+	require.NoError(t, silent.finishCall(response, readClock()))
+	require.True(t, last.isFinished.Load())
+	require.False(t, sendCall().isFinished.Load())
+	require.Eventually(t, func() bool { return mocks[0].requestCount.Load() == callLimit+1 }, testTimeout, time.Millisecond)
+}
+
+// emptyCountRequest counts the rows of no shard.
+type emptyCountRequest struct{}
+
+func (emptyCountRequest) AppendBinary(buffer []byte) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(buffer, &seguepb.ReadRequest{Count: true})
+}
