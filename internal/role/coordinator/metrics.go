@@ -21,7 +21,7 @@ func (c *coordinator) collectMetrics(metrics chan<- prometheus.Metric) {
 	if current == nil {
 		return
 	}
-	cluster := current.scheduler.getStatus()
+	cluster := current.getStatus()
 	addGauge("segue_coordinator_epoch", "The epoch of the leading coordinator.", float64(current.mirror.Epoch()), nil)
 	for _, state := range []string{"open", "proposed", "armed", "committed"} {
 		addFlag("segue_gate_state", "Whether the version gate is in this state.", cluster.GetGate() == state, prometheus.Labels{"state": state})
