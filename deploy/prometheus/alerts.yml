@@ -22,6 +22,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: More than 1% of {{ $labels.operation }} requests fail.
+      - alert: SegueRequestMemoryExhausted
+        expr: rate(segue_proxy_memory_refusals_total[5m]) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests at its --max-request-memory-bytes."
       # A refusal ends with each merge and may then return, so the rule tests its share of the time.
       - alert: SegueWritesRefused
         expr: avg_over_time(max(segue_logs_refusing_writes > bool 0)[10m:15s]) > 0.1
@@ -54,6 +60,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Shards have fewer serving replicas than assigned.
+      # A lost query node's replicas are unassigned after --crash-grace-period, so SegueUnderReplicated omits them.
+      - alert: SegueRoleNotRedundant
+        expr: sum by (role) (max by (role, generation) (segue_nodes{role!~"index|standalone"})) < 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Only one {{ $labels.role }} node is left.
       - alert: SegueStoreErrors
         expr: sum(rate(segue_store_errors_total[5m])) > 0.02 * sum(rate(segue_store_requests_total[5m]))
         for: 5m

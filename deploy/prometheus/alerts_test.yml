@@ -50,3 +50,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "A log refuses writes, because a shard's replicas lag or its compaction is far behind."}
+  - name: a role with one node alerts, and a role with one node of each generation does not
+    interval: 1m
+    input_series:
+      - {series: 'segue_nodes{role="query", generation="1"}', values: 2x4 1x20}
+      - {series: 'segue_nodes{role="proxy", generation="1"}', values: 1x25}
+      - {series: 'segue_nodes{role="proxy", generation="2"}', values: 1x25}
+    alert_rule_test:
+      - alertname: SegueRoleNotRedundant
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, role: query}
+            exp_annotations: {summary: Only one query node is left.}

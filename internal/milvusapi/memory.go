@@ -24,6 +24,8 @@ const (
 type MemoryBudget struct {
 	capacity int64
 	used     atomic.Int64
+	// OnOverload, if set before the first reservation, is called each time Grow returns ErrUnavailable.
+	OnOverload func()
 }
 
 // NewMemoryBudget returns a budget of capacityBytes.
@@ -56,6 +58,9 @@ func (r *Reservation) Grow(byteCount int) error {
 	for {
 		used := r.budget.used.Load()
 		if used+int64(byteCount) > limit {
+			if r.budget.OnOverload != nil {
+				r.budget.OnOverload()
+			}
 			return NewError(ErrUnavailable, "overload: the proxy is at its limit of %d bytes of request memory", r.budget.capacity)
 		}
 		if r.budget.used.CompareAndSwap(used, used+int64(byteCount)) {

@@ -52,6 +52,7 @@ const maxConnectionAge = time.Minute
 func (c *component) startPublicServer(listener net.Listener) *publicServer {
 	server := &publicServer{listener: listener}
 	api, budget := milvusapi.NewServer(c.backend), milvusapi.NewMemoryBudget(c.config.MaxRequestMemoryBytes)
+	budget.OnOverload = c.metrics.memoryRefusals.Inc
 	server.grpcServer = grpc.NewServer(append(slices.Concat(milvusapi.GetServerOptions(), c.env.Security.GetPublicServerOptions()),
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
