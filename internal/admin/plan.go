@@ -57,19 +57,28 @@ func planRestart(cluster *seguepb.ClusterStatus, target format.Generation) Step 
 }
 
 func planConversion(cluster *seguepb.ClusterStatus, target format.Generation) Step {
+	const pausedBlocker, pausedRemedy = "conversion is paused", "; run `seguectl conversion resume`"
 	storage := cluster.GetStorage()
 	step := Step{Name: "convert", Blockers: []string{}, Action: "wait for compaction to rewrite and delete the old files"}
 	switch {
 	case cluster.GetWriteGeneration() < target:
 		step.Blockers = append(step.Blockers, fmt.Sprintf("the gate is %s at generation %d", cluster.GetGate(), cluster.GetWriteGeneration()))
+		// The leader does not commit an armed gate while conversion is paused.
+		if cluster.GetGate() == "armed" && cluster.GetConversionPaused() {
+			step.Blockers = append(step.Blockers, pausedBlocker+pausedRemedy)
+		}
 	case storage.GetConverted():
 		step.Done = true
 	default:
 		step.Action += fmt.Sprintf(" (%.1f MiB left)", float64(storage.GetConversionRemainingBytes())/(1<<20))
 		if cluster.GetConversionPaused() {
-			step.Blockers = append(step.Blockers, "conversion is paused; run `seguectl conversion resume`")
+			step.Blockers = append(step.Blockers, pausedBlocker+pausedRemedy)
 		}
-		step.Blockers = append(step.Blockers, storage.GetBlockers()...)
+		for _, blocker := range storage.GetBlockers() {
+			if blocker != pausedBlocker {
+				step.Blockers = append(step.Blockers, blocker)
+			}
+		}
 	}
 	return step
 }
