@@ -119,3 +119,13 @@ an overload of less than 1.25 times alternates between a queue of up to 0.6 s an
 
 The independent check found a second price: each new start refused all reads until its backlog had drained, which was 4 to 11% of the strong reads in the
 simulation. Strong reads may now use half of the throughput during that time, and none is refused there.
+
+## Heavy reads that kept the backlog from draining
+
+That allowance fell only with the completed reads that the controller measures, and it measures no heavy read. A review found the consequence in a simulation:
+48 closed-loop clients with strong filter queries filled the allowance after a burst, so no other read was admitted, none completed, and the allowance never
+fell. Bounded searches were refused for as long as those clients ran. It now also falls by 1/32 per window. `TestSheddingEndsWhileStrongHeavyReadsContinue`
+refused all 5,000 bounded reads before, with 48 and 80 clients, and refuses none. With 256 clients, whose queue alone exceeds 100 ms, 40% are still refused.
+
+An overload of heavy reads alone is not shed, and queued for 2 to 9 s in the simulation. Measuring their delay was rejected: 16 clients with exact searches
+of 200 ms queue for over 100 ms in normal use, on workers that approximate searches do not share.

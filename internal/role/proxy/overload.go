@@ -40,7 +40,8 @@ type overloadController struct {
 	// readLimit is 0 unless the controller is shedding. It is written under mutex.
 	readLimit atomic.Int64
 	// backlogLimit admits strong reads while the backlog from before the shedding drains. It starts above that
-	// backlog and falls by half of the completed reads. It is written under mutex.
+	// backlog and falls by half of the completed reads, but at least by 1/32 per window, because a heavyRead never
+	// counts as completed. It is written under mutex.
 	backlogLimit atomic.Int64
 	// readWeight is the collection's share of the reads in progress.
 	readWeight atomic.Int64
@@ -147,7 +148,9 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 	if limit == 0 || 2*counts.standingCount > counts.completedCount {
 		o.fullThroughput = o.throughput
 	}
-	o.backlogLimit.Store(max(o.backlogLimit.Load()-int64(counts.completedCount+1)/2, 0))
+	backlogLimit := o.backlogLimit.Load()
+	backlogLimit -= max(int64(counts.completedCount+1)/2, backlogLimit/32+1)
+	o.backlogLimit.Store(max(min(backlogLimit, weight+limit), 0))
 	switch {
 	case elapsed > exitWindowCount*overloadWindow || limit > 0 && o.exitPeriod.addWindow(counts):
 		limit, o.streakCount, o.peakWeight, o.probe, o.exitPeriod = 0, 0, 0, limitProbe{}, exitPeriod{}

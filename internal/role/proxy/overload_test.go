@@ -9,24 +9,39 @@ import (
 
 // queueSimulation is a server with one FIFO queue behind an overloadController, in steps of 1 ms.
 type queueSimulation struct {
-	controller   overloadController
-	now          time.Duration
-	roundTrip    time.Duration
-	areAllStrong bool
+	controller                  overloadController
+	now                         time.Duration
+	roundTrip                   time.Duration
+	areAllStrong, areAllBounded bool
+	// idleHeavyClientCount counts the closed-loop clients that are about to send a strong heavyRead.
+	idleHeavyClientCount int
 	// queue holds the arrival times.
 	queue []time.Duration
 }
+
+// heavyArrivalTime marks a heavyRead, which records no delay.
+const heavyArrivalTime = -time.Hour
 
 type simulationResult struct {
 	completedCount, refusedCount, refusedStrongCount int
 	maxDelay                                         time.Duration
 }
 
+func (s *queueSimulation) startHeavyReads() {
+	for ; s.idleHeavyClientCount > 0; s.idleHeavyClientCount-- {
+		if s.controller.readWeight.Store(int64(len(s.queue))); !s.controller.canAdmit(true) {
+			return
+		}
+		s.queue = append(s.queue, heavyArrivalTime)
+	}
+}
+
 // runFor offers one strong read per step, and arrivalCount reads in all.
 func (s *queueSimulation) runFor(duration time.Duration, arrivalCount, serviceCount int) (result simulationResult) {
 	for end := s.now + duration; s.now < end; s.now += time.Millisecond {
+		s.startHeavyReads()
 		for index := range arrivalCount {
-			isStrong := s.areAllStrong || index == arrivalCount-1
+			isStrong := s.areAllStrong || !s.areAllBounded && index == arrivalCount-1
 			if s.controller.readWeight.Store(int64(len(s.queue))); s.controller.canAdmit(isStrong) {
 				s.queue = append(s.queue, s.now)
 				continue
@@ -37,6 +52,10 @@ func (s *queueSimulation) runFor(duration time.Duration, arrivalCount, serviceCo
 			}
 		}
 		for range min(serviceCount, len(s.queue)) {
+			if s.queue[0] == heavyArrivalTime {
+				s.queue, s.idleHeavyClientCount = s.queue[1:], s.idleHeavyClientCount+1
+				continue
+			}
 			delay := s.now - s.queue[0]
 			if delay < s.roundTrip {
 				break
@@ -147,6 +166,17 @@ func TestOverloadOfOnlyStrongReadsIsShed(t *testing.T) {
 	simulation := queueSimulation{areAllStrong: true}
 	simulation.runFor(12*time.Second, 60, 20)
 	assert.LessOrEqual(t, simulation.runFor(5*time.Second, 60, 20).maxDelay, 3*targetDelay)
+}
+
+func TestSheddingEndsWhileStrongHeavyReadsContinue(t *testing.T) {
+	for _, clientCount := range []int{8, 48, 80} {
+		simulation := queueSimulation{areAllBounded: true}
+		simulation.runFor(2*time.Second, 1, 2)
+		simulation.idleHeavyClientCount = clientCount
+		assert.Positive(t, simulation.runFor(3*time.Second, 4, 2).refusedCount, "clientCount %d", clientCount)
+		simulation.runFor(15*time.Second, 1, 2)
+		assert.Zero(t, simulation.runFor(5*time.Second, 1, 2).refusedCount, "clientCount %d", clientCount)
+	}
 }
 
 func TestWriteIsRefusedOnlyBehindALargeAndOldQueue(t *testing.T) {
