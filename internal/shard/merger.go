@@ -66,8 +66,8 @@ func (m *merger) recordUse(columns filter.ColumnSet) {
 	}
 }
 
-// getUsedColumns needs buildMutex.
-func (m *merger) getUsedColumns() filter.ColumnSet {
+// getUsedColumnsLocked needs buildMutex.
+func (m *merger) getUsedColumnsLocked() filter.ColumnSet {
 	if time.Since(m.periodStart) > targetTimeout {
 		m.periodStart, m.initialColumns = time.Now(), 0
 		m.olderColumns.Store(m.recentColumns.Swap(0))
@@ -117,7 +117,7 @@ func (r *Replica) MergeIndexes() (byteCount int) {
 		return 0
 	}
 	defer view.Release()
-	columns := r.merger.getUsedColumns()
+	columns := r.merger.getUsedColumnsLocked()
 	for columnIndex := range view.getUnflushedPart().vectors {
 		merged := view.mergeColumn(columnIndex, columns)
 		if merged == nil {

@@ -91,7 +91,7 @@ var scenarioChanges = map[string]func(*Scenario){
 	"capacity": func(s *Scenario) {
 		s.RowCount, s.ShardCount, s.WriteRate, s.Concurrency, s.ConnectionCount = 1_000_000, 1, 1900, 512, 16
 		s.FilteredFraction, s.StrongFraction, s.BaselineDuration = 0, 0, 20*time.Second
-		s.Cluster = localcluster.Config{Generation: localcluster.NewGeneration, ProxyCount: 2, QueryNodeCount: 2, DataNodeCount: 2, ReplicaCount: 2}
+		s.Cluster = localcluster.Config{Generation: localcluster.NewGeneration, ProxyCount: 2, QueryNodeCount: 2, DataNodeCount: 2, ReplicaCount: 2, Prioritized: true}
 		s.Limits = map[string]float64{"server_cpu_us_per_search": 150}
 	},
 	"demo": func(s *Scenario) {
