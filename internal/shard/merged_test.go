@@ -105,7 +105,7 @@ func TestFirstLoadMergesTheInitialColumnsUntilASearchHasAFilter(t *testing.T) {
 	require.Equal(t, filter.GetColumnSet(filter.GetColumnIndex(c.schema, serialFieldID)), getMergedIndex(replica).copiedColumns)
 
 	replica.merger.recordUse(labelColumn)
-	require.Equal(t, labelColumn, replica.merger.getUsedColumns())
+	require.Equal(t, labelColumn, replica.merger.getUsedColumnsLocked())
 }
 
 func TestMergedIndexCopiesOnlyTheColumnsThatSearchesFilterOn(t *testing.T) {
