@@ -203,6 +203,9 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	if err == nil && t.config.ObserveCommit != nil {
 		t.config.ObserveCommit(t.bucket.log, len(object), duration)
 	}
+	if duration >= stallTimeout {
+		t.logger.Warn("refused new writes during a slow PUT", "sequence", sequence, "size_bytes", len(object), "duration", duration)
+	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
