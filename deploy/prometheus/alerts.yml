@@ -67,6 +67,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Only one {{ $labels.role }} node is left.
+      - alert: SegueNoProxy
+        expr: absent(segue_nodes{role=~"proxy|standalone"}) and on () count(segue_nodes)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No proxy is left.
       - alert: SegueStoreErrors
         expr: sum(rate(segue_store_errors_total[5m])) > 0.02 * sum(rate(segue_store_requests_total[5m]))
         for: 5m

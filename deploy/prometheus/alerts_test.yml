@@ -62,3 +62,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, role: query}
             exp_annotations: {summary: Only one query node is left.}
+  - name: the loss of the last proxy alerts
+    interval: 1m
+    input_series:
+      - {series: 'segue_nodes{role="query", generation="1"}', values: 2x10}
+      - {series: 'segue_nodes{role="proxy", generation="1"}', values: 1x4 stale}
+    alert_rule_test:
+      - {alertname: SegueNoProxy, eval_time: 4m, exp_alerts: []}
+      - alertname: SegueNoProxy
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: No proxy is left.}
