@@ -24,6 +24,6 @@ covers a stream that stalls without an error.
 The cost is that without an owner, two replicas on one node each read the chunk's index, and that a new replica reopens
 the node's stream.
 
-An idle node sends one read index request a second for each followed log, and no bucket request. An idle owner probes
+An idle node sent one read index request a second for each followed log, and no bucket request. An idle owner probes
 the bucket twice a second and reads etcd every 2 s for each log. `TestIdleFollowersSendOneRequestEveryTwoSecondsAndStayFresh` (the interval was [doubled later](idle-cost.md))
 checks the node's and the probes' rates.

@@ -124,8 +124,12 @@ simulation. Strong reads may now use half of the throughput during that time, an
 
 That allowance fell only with the completed reads that the controller measures, and it measures no heavy read. A review found the consequence in a simulation:
 48 closed-loop clients with strong filter queries filled the allowance after a burst, so no other read was admitted, none completed, and the allowance never
-fell. Bounded searches were refused for as long as those clients ran. It now also falls by 1/32 per window. `TestSheddingEndsWhileStrongHeavyReadsContinue`
-refused all 5,000 bounded reads before, with 48 and 80 clients, and refuses none. With 256 clients, whose queue alone exceeds 100 ms, 40% are still refused.
+fell. Bounded searches were refused for as long as those clients ran. It now also falls by 1/32 in a window without a completed read, and never exceeds
+the reads in progress by more than the limit. `TestSheddingEndsWhileStrongHeavyReadsContinue`
+refused all 5,000 bounded reads before, with 48 and 80 clients, and refuses none.
+
+The first version subtracted 1/32 in every window. A second review showed that this outran a backlog of seconds, and refused 4,066 of 15,000 strong reads in a
+20-fold overload. From 128 heavy clients on, 76 to 84% of the bounded reads are still refused in that simulation, whose reads all share one queue.
 
 An overload of heavy reads alone is not shed, and queued for 2 to 9 s in the simulation. Measuring their delay was rejected: 16 clients with exact searches
 of 200 ms queue for over 100 ms in normal use, on workers that approximate searches do not share.

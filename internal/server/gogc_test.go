@@ -32,7 +32,7 @@ func TestGOGCTurnsOffTheHeapTunerAndTheTrimmer(t *testing.T) {
 	}
 	expectsTuning, initialCleanupCount := os.Getenv("GOGC") == "", countQueuedCleanups()
 	startHeapTuner()
-	require.Equal(t, expectsTuning, countQueuedCleanups() > initialCleanupCount, "a collection runs the tuner")
+	require.Equal(t, expectsTuning, countQueuedCleanups() > initialCleanupCount, "a garbage collection runs the tuner")
 	stacks := make([]byte, 1<<20)
 	stacks = stacks[:runtime.Stack(stacks, true)]
 	require.Equal(t, expectsTuning, strings.Contains(string(stacks), "startHeapTrimmer"), "the trimmer's goroutine exists")

@@ -204,7 +204,7 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 		t.config.ObserveCommit(t.bucket.log, len(object), duration)
 	}
 	if duration >= stallTimeout {
-		t.logger.Warn("refused new writes during a slow PUT", "sequence", sequence, "size_bytes", len(object), "duration", duration)
+		t.logger.Warn("a PUT exceeded the backpressure threshold", "threshold", stallTimeout, "sequence", sequence, "size_bytes", len(object), "duration", duration)
 	}
 
 	t.mutex.Lock()

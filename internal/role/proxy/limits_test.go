@@ -117,15 +117,15 @@ func TestClientReconnectsAfterAMinuteAndItsRunningCallFinishes(t *testing.T) {
 		requireDialCount(1)
 		// gRPC varies the age of a connection by up to 10%.
 		time.Sleep(53 * time.Second)
-		running := port.openCall(t, "GetVersion")
+		runningCall := port.openCall(t, "GetVersion")
 		requireDialCount(1)
 		time.Sleep(14 * time.Second)
 		requireDialCount(2)
 
 		time.Sleep(40 * time.Second)
-		require.NoError(t, running.SendMsg(&milvuspb.GetVersionRequest{}))
-		require.NoError(t, running.CloseSend())
-		require.NoError(t, running.RecvMsg(&milvuspb.GetVersionResponse{}))
+		require.NoError(t, runningCall.SendMsg(&milvuspb.GetVersionRequest{}))
+		require.NoError(t, runningCall.CloseSend())
+		require.NoError(t, runningCall.RecvMsg(&milvuspb.GetVersionResponse{}))
 	})
 }
 
@@ -134,14 +134,14 @@ func TestNodeWith16384UnansweredCallsGetsNoCallUntilItAnswers(t *testing.T) {
 	mocks := startNodes(t, 1)
 	mocks[0].setHook(dropResponse)
 	r := newTestReader(t, Config{}, makeCollection(mocks))
-	silent := r.router.table.Load().byID[1].shards[0].nodes[0]
-	pending := &read{deadline: readClock() + time.Hour}
+	unresponsiveNode := r.router.table.Load().byID[1].shards[0].nodes[0]
+	pendingRead := &read{deadline: readClock() + time.Hour}
 	// These references keep the read out of the pool.
-	pending.referenceCount.Store(2 * callLimit)
+	pendingRead.referenceCount.Store(2 * callLimit)
 	sendCall := func() *call {
-		c := &call{read: pending}
-		silent.startCall(c, emptyCountRequest{})
-		silent.flushCalls(readClock())
+		c := &call{read: pendingRead}
+		unresponsiveNode.startCall(c, emptyCountRequest{})
+		unresponsiveNode.flushCalls(readClock())
 		return c
 	}
 	var last *call
@@ -155,7 +155,7 @@ func TestNodeWith16384UnansweredCallsGetsNoCallUntilItAnswers(t *testing.T) {
 
 	response, err := (&readcodec.Response{RequestId: last.requestID}).AppendBinary(nil)
 	require.NoError(t, err)
-	require.NoError(t, silent.finishCall(response, readClock()))
+	require.NoError(t, unresponsiveNode.finishCall(response, readClock()))
 	require.True(t, last.isFinished.Load())
 	require.False(t, sendCall().isFinished.Load())
 	require.Eventually(t, func() bool { return mocks[0].requestCount.Load() == callLimit+1 }, testTimeout, time.Millisecond)

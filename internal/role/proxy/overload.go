@@ -40,8 +40,7 @@ type overloadController struct {
 	// readLimit is 0 unless the controller is shedding. It is written under mutex.
 	readLimit atomic.Int64
 	// backlogLimit admits strong reads while the backlog from before the shedding drains. It starts above that
-	// backlog and falls by half of the completed reads, but at least by 1/32 per window, because a heavyRead never
-	// counts as completed. It is written under mutex.
+	// backlog and falls in each window. It is written under mutex.
 	backlogLimit atomic.Int64
 	// readWeight is the collection's share of the reads in progress.
 	readWeight atomic.Int64
@@ -148,9 +147,7 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 	if limit == 0 || 2*counts.standingCount > counts.completedCount {
 		o.fullThroughput = o.throughput
 	}
-	backlogLimit := o.backlogLimit.Load()
-	backlogLimit -= max(int64(counts.completedCount+1)/2, backlogLimit/32+1)
-	o.backlogLimit.Store(max(min(backlogLimit, weight+limit), 0))
+	o.lowerBacklogLimit(counts.completedCount, weight+limit)
 	switch {
 	case elapsed > exitWindowCount*overloadWindow || limit > 0 && o.exitPeriod.addWindow(counts):
 		limit, o.streakCount, o.peakWeight, o.probe, o.exitPeriod = 0, 0, 0, limitProbe{}, exitPeriod{}
@@ -164,6 +161,16 @@ func (o *overloadController) advanceWindow(now time.Duration) {
 		limit = o.adjustLimit(limit, windowThroughput, isSlow)
 	}
 	o.readLimit.Store(min(limit, maxCallsPerNode))
+}
+
+// lowerBacklogLimit subtracts half of a window's completed reads. A heavyRead never counts as completed, so a
+// window with none subtracts 1/32. maxLimit keeps strong reads from rebuilding a backlog that has drained.
+func (o *overloadController) lowerBacklogLimit(completedCount int, maxLimit int64) {
+	limit := o.backlogLimit.Load() - int64(completedCount+1)/2
+	if completedCount == 0 {
+		limit -= limit/32 + 1
+	}
+	o.backlogLimit.Store(max(min(limit, maxLimit), 0))
 }
 
 // adjustLimit returns the limit after a window in which it has refused reads.

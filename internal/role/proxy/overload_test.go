@@ -162,6 +162,14 @@ func TestSlightOverloadHasABoundedDelayAndRefusesNoStrongRead(t *testing.T) {
 	}
 }
 
+func TestSevereOverloadRefusesNoStrongRead(t *testing.T) {
+	for _, arrivalCount := range []int{100, 200, 400} {
+		var simulation queueSimulation
+		simulation.runFor(2*time.Second, 10, 20)
+		assert.Zero(t, simulation.runFor(15*time.Second, arrivalCount, 20).refusedStrongCount, "arrivalCount %d", arrivalCount)
+	}
+}
+
 func TestOverloadOfOnlyStrongReadsIsShed(t *testing.T) {
 	simulation := queueSimulation{areAllStrong: true}
 	simulation.runFor(12*time.Second, 60, 20)
@@ -174,7 +182,7 @@ func TestSheddingEndsWhileStrongHeavyReadsContinue(t *testing.T) {
 		simulation.runFor(2*time.Second, 1, 2)
 		simulation.idleHeavyClientCount = clientCount
 		assert.Positive(t, simulation.runFor(3*time.Second, 4, 2).refusedCount, "clientCount %d", clientCount)
-		simulation.runFor(15*time.Second, 1, 2)
+		assert.Less(t, simulation.runFor(15*time.Second, 1, 2).refusedCount, 5000, "clientCount %d", clientCount)
 		assert.Zero(t, simulation.runFor(5*time.Second, 1, 2).refusedCount, "clientCount %d", clientCount)
 	}
 }
