@@ -152,3 +152,15 @@ observed delete with an unknown outcome, and fixed that (e25806f), after the 56 
 Seed 858575919 with 256 query nodes did not recover from a fault. The ports of the relay, which carries all connections of `verify`, refused
 connections for 18 nodes from the same moment on, while its other ports worked. Its accept loop ended silently at the first error. The error was
 probably the limit of 20,000 file descriptors, but it was not logged. The servers' two accept loops already retried; all three are now one function, which also logs.
+
+## 300 processes on 8 cores
+
+Seed 638679784 with 256 query nodes missed the recovery timeout of 45 s on 8 cores, with writes refused. Five more runs on 8 cores failed four times, and none had
+a wrong answer. The seed flushes about 120 shards every second, each with 4 replicas. The cores were over 90% busy for most of a run, and the threads of the store and the
+relay waited 8 to 16 times as long as they ran.
+
+The first guesses for the refusals were compaction debt, and a replica that never caught up. The coordinator had reported no debt, and every follower was idle in
+the stack dumps. The remaining rule, a chunk's PUT of over 3 s, left no trace; it now logs a warning, which appeared 8 to 10 times in each later run. In the two runs that
+timed out on a count, answered reads were rising steadily. No limit was changed: that configuration needs a whole host.
+
+Noticed and left: the throttle counts bytes and not requests, and each small file of a compaction costs a call to the coordinator.

@@ -53,6 +53,18 @@ no message. The grace periods in etcd stop at 1 MiB, below the request limit, an
   `UNAVAILABLE`, the synchronous pymilvus replaces its channel without closing the old one, so other threads' calls continue.
   Grouping, ordering and `ignore_growing` are refused; the other ignored parameters only qualify a refused feature or tune an index.
 
+## Documented behavior without a test
+
+Two more reviewers tried the statements of the user and operator pages on real processes. Each defect now has a test.
+
+| Finding | Change |
+| --- | --- |
+| gRPC answered a compressed call with `UNIMPLEMENTED` before our check, and the Node SDK turns that into a success. Its deletes did nothing. | gzip and deflate are registered, so that the call gets `INVALID_ARGUMENT`. |
+| The coordinator's storage and conversion gauges were 0 or absent, so three alerts could not fire. The test had checked only the names. | The collector reads the whole status. |
+| A refused REST request with an incomplete body kept its connection without a deadline. | It ends after 60 s. |
+| No alert covered refusals for request memory, a role with one node, or the loss of every proxy. | A counter and three alerts |
+| `upgrade plan` listed a paused conversion twice, or not at all. | Once |
+
 ## Open
 
 - While an etcd member is unresponsive, its share of the calls other than renewals times out after 2 s and is retried.
@@ -62,3 +74,4 @@ no message. The grace periods in etcd stop at 1 MiB, below the request limit, an
 - A search, or a query without a filter, is still charged for its limit.
 - A GET that stalls holds its share of the download limit until it times out, after 10 s or more.
 - A read's weight does not include its probes, which can add 16 MiB for each node that it calls.
+- The body timeout does not cover a stalled gRPC message of at most 16 KiB.

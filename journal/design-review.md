@@ -87,3 +87,4 @@ codec, so it also shows that a reader can be dropped. That proves the claim for 
 - `NodeReport.search_count` and `IndexReference.end_list` are written and no server reads them.
 - `objstore.Memory` and a few accessors serve only tests, but are in production packages.
 - `make verify` draws fresh seeds, so CI can fail on a commit that did not cause the failure.
+- `upgrade plan` recognizes the blocker of a paused conversion by its text.

@@ -64,3 +64,31 @@ alternated runs there, the worst window was 113, 85 and 81 ms with 5 processors,
 in all. In each of four runs, the query nodes used twice their usual CPU time until their memory fell from 25 to 16 GB, and two runs had failed searches
 before the upgrade began. We had blamed the [merged index](merged-index.md#the-first-seconds-under-load) for that, and that change did not remove it. `bench` now waits
 until the query nodes are idle. The cost itself remains: a new codebook makes all replicas load all their files at about the same time.
+
+## The host decides most of it
+
+Timelines of the Zen 5 host had a peak of 45 to 120 ms every 25 to 27 s, also without an upgrade, and the worst window was wherever one met a burst. Our guesses
+were a flush, a garbage collection on both replicas, and the address space lock of `MADV_COLLAPSE`. Execution traces of four query nodes showed none of them. In a
+profile, the scan kernel had 2.5 times its usual samples for 0.3 s, on all nodes at once. A C program that read random 4 KiB blocks on the otherwise **idle** machine
+had the same period: 33 GB/s on four threads fell to between 9 and 13 GB/s every 24 s. The cause is outside the virtual machine.
+
+Ten minutes later the peaks were gone, and the same binaries needed 5 cores for the query nodes instead of 8:
+
+| `headline`, within 30 minutes | CPU µs per search | p50, ms | p99 before the upgrade, ms | Worst window, ms |
+| --- | --- | --- | --- | --- |
+| With the peaks (8939194; a linter also ran) | 1,767 | 5.7 | 24.2 | 80.2 |
+| Without (no change to the search path) | 1,128 | 1.7 | 4.2 | 6.7 |
+
+So single runs in this file say little about the changes that they compare. The suspected regression between adc5e12 and 8939194 was not confirmed: alternated
+on the Zen 3 host, their worst windows were 45, 39 and 54 ms, and 144, 27 and 28 ms. The later commit does use about 8% more CPU time during the conversion, and
+has a higher recall target.
+
+Four scheduler settings were applied in turn to a running cluster, for 10 s each and six times over, while the host was busy. None was kept.
+
+| Setting | Median p50 of the burst second, ms | Median p99, ms |
+| --- | --- | --- |
+| None | 10.6 | 30 |
+| A time slice of 0.2 ms (`sched_setattr`) for the proxies | 11.1 | 31 |
+| Also for the generator and the balancer | 13.4 | 36 |
+| And 1 ms for the query nodes | 12.3 | 31 |
+| Query nodes on 18 cores of their own | 9.0 | 28 |
