@@ -42,6 +42,7 @@ func newVerifyCommand() *cobra.Command {
 	flags.StringSliceVar(&config.FaultRoles, "fault-roles", nil, "select the nodes of a fault only from these roles")
 	flags.StringSliceVar(&config.Endpoints, "endpoint", nil, "HOST:PORT of each proxy or balancer of a running cluster")
 	flags.StringVar(&config.Token, "token", "", "with --endpoint: the cluster's token")
+	flags.StringVar(&config.CAFile, "tls-ca", "", "with --endpoint: connect with TLS, and trust these PEM authorities")
 	flags.IntVar(&config.CollectionCount, "collections", 4, "number of collections; the first is idle")
 	flags.IntVar(&config.RowCount, "rows", 1000, "initial rows per collection; shards and segments grow with it, and from about 50000 on, searches probe the index")
 	flags.IntVar(&config.ShardCount, "shards", 0, "initial shards per collection (default: 1 to 3)")

@@ -19,6 +19,7 @@ import (
 	"github.com/segue-db/segue/internal/admin"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/security"
 	"github.com/segue-db/segue/internal/syncutil"
 )
 
@@ -44,6 +45,8 @@ type Config struct {
 	// Endpoints selects a running cluster, in which no fault is injected.
 	Endpoints []string
 	Token     string
+	// CAFile, if set, selects TLS for Endpoints and holds the trusted authorities.
+	CAFile string
 	// Cluster is the topology of the cluster that is started if there are no Endpoints.
 	Cluster localcluster.Config
 	// OutageDuration, if positive, replaces the upgrade by an outage of the coordinators, of etcd and of the bucket.
@@ -145,7 +148,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 
 func (r *run) execute(ctx context.Context) (shardCount int, err error) {
 	random := rand.New(rand.NewPCG(r.config.Seed, 0))
-	endpoints, token := r.config.Endpoints, r.config.Token
+	endpoints, token, caFile := r.config.Endpoints, r.config.Token, r.config.CAFile
 	if len(endpoints) == 0 {
 		state, stopCluster, err := r.startCluster(ctx, random)
 		if err != nil {
@@ -153,13 +156,17 @@ func (r *run) execute(ctx context.Context) (shardCount int, err error) {
 		}
 		defer stopCluster()
 		// A client of a proxy's own port keeps calling it while it is partitioned or stale.
-		endpoints, token = append([]string{state.Endpoint}, state.Proxies...), state.Token
+		endpoints, token, caFile = append([]string{state.Endpoint}, state.Proxies...), state.Token, state.CAFile
 	}
-	if r.client, err = dialClient(endpoints, token); err != nil {
+	tlsConfig, err := security.TLSFiles{CAFile: caFile}.LoadClientConfig()
+	if err != nil {
+		return 0, err
+	}
+	if r.client, err = dialClient(endpoints, token, tlsConfig); err != nil {
 		return 0, err
 	}
 	defer r.client.close()
-	if r.admin, err = admin.Dial(admin.Config{Endpoint: endpoints[0], Token: token}); err != nil {
+	if r.admin, err = admin.Dial(admin.Config{Endpoint: endpoints[0], Token: token, TLS: tlsConfig}); err != nil {
 		return 0, err
 	}
 	defer r.admin.Close()
