@@ -92,3 +92,16 @@ Four scheduler settings were applied in turn to a running cluster, for 10 s each
 | Also for the generator and the balancer | 13.4 | 36 |
 | And 1 ms for the query nodes | 12.3 | 31 |
 | Query nodes on 18 cores of their own | 9.0 | 28 |
+
+## Thirty minutes
+
+`headline` with `--tail 1650s` at commit 68661bd had no failed search among 16 million. Its recall of 0.965 is approximate, because the exact search lacked the
+intermediate versions of the 8,192 busiest keys.
+
+| Median (maximum), from minute | 3 | 7.5 | 12 | 16.5 | 21 | 25.5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| p99 of a 10 s window, ms | 21 (38) | 27 (39) | 27 (49) | 26 (106) | 22 (41) | 13 (20) |
+| Resident bytes per row and replica | 1,227 (1,452) | 1,188 (1,429) | 1,265 (1,449) | 1,237 (1,423) | 1,231 (1,423) | 1,247 (1,413) |
+| Segments | 166 (195) | 137 (173) | 155 (169) | 146 (164) | 147 (166) | 154 (166) |
+| Log chunks | 2,598 (4,423) | 2,464 (3,711) | 2,440 (3,779) | 2,505 (3,649) | 2,504 (3,793) | 2,641 (3,670) |
+| Unreferenced MiB | 0 (1,597) | 0 (1,771) | 0 (1,802) | 0 (1,788) | 0 (1,770) | 0 (1,770) |
