@@ -18,4 +18,4 @@ A comparison with the baseline therefore does not show the gains of `read-transp
 The recall check was too slow once more, in the 30-minute run on 68661bd: after 17 minutes it had reached key 471, because the test for liveness visits every
 later write of a key. To keep that run, we cut the write history of the 8,192 busiest keys in the running generator with a debugger, after the traffic and all
 other checks had ended. It then took under a minute. The check now skips a version that was replaced before the search. The first version of that fix
-omitted the loaded rows, on which the run had stalled. Neither version has had a 30-minute run.
+omitted the loaded rows, on which the run had stalled. The completed version checked a 16-minute run in under a minute.

@@ -133,3 +133,12 @@ The first version subtracted 1/32 in every window. A second review showed that t
 
 An overload of heavy reads alone is not shed, and queued for 2 to 9 s in the simulation. Measuring their delay was rejected: 16 clients with exact searches
 of 200 ms queue for over 100 ms in normal use, on workers that approximate searches do not share.
+
+## Open: shedding outlasts a burst on a nearly full host
+
+`pangolin` had no failed search in three runs of a0a5f63, at about 1,770 µs per search. Four runs of 83de687 took over 2,000 µs, and had 3,513 to 65,986. That is not
+evidence of a regression: a0a5f63, run just before the fourth, took 2,047 µs against 2,045, and had 2,764. One pair does not exclude a smaller one.
+
+Each series of failures began with a burst. In one run, the following 15 s had a p50 of 13 to 37 ms and used 23 to 26 cores, against 28 in a burst, while a tenth of the
+searches failed. The guess is that one or two proxies keep a limit that they measured during the burst, and that the retries keep their refusals above the exit ratio.
+A later start of the shedding, and faster probes, have not been tried.
