@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -42,15 +43,17 @@ func (l memoryListener) Accept() (net.Conn, error) {
 type memoryPort struct {
 	listener *bufconn.Listener
 	client   *grpc.ClientConn
+	registry *prometheus.Registry
 	// dialCount counts the connections of client.
 	dialCount atomic.Int64
 }
 
-func startMemoryPort(t *testing.T) *memoryPort {
-	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers()}
-	created, err := New(env, Config{})
+func startMemoryPort(t *testing.T, config Config) *memoryPort {
+	port := &memoryPort{listener: bufconn.Listen(1 << 20), registry: prometheus.NewRegistry()}
+	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers(), Metrics: port.registry}
+	created, err := New(env, config)
 	require.NoError(t, err)
-	proxy, port := created.(*component), &memoryPort{listener: bufconn.Listen(1 << 20)}
+	proxy := created.(*component)
 	server := proxy.startPublicServer(memoryListener{port.listener})
 	port.client, err = grpc.NewClient("passthrough:///proxy", grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
@@ -78,7 +81,7 @@ func (p *memoryPort) openCall(t *testing.T, method string) grpc.ClientStream {
 
 func TestIncompleteGRPCRequestIsRefusedAfter60Seconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		stream, startTime := startMemoryPort(t).openCall(t, "Delete"), time.Now()
+		stream, startTime := startMemoryPort(t, Config{}).openCall(t, "Delete"), time.Now()
 		require.NoError(t, stream.SendMsg(&milvuspb.DeleteRequest{Expr: strings.Repeat(" ", 16<<10)}))
 		err := stream.RecvMsg(&milvuspb.MutationResult{})
 		require.Equal(t, codes.Unavailable, status.Code(err))
@@ -91,7 +94,7 @@ func TestIncompleteRESTBodyEndsItsConnectionAfter60Seconds(t *testing.T) {
 	// net/http reads the body of a refused request too, before it sends the response.
 	for path, expectedStatus := range map[string]string{"entities/insert": "503", "entities/unknown": "404"} {
 		synctest.Test(t, func(t *testing.T) {
-			connection, err := startMemoryPort(t).listener.Dial()
+			connection, err := startMemoryPort(t, Config{}).listener.Dial()
 			require.NoError(t, err)
 			defer connection.Close()
 			startTime := time.Now()
@@ -108,7 +111,7 @@ func TestIncompleteRESTBodyEndsItsConnectionAfter60Seconds(t *testing.T) {
 
 func TestClientReconnectsAfterAMinuteAndItsRunningCallFinishes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		port := startMemoryPort(t)
+		port := startMemoryPort(t, Config{})
 		requireDialCount := func(expected int64) {
 			_, err := milvuspb.NewMilvusServiceClient(port.client).GetVersion(t.Context(), &milvuspb.GetVersionRequest{})
 			require.NoError(t, err)

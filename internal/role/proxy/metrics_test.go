@@ -2,29 +2,17 @@ package proxy
 
 import (
 	"fmt"
-	"log/slog"
 	"testing"
 	"testing/synctest"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/test/bufconn"
-
-	"github.com/segue-db/segue/internal/node"
 )
 
 func TestRefusalsAtTheRequestMemoryLimitAreCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		registry := prometheus.NewRegistry()
-		env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers(), Metrics: registry}
-		defer env.Peers.Close()
-		created, err := New(env, Config{MaxRequestMemoryBytes: 1 << 20})
-		require.NoError(t, err)
-		proxy, listener := created.(*component), bufconn.Listen(1<<20)
-		defer proxy.backend.closeRoutes()
-		defer proxy.startPublicServer(memoryListener{listener}).drainConnections(0)
+		port := startMemoryPort(t, Config{MaxRequestMemoryBytes: 1 << 20})
 		getRefusalCount := func() float64 {
-			families, err := registry.Gather()
+			families, err := port.registry.Gather()
 			require.NoError(t, err)
 			for _, family := range families {
 				if family.GetName() == "segue_proxy_memory_refusals_total" {
@@ -36,7 +24,7 @@ func TestRefusalsAtTheRequestMemoryLimitAreCounted(t *testing.T) {
 		// Each body lacks its last byte, so an admitted request keeps its reservation.
 		const requestCount, bodyBytes = 20, 64 << 10
 		for range requestCount {
-			connection, err := listener.Dial()
+			connection, err := port.listener.Dial()
 			require.NoError(t, err)
 			defer connection.Close()
 			_, err = fmt.Fprintf(connection, "POST /v2/vectordb/entities/insert HTTP/1.1\r\nHost: proxy\r\nContent-Length: %d\r\n\r\n%*s", bodyBytes, bodyBytes-1, "{")
