@@ -20,77 +20,121 @@ linters:
         - fmt.Fprintln
     depguard:
       rules:
-        # One rule per layer of docs/architecture.md. A layer may import itself and the layers before it,
-        # so a new package must be added to a layer before any of these can import it.
-        utilities:
-          files: ["**/internal/{syncutil,tick,paging,rawsocket}/**", "!$test"]
+        # One rule per group of docs/architecture.md. A group may import itself and the groups before it,
+        # so a new group must be added here before any of these can import it.
+        base:
+          files: ["**/internal/base/**", "!$test"]
           list-mode: lax
-          deny: [{pkg: github.com/segue-db/segue/internal/, desc: utilities import no other package of the project}]
-        formats-and-kernels:
-          files: ["**/internal/{format,ivf,filter,simd,schema,column,vectorfile}/**", "!$test"]
-          list-mode: lax
-          deny: [{pkg: github.com/segue-db/segue/internal/, desc: formats and kernels are below storage}]
+          deny: &later [{pkg: github.com/segue-db/segue/internal/, desc: a group imports only the groups before it}]
           allow: [
-            &syncutil github.com/segue-db/segue/internal/syncutil,
-            &tick github.com/segue-db/segue/internal/tick,
-            &paging github.com/segue-db/segue/internal/paging,
-            &rawsocket github.com/segue-db/segue/internal/rawsocket,
+            &base github.com/segue-db/segue/internal/base,
+          ]
+        model:
+          files: ["**/internal/model/**", "!$test"]
+          list-mode: lax
+          deny: *later
+          allow: [
+            *base,
+            &model github.com/segue-db/segue/internal/model,
+          ]
+        format:
+          files: ["**/internal/format/**", "!$test"]
+          list-mode: lax
+          deny: *later
+          allow: [
+            *base, *model,
             &format github.com/segue-db/segue/internal/format,
-            &ivf github.com/segue-db/segue/internal/ivf,
-            &filter github.com/segue-db/segue/internal/filter,
-            &simd github.com/segue-db/segue/internal/simd,
-            &schema github.com/segue-db/segue/internal/schema,
-            &column github.com/segue-db/segue/internal/column,
-            &vectorfile github.com/segue-db/segue/internal/vectorfile,
           ]
-        storage-and-transport:
-          files: ["**/internal/{objstore,catalog,wal,filecache,membership,security,framed}/**", "!$test"]
+        search:
+          files: ["**/internal/search/**", "!$test"]
           list-mode: lax
-          deny: [{pkg: github.com/segue-db/segue/internal/, desc: storage and transport are below the planners and shard}]
+          deny: *later
           allow: [
-            *syncutil, *tick, *paging, *rawsocket, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
-            &objstore github.com/segue-db/segue/internal/objstore,
-            &catalog github.com/segue-db/segue/internal/catalog,
-            &wal github.com/segue-db/segue/internal/wal,
-            &filecache github.com/segue-db/segue/internal/filecache,
-            &membership github.com/segue-db/segue/internal/membership,
-            &security github.com/segue-db/segue/internal/security,
-            &framed github.com/segue-db/segue/internal/framed,
+            *base, *model, *format,
+            &search github.com/segue-db/segue/internal/search,
           ]
-        planners-and-replicas:
-          files: ["**/internal/{gate,placement,compaction,throttle,gc,shard}/**", "!$test"]
+        storage:
+          files: ["**/internal/storage/**", "!$test"]
           list-mode: lax
-          deny: [{pkg: github.com/segue-db/segue/internal/, desc: planners and shard are below the node runtime}]
+          deny: *later
           allow: [
-            *syncutil, *tick, *paging, *rawsocket, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
-            *objstore, *catalog, *wal, *filecache, *membership, *security, *framed,
-            &gate github.com/segue-db/segue/internal/gate,
-            &placement github.com/segue-db/segue/internal/placement,
-            &compaction github.com/segue-db/segue/internal/compaction,
-            &throttle github.com/segue-db/segue/internal/throttle,
-            &gc github.com/segue-db/segue/internal/gc,
-            &shard github.com/segue-db/segue/internal/shard,
+            *base, *model, *format, *search,
+            &storage github.com/segue-db/segue/internal/storage,
           ]
-        runtime-and-protocol:
-          files: ["**/internal/{node,milvusapi}/**", "!$test"]
+        transport:
+          files: ["**/internal/transport/**", "!$test"]
           list-mode: lax
-          deny: [{pkg: github.com/segue-db/segue/internal/, desc: the node runtime and the client protocol are below the roles}]
+          deny: *later
           allow: [
-            *syncutil, *tick, *paging, *rawsocket, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
-            *objstore, *catalog, *wal, *filecache, *membership, *security, *framed, *gate, *placement, *compaction,
-            *throttle, *gc, *shard,
-            &node github.com/segue-db/segue/internal/node,
-            &milvusapi github.com/segue-db/segue/internal/milvusapi,
+            *base, *model, *format, *search, *storage,
+            &transport github.com/segue-db/segue/internal/transport,
           ]
-        roles:
+        cluster:
+          files: ["**/internal/cluster/**", "!$test"]
+          list-mode: lax
+          deny: *later
+          allow: [
+            *base, *model, *format, *search, *storage, *transport,
+            &cluster github.com/segue-db/segue/internal/cluster,
+          ]
+        query:
+          files: ["**/internal/query/**", "!$test"]
+          list-mode: lax
+          deny: *later
+          allow: [
+            *base, *model, *format, *search, *storage, *transport, *cluster,
+            &query github.com/segue-db/segue/internal/query,
+          ]
+        control:
+          files: ["**/internal/control/**", "!$test"]
+          list-mode: lax
+          deny: *later
+          allow: [
+            *base, *model, *format, *search, *storage, *transport, *cluster, *query,
+            &control github.com/segue-db/segue/internal/control,
+          ]
+        protocol:
+          files: ["**/internal/protocol/**", "!$test"]
+          list-mode: lax
+          deny: *later
+          allow: [
+            *base, *model, *format, *search, *storage, *transport, *cluster, *query, *control,
+            &protocol github.com/segue-db/segue/internal/protocol,
+          ]
+        ingest:
+          files: ["**/internal/ingest/**", "!$test"]
+          list-mode: lax
+          deny: *later
+          allow: [
+            *base, *model, *format, *search, *storage, *transport, *cluster, *query, *control, *protocol,
+            &ingest github.com/segue-db/segue/internal/ingest,
+          ]
+        role:
           files: ["**/internal/role/**", "!$test"]
           list-mode: lax
-          deny: [{pkg: github.com/segue-db/segue/internal/, desc: roles are below the commands}]
+          deny: *later
           allow: [
-            *syncutil, *tick, *paging, *rawsocket, *format, *ivf, *filter, *simd, *schema, *column, *vectorfile,
-            *objstore, *catalog, *wal, *filecache, *membership, *security, *framed, *gate, *placement, *compaction,
-            *throttle, *gc, *shard, *node, *milvusapi,
-            github.com/segue-db/segue/internal/role,
+            *base, *model, *format, *search, *storage, *transport, *cluster, *query, *control, *protocol,
+            *ingest,
+            &role github.com/segue-db/segue/internal/role,
+          ]
+        ops:
+          files: ["**/internal/ops/**", "!$test"]
+          list-mode: lax
+          deny: *later
+          allow: [
+            *base, *model, *format, *search, *storage, *transport, *cluster, *query, *control, *protocol,
+            *ingest, *role,
+            &ops github.com/segue-db/segue/internal/ops,
+          ]
+        server:
+          files: ["**/internal/server/**", "!$test"]
+          list-mode: lax
+          deny: *later
+          allow: [
+            *base, *model, *format, *search, *storage, *transport, *cluster, *query, *control, *protocol,
+            *ingest, *role, *ops,
+            &server github.com/segue-db/segue/internal/server,
           ]
         servers:
           files: ["**/internal/**", "**/cmd/{segue,segue-gen1,seguectl}/**", "!**/internal/dev/**", "!$test"]

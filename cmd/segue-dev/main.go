@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/segue-db/segue/internal/buildinfo"
+	"github.com/segue-db/segue/internal/base/buildinfo"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/segue-db/segue/internal/dev/history"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/dev/verify"
-	"github.com/segue-db/segue/internal/dev/verify/history"
 )
 
 func newVerifyCommand() *cobra.Command {

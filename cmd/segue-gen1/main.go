@@ -2,17 +2,17 @@
 package main
 
 import (
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codec"
 	"github.com/segue-db/segue/internal/format/index"
-	indexv1 "github.com/segue-db/segue/internal/format/index/v1"
+	"github.com/segue-db/segue/internal/format/index/indexv1"
 	"github.com/segue-db/segue/internal/format/record"
-	recordv1 "github.com/segue-db/segue/internal/format/record/v1"
+	"github.com/segue-db/segue/internal/format/record/recordv1"
 	"github.com/segue-db/segue/internal/format/segment"
-	segmentv1 "github.com/segue-db/segue/internal/format/segment/v1"
+	"github.com/segue-db/segue/internal/format/segment/segmentv1"
 	"github.com/segue-db/segue/internal/format/tombstone"
-	tombstonev1 "github.com/segue-db/segue/internal/format/tombstone/v1"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/format/tombstone/tombstonev1"
 	"github.com/segue-db/segue/internal/server"
 )
 

@@ -12,8 +12,8 @@ func TestBinaryLinksNoLaterCodec(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", ".").Output()
 	require.NoError(t, err)
 	dependencies := strings.Fields(string(output))
-	require.Contains(t, dependencies, "github.com/segue-db/segue/internal/format/segment/v1")
+	require.Contains(t, dependencies, "github.com/segue-db/segue/internal/format/segment/segmentv1")
 	for _, dependency := range dependencies {
-		require.NotRegexp(t, `/internal/format/\w+/v[2-9]|parquet|versitygw|etcd/server`, dependency)
+		require.NotRegexp(t, `/internal/format/\w+/\w+v[2-9]|parquet|versitygw|etcd/server`, dependency)
 	}
 }

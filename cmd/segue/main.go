@@ -2,8 +2,8 @@
 package main
 
 import (
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format/allcodecs"
-	"github.com/segue-db/segue/internal/node"
 	"github.com/segue-db/segue/internal/server"
 )
 

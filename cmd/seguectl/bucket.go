@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/segue-db/segue/internal/format/allcodecs"
-	"github.com/segue-db/segue/internal/inspect"
+	"github.com/segue-db/segue/internal/storage/inspect"
 )
 
 var codecs = allcodecs.NewSet()

@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/segue-db/segue/internal/admin"
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/ops/admin"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 const defaultEndpoint = "127.0.0.1:19530"

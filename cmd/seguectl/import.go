@@ -7,8 +7,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/spf13/cobra"
 
-	"github.com/segue-db/segue/internal/admin"
-	"github.com/segue-db/segue/internal/bulk"
+	"github.com/segue-db/segue/internal/ops/admin"
+	"github.com/segue-db/segue/internal/ops/bulk"
 )
 
 const formatUsage = "parquet, jsonl, npy or fvecs (default: by the file extension)"

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/status"
 
-	"github.com/segue-db/segue/internal/admin"
-	"github.com/segue-db/segue/internal/buildinfo"
+	"github.com/segue-db/segue/internal/base/buildinfo"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 func main() {

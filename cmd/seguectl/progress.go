@@ -9,7 +9,7 @@ import (
 
 	"github.com/mattn/go-isatty"
 
-	"github.com/segue-db/segue/internal/bulk"
+	"github.com/segue-db/segue/internal/ops/bulk"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 func newSnapshotCommand(connection *connectionFlags) *cobra.Command {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 func newStatusCommand(connection *connectionFlags) *cobra.Command {

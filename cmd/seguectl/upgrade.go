@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 func newUpgradeCommand(connection *connectionFlags) *cobra.Command {

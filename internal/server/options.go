@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/role/coordinator"
 	"github.com/segue-db/segue/internal/role/proxy"
 )

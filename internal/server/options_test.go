@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/cluster/node"
 )
 
 const secretMarker = "0123456789abcdef"

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 // securityOptions has no flag for a token's value, because other users can read a command line.

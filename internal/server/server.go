@@ -15,11 +15,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/segue-db/segue/internal/buildinfo"
+	"github.com/segue-db/segue/internal/base/buildinfo"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codec"
-	"github.com/segue-db/segue/internal/gate"
-	"github.com/segue-db/segue/internal/node"
 )
 
 // A supervisor should not restart a node that exits with one of these statuses.

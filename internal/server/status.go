@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/statuspage"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/ops/statuspage"
 )
 
 // addStatusPage serves the leading coordinator's status at / and /status of the HTTP port.

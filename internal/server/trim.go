@@ -6,8 +6,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/tick"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/node"
 )
 
 const (
@@ -38,7 +38,7 @@ func startHeapTrimmer() {
 		var trimmer heapTrimmer
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 		for {
-			time.Sleep(tick.GetDelay(trimCheckInterval))
+			time.Sleep(syncutil.GetTickDelay(trimCheckInterval))
 			if metrics.Read(samples); trimmer.isTrimDue(samples[0].Value.Uint64(), samples[1].Value.Uint64(), node.ReadCPUTime()) {
 				// A pool's contents survive one collection.
 				runtime.GC()

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/dev/history"
 )
 
 const moduleRoot = "../.."
@@ -27,7 +27,7 @@ var lostWriteRules = []history.Rule{history.RuleMissingRow, history.RuleStaleRow
 
 var defects = []defect{
 	{
-		name: "acknowledge-before-put", path: "internal/wal/commit.go",
+		name: "acknowledge-before-put", path: "internal/storage/wal/commit.go",
 		original: "	err := t.bucket.createChunk(t.ctx, sequence, object)\n",
 		replacement: `	t.mutex.Lock()
 	t.finishAppendsLocked(appends, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, sequence, nil)
@@ -44,13 +44,13 @@ var defects = []defect{
 		expectedRules: []history.Rule{history.RuleStaleRow},
 	},
 	{
-		name: "split-exposes-both-copies", path: "internal/shard/segment.go",
+		name: "split-exposes-both-copies", path: "internal/query/shard/segment.go",
 		original:      "if !schema.ContainsHash(hashRange, schema.HashKey(keys.Bytes(row))) {",
 		replacement:   "if !schema.ContainsHash(hashRange, schema.HashKey(keys.Bytes(row))) && row%16 != 0 {",
 		expectedRules: []history.Rule{history.RuleDuplicateRow, history.RuleWrongCount},
 	},
 	{
-		name: "compaction-exposes-neither-copy", path: "internal/compaction/commit.go",
+		name: "compaction-exposes-neither-copy", path: "internal/control/compaction/commit.go",
 		original: "	addOutputs(manifest, result, runID)\n	return nil\n}\n\n// commitTombstoneMerge",
 		replacement: `	if manifest.GetHeader().GetRevision()%8 != 0 {
 		addOutputs(manifest, result, runID)
@@ -62,38 +62,38 @@ var defects = []defect{
 		expectedRules: []history.Rule{history.RuleMissingRow},
 	},
 	{
-		name: "collector-ignores-snapshot-pins", path: "internal/gc/gc.go",
+		name: "collector-ignores-snapshot-pins", path: "internal/control/gc/gc.go",
 		original:      "p.markContents(p.referenced, contents)",
 		replacement:   "_ = contents",
 		expectedRules: []history.Rule{history.RuleSnapshot},
 	},
 	{
-		name: "collector-keeps-retired-files", path: "internal/gc/gc.go",
+		name: "collector-keeps-retired-files", path: "internal/control/gc/gc.go",
 		original:      "	p.plan.DeletedKeys = slices.Sorted(maps.Keys(deleted))",
 		replacement:   "	p.plan.DeletedKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(deleted)), func(key string) bool { return key[len(key)-1] == 'n' })",
 		expectedRules: []history.Rule{history.RuleBucket},
 	},
 	{
-		name: "snapshot-skips-flush", path: "internal/role/maintenance/snapshot.go",
+		name: "snapshot-skips-flush", path: "internal/control/maintenance/snapshot.go",
 		original:      "if err := m.flushCollection(ctx, collectionID); err != nil {",
 		replacement:   "if err := ctx.Err(); err != nil {",
 		expectedRules: lostWriteRules,
 	},
 	{
-		name: "trim-passes-flush-sequence", path: "internal/compaction/flush.go",
+		name: "trim-passes-flush-sequence", path: "internal/control/compaction/flush.go",
 		original:      "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence())",
 		replacement:   "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence()+1<<20)",
 		expectedRules: lostWriteRules,
 		faults:        []string{"kill"}, faultRoles: []string{"data", "stream"},
 	},
 	{
-		name: "old-binary-skips-gate", path: "internal/gate/gate.go",
+		name: "old-binary-skips-gate", path: "internal/cluster/gate/gate.go",
 		original:      "if gate.GetGeneration() > generation {",
 		replacement:   "if gate.GetGeneration() > generation+1 {",
 		expectedRules: []history.Rule{history.RuleRollback},
 	},
 	{
-		name: "new-binary-skips-finalize", path: "internal/gate/keeper.go",
+		name: "new-binary-skips-finalize", path: "internal/cluster/gate/keeper.go",
 		original: "func(*seguepb.Gate) bool { return false })",
 		replacement: `func(gate *seguepb.Gate) bool {
 		return Propose(gate, k.generation) && Arm(gate, gate.GetProposalNumber())
@@ -115,13 +115,13 @@ var defects = []defect{
 		faults:        []string{"isolation"}, faultRoles: []string{"query"},
 	},
 	{
-		name: "merged-index-ignores-deletes", path: "internal/shard/source.go",
+		name: "merged-index-ignores-deletes", path: "internal/query/shard/source.go",
 		original:      "return part != nil && !part.deletes.isDeleted(partRow)",
 		replacement:   "return part != nil && (s.merged != nil || !part.deletes.isDeleted(partRow))",
 		expectedRules: []history.Rule{history.RuleStaleRow, history.RuleDuplicateRow},
 	},
 	{
-		name: "replica-ignores-staleness", path: "internal/wal/readindex.go",
+		name: "replica-ignores-staleness", path: "internal/storage/wal/readindex.go",
 		original:      "	samples := *c.getLog(log).readIndexSamples.Load()\n",
 		replacement:   "	samples := *c.getLog(log).readIndexSamples.Load()\n	if len(samples) > 0 {\n		return true\n	}\n",
 		expectedRules: lostWriteRules,
@@ -140,7 +140,7 @@ var defects = []defect{
 		faults:        []string{"store"},
 	},
 	{
-		name: "owner-applies-retry-twice", path: "internal/wal/commit.go",
+		name: "owner-applies-retry-twice", path: "internal/storage/wal/commit.go",
 		original:      "	response := &seguepb.AppendResponse{Sequence: t.requests.sequences[id]}\n",
 		replacement:   "	response := &seguepb.AppendResponse{}\n",
 		expectedRules: []history.Rule{history.RuleStaleRow, history.RuleWriteOrder, history.RuleMissingRow},

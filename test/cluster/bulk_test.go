@@ -10,7 +10,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/bulk/bulktest"
+	"github.com/segue-db/segue/internal/dev/bulktest"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 )
 

@@ -15,9 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 const dimension = 16

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // On a slow store, the time of a cold start follows its requests, which must not grow with shards times chunks.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/bulk/bulktest"
+	"github.com/segue-db/segue/internal/dev/bulktest"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 )
 

@@ -19,13 +19,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/bulk/bulktest"
-	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/bulktest"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/segment"
-	"github.com/segue-db/segue/internal/inspect"
-	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/storage/inspect"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // A fixture is a ZIP archive of a bucket's objects, and of the rows that were written to each

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/admin"
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 func TestAThirdGenerationNeedsOnlyItsCodecsAndATableRow(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/admin"
 	"github.com/segue-db/segue/internal/dev/localcluster"
-	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/ops/admin"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 const (

@@ -23,8 +23,8 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/certificates"
 	"github.com/segue-db/segue/internal/dev/localcluster"
-	"github.com/segue-db/segue/internal/framed"
-	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/transport/framed"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 const wrongToken = "wrong-token-0123456789"

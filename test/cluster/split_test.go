@@ -13,10 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/dev/localcluster"
-	"github.com/segue-db/segue/internal/inspect"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/inspect"
 )
 
 func (c *collection) countShards() int {

@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/admin"
-	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
-	"github.com/segue-db/segue/internal/inspect"
-	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/ops/admin"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/inspect"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // readChunks returns the chunks that hold records, by record version and key.

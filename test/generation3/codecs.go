@@ -6,12 +6,12 @@ import (
 	"io"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
-	recordv2 "github.com/segue-db/segue/internal/format/record/v2"
+	"github.com/segue-db/segue/internal/format/record/recordv2"
 	"github.com/segue-db/segue/internal/format/segment"
-	segmentv2 "github.com/segue-db/segue/internal/format/segment/v2"
+	"github.com/segue-db/segue/internal/format/segment/segmentv2"
+	"github.com/segue-db/segue/internal/model/column"
 )
 
 // version 3 of a format is an envelope around the compressed object of version 2.

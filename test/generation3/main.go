@@ -3,17 +3,17 @@
 package main
 
 import (
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codec"
 	"github.com/segue-db/segue/internal/format/index"
-	indexv2 "github.com/segue-db/segue/internal/format/index/v2"
+	"github.com/segue-db/segue/internal/format/index/indexv2"
 	"github.com/segue-db/segue/internal/format/record"
-	recordv2 "github.com/segue-db/segue/internal/format/record/v2"
+	"github.com/segue-db/segue/internal/format/record/recordv2"
 	"github.com/segue-db/segue/internal/format/segment"
-	segmentv2 "github.com/segue-db/segue/internal/format/segment/v2"
+	"github.com/segue-db/segue/internal/format/segment/segmentv2"
 	"github.com/segue-db/segue/internal/format/tombstone"
-	tombstonev2 "github.com/segue-db/segue/internal/format/tombstone/v2"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/format/tombstone/tombstonev2"
 	"github.com/segue-db/segue/internal/server"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segue-db/segue/internal/simd"
+	"github.com/segue-db/segue/internal/base/simd"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/dev/dataset"
-	"github.com/segue-db/segue/internal/simd"
 )
 
 const testDimension = 8

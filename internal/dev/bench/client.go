@@ -25,10 +25,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/dev/milvusrequest"
-	"github.com/segue-db/segue/internal/rawsocket"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
 )
 
 const (

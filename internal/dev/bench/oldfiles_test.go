@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
-	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func TestFindOldFilesReadsTheObjects(t *testing.T) {

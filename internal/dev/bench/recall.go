@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/segue-db/segue/internal/simd"
+	"github.com/segue-db/segue/internal/base/simd"
 )
 
 const recallSamplesPerStage = 500

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segue-db/segue/internal/simd"
+	"github.com/segue-db/segue/internal/base/simd"
 )
 
 const (

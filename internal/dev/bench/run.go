@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/localcluster"
-	"github.com/segue-db/segue/internal/security"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/ops/admin"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 // The stages of a run.

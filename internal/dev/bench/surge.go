@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
 // surgeOnset is left out of a surge's figures, since a server cannot tell an overload from a burst at once.

@@ -14,7 +14,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 const validity = 365 * 24 * time.Hour

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/vectorfile"
+	"github.com/segue-db/segue/internal/ingest/vectorfile"
 )
 
 func TestSyntheticRowsDependOnlyOnSeedAndIndex(t *testing.T) {

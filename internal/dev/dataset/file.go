@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/segue-db/segue/internal/vectorfile"
+	"github.com/segue-db/segue/internal/ingest/vectorfile"
 )
 
 // Matrix is a set of vectors in memory.

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segue-db/segue/internal/rawsocket"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func startStoreRouter(t *testing.T, storeAddresses ...string) *objstore.S3 {

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func listenOnLoopback(t testing.TB) net.Listener {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func TestTrappedRequestGetsNoResponseAndIsAppliedAsSelected(t *testing.T) {

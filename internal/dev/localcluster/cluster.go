@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/admin"
 	"github.com/segue-db/segue/internal/dev/emulator"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 // Cluster is a handle of the cluster in a directory. It is safe for concurrent use.

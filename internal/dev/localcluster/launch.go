@@ -16,8 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/dev/emulator"
-	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // ExitError reports a process that exited before it became ready.

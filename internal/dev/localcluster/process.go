@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
 // Process identifies a process. The start time distinguishes it from a later one with the same PID.

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/internal/dev/certificates"
-	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 // ErrExternalStore reports an operation that needs the object-store emulator.

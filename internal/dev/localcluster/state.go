@@ -11,8 +11,8 @@ import (
 	"syscall"
 
 	"github.com/segue-db/segue/internal/dev/emulator"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 // StateFileName is the file in the cluster's directory that holds State.

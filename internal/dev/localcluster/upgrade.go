@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 // Stage is a point that an upgrade or a rollback has reached.

@@ -16,15 +16,15 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/dev/bench"
 	"github.com/segue-db/segue/internal/dev/emulator"
+	"github.com/segue-db/segue/internal/dev/history"
 	"github.com/segue-db/segue/internal/dev/localcluster"
-	"github.com/segue-db/segue/internal/dev/verify/history"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/inspect"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/inspect"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // cleanupTimeout is the time in which an idle cluster must delete its old and unreferenced files.

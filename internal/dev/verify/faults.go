@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/localcluster"
-	"github.com/segue-db/segue/internal/syncutil"
 )
 
 // fault starts, lasts for a few seconds and ends within one call of inject.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segue-db/segue/internal/dev/verify/history"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/dev/history"
 )
 
 // recorder collects a history. It is safe for concurrent use.

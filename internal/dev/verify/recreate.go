@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/dev/history"
 )
 
 const (

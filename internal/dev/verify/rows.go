@@ -11,8 +11,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/segue-db/segue/internal/dev/history"
 	"github.com/segue-db/segue/internal/dev/milvusrequest"
-	"github.com/segue-db/segue/internal/dev/verify/history"
 )
 
 const (

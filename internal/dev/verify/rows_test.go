@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/dev/verify/history"
+	"github.com/segue-db/segue/internal/dev/history"
 )
 
 func TestDecodeRowsDetectsFieldsOfAnotherRow(t *testing.T) {

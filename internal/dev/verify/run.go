@@ -16,11 +16,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/segue-db/segue/internal/admin"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/dev/history"
 	"github.com/segue-db/segue/internal/dev/localcluster"
-	"github.com/segue-db/segue/internal/dev/verify/history"
-	"github.com/segue-db/segue/internal/security"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/ops/admin"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segue-db/segue/internal/dev/verify/history"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/dev/history"
 )
 
 const (

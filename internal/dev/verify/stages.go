@@ -7,11 +7,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/segue-db/segue/internal/admin"
-	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/dev/history"
 	"github.com/segue-db/segue/internal/dev/localcluster"
-	"github.com/segue-db/segue/internal/dev/verify/history"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/ops/admin"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // runUpgrade takes the cluster through an interrupted upgrade, a rollback, a complete upgrade and the

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/segue-db/segue/internal/dev/verify/history"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/dev/history"
 )
 
 const (

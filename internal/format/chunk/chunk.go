@@ -10,7 +10,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // Version is the format version of every chunk.

@@ -16,7 +16,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 var testIdentity = Identity{Log: 2, Sequence: 9, OwnerNonce: 0x1122334455667788}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // maxIndexSize bounds what a reader allocates before it can verify the index checksum.

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/ivf"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // Version is the only codebook format version.

@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
-	"github.com/segue-db/segue/internal/ivf"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 func trainCodebook(t testing.TB) *ivf.Codebook {

@@ -19,7 +19,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/model/column"
 )
 
 // BlockHeaderSize is the offset of the data in a column block.

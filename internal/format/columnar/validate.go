@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // HasNulls reports whether any row of values is null.

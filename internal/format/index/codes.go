@@ -3,9 +3,9 @@ package index
 import (
 	"encoding/binary"
 
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/ivf"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // The payload of every version starts with the code section. Integers are little-endian.

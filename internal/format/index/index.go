@@ -3,7 +3,7 @@ package index
 
 import (
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/ivf"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // Codec encodes and decodes one version of the index file.

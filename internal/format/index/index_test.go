@@ -11,14 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/index"
-	indexv1 "github.com/segue-db/segue/internal/format/index/v1"
-	indexv2 "github.com/segue-db/segue/internal/format/index/v2"
-	"github.com/segue-db/segue/internal/ivf"
+	"github.com/segue-db/segue/internal/format/index/indexv1"
+	"github.com/segue-db/segue/internal/format/index/indexv2"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 const dimension, rowCount = 70, 600

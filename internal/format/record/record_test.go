@@ -9,12 +9,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/columnartest"
 	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/format/columnar/columnartest"
 	"github.com/segue-db/segue/internal/format/record"
-	recordv1 "github.com/segue-db/segue/internal/format/record/v1"
-	recordv2 "github.com/segue-db/segue/internal/format/record/v2"
+	"github.com/segue-db/segue/internal/format/record/recordv1"
+	"github.com/segue-db/segue/internal/format/record/recordv2"
 )
 
 var (

@@ -9,17 +9,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/columnartest"
 	"github.com/segue-db/segue/internal/dev/fuzztest"
-	"github.com/segue-db/segue/internal/filecache"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/columnar"
-	"github.com/segue-db/segue/internal/format/columnar/columnartest"
 	"github.com/segue-db/segue/internal/format/segment"
-	segmentv1 "github.com/segue-db/segue/internal/format/segment/v1"
-	segmentv2 "github.com/segue-db/segue/internal/format/segment/v2"
-	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/format/segment/segmentv1"
+	"github.com/segue-db/segue/internal/format/segment/segmentv2"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/filecache"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 const embeddingFieldID = 100

@@ -2,9 +2,9 @@
 package tombstone
 
 import (
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // Set lists tombstones in any order. Tombstone i covers the rows of key i below Positions[i].

@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/dev/columnartest"
 	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/format/columnar/columnartest"
 	"github.com/segue-db/segue/internal/format/tombstone"
-	tombstonev1 "github.com/segue-db/segue/internal/format/tombstone/v1"
-	tombstonev2 "github.com/segue-db/segue/internal/format/tombstone/v2"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/format/tombstone/tombstonev1"
+	"github.com/segue-db/segue/internal/format/tombstone/tombstonev2"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 var (

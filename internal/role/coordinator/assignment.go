@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/placement"
-	"github.com/segue-db/segue/internal/schema"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/control/placement"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // persistence tracks the copy of the assignment in etcd. Only drain permits wait for it. Every other

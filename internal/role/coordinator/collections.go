@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/placement"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/control/placement"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // splitSwitchTimeout is how long the routing waits for the children of a split to have as many serving

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/placement"
+	"github.com/segue-db/segue/internal/control/placement"
 )
 
 // A replica that has left the routing stays loaded until the proxies have applied that routing, for at

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/segue-db/segue/internal/placement"
+	"github.com/segue-db/segue/internal/control/placement"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/segue-db/segue/internal/placement"
-	"github.com/segue-db/segue/internal/role/maintenance"
+	"github.com/segue-db/segue/internal/control/maintenance"
+	"github.com/segue-db/segue/internal/control/placement"
 )
 
 var _ maintenance.Host = (*scheduler)(nil)

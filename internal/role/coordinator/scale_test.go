@@ -10,10 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/gate"
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/objstore"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // BenchmarkPass times a pass without changes for 1,000 query nodes and 1,000 collections of 4 shards with

@@ -13,10 +13,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/placement"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/control/placement"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func TestRestartOfAllNodesKeepsEveryShardRoutableAndMovesNoData(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // Sync implements seguepb.CoordinatorServer.

@@ -16,14 +16,14 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/control/maintenance"
+	"github.com/segue-db/segue/internal/control/placement"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/gate"
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/placement"
-	"github.com/segue-db/segue/internal/role/maintenance"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 const (

@@ -2,8 +2,8 @@ package coordinator
 
 import (
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/gate"
-	"github.com/segue-db/segue/internal/placement"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/control/placement"
 )
 
 // getStatus returns the cluster's status without its storage part.

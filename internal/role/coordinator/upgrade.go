@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/control/placement"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/gate"
-	"github.com/segue-db/segue/internal/placement"
 )
 
 // maxShardBlockers bounds the shards that a refusal names. It names every node.

@@ -10,9 +10,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/gate"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 func (c *testCluster) readGate() *seguepb.Gate {

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // The proxy checks the client protocol's rules. These checks protect the catalog and its readers.

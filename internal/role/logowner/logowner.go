@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/wal"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // freshnessTimeout exceeds the interval between the reports on a stream to the coordinator.

@@ -15,12 +15,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format/chunk"
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/schema"
-	"github.com/segue-db/segue/internal/wal"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 var fullRange = &seguepb.HashRange{End: schema.HashSpace}

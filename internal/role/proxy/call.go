@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/framed/readcodec"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/transport/readcodec"
 )
 
 // call is the part of a read that one query node answers. Its response merges all of its shards, so it

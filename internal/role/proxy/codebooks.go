@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/filecache"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/codebook"
-	"github.com/segue-db/segue/internal/ivf"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/search/ivf"
+	"github.com/segue-db/segue/internal/storage/filecache"
 )
 
 const (

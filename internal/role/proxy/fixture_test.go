@@ -14,12 +14,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/filter"
-	"github.com/segue-db/segue/internal/framed"
-	"github.com/segue-db/segue/internal/framed/readcodec"
-	"github.com/segue-db/segue/internal/milvusapi"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/transport/framed"
+	"github.com/segue-db/segue/internal/transport/readcodec"
 )
 
 const (

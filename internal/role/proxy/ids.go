@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // idBlockSize IDs are reserved with one swap in the bucket. A restart skips the unused ones.

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/milvusapi"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 // mockCoordinator is a standby for its first two catalog calls.

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/dev/emulator"
-	"github.com/segue-db/segue/internal/milvusapi"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 // stallingConnection calls stall after it has received the start of a large response, and then reads slowly.

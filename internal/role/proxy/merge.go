@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 // cursor walks the rows [row, end) that one answer has for the current query vector.

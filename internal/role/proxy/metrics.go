@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 // maxSampleCount bounds the search latencies in one report.

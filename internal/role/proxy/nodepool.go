@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segue-db/segue/internal/framed"
-	"github.com/segue-db/segue/internal/syncutil"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/transport/framed"
 )
 
 const (

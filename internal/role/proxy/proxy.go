@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/cluster/node"
 )
 
 // backend implements milvusapi.Backend.

@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/milvusapi"
-	"github.com/segue-db/segue/internal/milvusapi/rest"
-	"github.com/segue-db/segue/internal/security"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/protocol/rest"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/milvusapi"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 func TestDrainFinishesRESTRequestsAndClosesSilentConnections(t *testing.T) {

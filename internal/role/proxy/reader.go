@@ -7,11 +7,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/filter"
-	"github.com/segue-db/segue/internal/ivf"
-	"github.com/segue-db/segue/internal/milvusapi"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/filter"
-	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/search/filter"
 )
 
 func TestSearchMergesByDistanceAndKey(t *testing.T) {

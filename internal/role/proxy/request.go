@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/filter"
-	"github.com/segue-db/segue/internal/framed/readcodec"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/transport/readcodec"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/milvusapi"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 // nameMissTimeout is how long an unknown name waits for newer routing. A catalog change returns only

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/segue-db/segue/internal/rawsocket"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
 )
 
 const (

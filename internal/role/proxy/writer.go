@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
-	"github.com/segue-db/segue/internal/milvusapi"
-	"github.com/segue-db/segue/internal/syncutil"
-	"github.com/segue-db/segue/internal/wal"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 const (

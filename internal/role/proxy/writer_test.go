@@ -9,14 +9,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
-	recordv1 "github.com/segue-db/segue/internal/format/record/v1"
-	recordv2 "github.com/segue-db/segue/internal/format/record/v2"
-	"github.com/segue-db/segue/internal/milvusapi"
-	"github.com/segue-db/segue/internal/schema"
-	"github.com/segue-db/segue/internal/wal"
+	"github.com/segue-db/segue/internal/format/record/recordv1"
+	"github.com/segue-db/segue/internal/format/record/recordv2"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // memoryLogs is two logs with scripted results.

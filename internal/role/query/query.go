@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/shard"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/query/shard"
 )
 
 const prefetchConcurrency = 2

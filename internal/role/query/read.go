@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/framed"
-	"github.com/segue-db/segue/internal/framed/readcodec"
-	"github.com/segue-db/segue/internal/shard"
+	"github.com/segue-db/segue/internal/query/shard"
+	"github.com/segue-db/segue/internal/transport/framed"
+	"github.com/segue-db/segue/internal/transport/readcodec"
 )
 
 const (

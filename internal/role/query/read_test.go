@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/filecache"
-	"github.com/segue-db/segue/internal/framed"
-	"github.com/segue-db/segue/internal/node"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/filecache"
+	"github.com/segue-db/segue/internal/transport/framed"
 )
 
 type requestFrame struct{ request *seguepb.ReadRequest }

@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/schema"
-	"github.com/segue-db/segue/internal/shard"
-	"github.com/segue-db/segue/internal/syncutil"
-	"github.com/segue-db/segue/internal/wal"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/shard"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 const retryDelay = 500 * time.Millisecond

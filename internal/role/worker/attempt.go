@@ -8,16 +8,16 @@ import (
 	"sync/atomic"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/filecache"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/index"
 	"github.com/segue-db/segue/internal/format/segment"
 	"github.com/segue-db/segue/internal/format/tombstone"
-	"github.com/segue-db/segue/internal/ivf"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/ivf"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/filecache"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // transferConcurrency bounds the files that a task downloads or uploads at a time.

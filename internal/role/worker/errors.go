@@ -7,10 +7,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/gate"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/wal"
+	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 var (

@@ -8,15 +8,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/columnar"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/format/segment"
 	"github.com/segue-db/segue/internal/format/tombstone"
-	"github.com/segue-db/segue/internal/schema"
-	"github.com/segue-db/segue/internal/shard/keyindex"
-	"github.com/segue-db/segue/internal/wal"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/keyindex"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // logPartBytes is the volume of records that one job decodes into one rowSource.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/segment"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // remoteObject reads ranges of an input from the bucket, within the budget. It holds the context of

@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/columnar"
 	"github.com/segue-db/segue/internal/format/segment"
-	"github.com/segue-db/segue/internal/shard/keyindex"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/search/keyindex"
 )
 
 // rewriteSegments runs a RewriteTask.

@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/segment"
-	"github.com/segue-db/segue/internal/ivf"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 const (

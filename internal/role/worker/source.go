@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/column"
 	"github.com/segue-db/segue/internal/format/segment"
-	"github.com/segue-db/segue/internal/ivf"
-	"github.com/segue-db/segue/internal/schema"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // assignmentBlockRows is the unit of parallel list assignment, and of its cancellation.

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/catalog"
-	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/format/columnar/columnartest"
+	"github.com/segue-db/segue/internal/dev/columnartest"
 	"github.com/segue-db/segue/internal/format/record"
-	"github.com/segue-db/segue/internal/schema"
-	"github.com/segue-db/segue/internal/wal"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // distinctKeyCount is so large that a test's random keys rarely repeat.

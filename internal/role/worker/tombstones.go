@@ -9,8 +9,8 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/tombstone"
-	"github.com/segue-db/segue/internal/schema"
-	"github.com/segue-db/segue/internal/shard/keyindex"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/keyindex"
 )
 
 // needsTombstones reports whether a tombstone below endSequence can cover a row of input.

@@ -17,9 +17,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/node"
-	"github.com/segue-db/segue/internal/objstore"
-	"github.com/segue-db/segue/internal/wal"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // The increments of the nice value of the threads that do a task's CPU work. The garbage collector

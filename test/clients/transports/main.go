@@ -26,8 +26,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/segue-db/segue/internal/column"
-	"github.com/segue-db/segue/internal/milvusapi"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 const (

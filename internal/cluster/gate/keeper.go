@@ -1,0 +1,129 @@
+package gate
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+// Keeper holds a process's latest copy of the cluster record and changes the gate in the bucket.
+type Keeper struct {
+	catalog    *catalog.Catalog
+	generation format.Generation
+	latest     atomic.Pointer[seguepb.ClusterRecord]
+	// commitSlot lets one writer swap armed for committed while the others wait.
+	commitSlot chan struct{}
+
+	mutex       sync.Mutex
+	subscribers []func()
+}
+
+// NewKeeper returns the keeper of a binary of generation. Call Check before any other method.
+func NewKeeper(catalog *catalog.Catalog, generation format.Generation) *Keeper {
+	return &Keeper{catalog: catalog, generation: generation, commitSlot: make(chan struct{}, 1)}
+}
+
+// GetCluster returns the latest cluster record that this process has seen. It must not be modified.
+func (k *Keeper) GetCluster() *seguepb.ClusterRecord { return k.latest.Load() }
+
+// Subscribe registers a function that is called after GetCluster changes. It must not block.
+func (k *Keeper) Subscribe(notify func()) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.subscribers = append(k.subscribers, notify)
+}
+
+// Observe records a stored cluster record, unless a later revision is known.
+func (k *Keeper) Observe(cluster *seguepb.ClusterRecord) {
+	k.mutex.Lock()
+	if cluster.GetHeader().GetRevision() <= k.latest.Load().GetHeader().GetRevision() {
+		k.mutex.Unlock()
+		return
+	}
+	k.latest.Store(cluster)
+	subscribers := k.subscribers
+	k.mutex.Unlock()
+	for _, notify := range subscribers {
+		notify()
+	}
+}
+
+// IsAdmitted reports whether the latest known gate lets this binary run unchanged.
+func (k *Keeper) IsAdmitted() bool {
+	changed, err := Admit(proto.CloneOf(k.GetCluster().GetGate()), k.generation)
+	return !changed && err == nil
+}
+
+// Update changes the cluster record as catalog.UpdateCluster does, and observes the result.
+func (k *Keeper) Update(ctx context.Context, mutate func(*seguepb.ClusterRecord) error) (*seguepb.ClusterRecord, error) {
+	cluster, err := k.catalog.UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error {
+		if cluster.GetGate() == nil {
+			return fmt.Errorf("%s: %w", catalog.ClusterKey, objstore.ErrNotFound)
+		}
+		return mutate(cluster)
+	})
+	if err == nil {
+		k.Observe(cluster)
+	}
+	return cluster, err
+}
+
+// Apply reads the gate from the bucket, admits this binary, runs transition, and returns the stored gate.
+func (k *Keeper) Apply(ctx context.Context, transition func(*seguepb.Gate) bool) (*seguepb.Gate, error) {
+	cluster, err := k.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
+		cancelled, err := Admit(cluster.GetGate(), k.generation)
+		if err == nil && !transition(cluster.GetGate()) && !cancelled {
+			return catalog.ErrUnchanged
+		}
+		return err
+	})
+	return cluster.GetGate(), err
+}
+
+// Check reads the gate from the bucket and admits this binary, or returns ErrRefused.
+func (k *Keeper) Check(ctx context.Context) error {
+	_, err := k.Apply(ctx, func(*seguepb.Gate) bool { return false })
+	return err
+}
+
+// AcquireWriteGeneration returns the generation in which to encode a write. It does no I/O unless the
+// gate is armed; it then stores committed before it returns the new generation.
+func (k *Keeper) AcquireWriteGeneration(ctx context.Context) (format.Generation, error) {
+	if k.GetCluster().GetGate().GetState() == Armed {
+		select {
+		case k.commitSlot <- struct{}{}:
+			defer func() { <-k.commitSlot }()
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+		if k.GetCluster().GetGate().GetState() == Armed {
+			if _, err := k.Apply(ctx, Commit); err != nil {
+				return 0, err
+			}
+		}
+	}
+	generation := k.GetCluster().GetGate().GetGeneration()
+	_, err := Admit(&seguepb.Gate{Generation: generation}, k.generation)
+	return generation, err
+}
+
+// CheckWriteGeneration returns ErrRefused unless the cluster has committed to generation or a later one.
+func (k *Keeper) CheckWriteGeneration(ctx context.Context, generation format.Generation) error {
+	if k.GetCluster().GetGate().GetGeneration() < generation {
+		if err := k.Check(ctx); err != nil {
+			return err
+		}
+	}
+	if current := k.GetCluster().GetGate().GetGeneration(); current < generation {
+		return fmt.Errorf("%w: a write in generation %d, while the cluster writes generation %d", ErrRefused, generation, current)
+	}
+	return nil
+}

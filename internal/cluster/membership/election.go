@@ -1,0 +1,132 @@
+package membership
+
+import (
+	"context"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
+)
+
+const (
+	leaderTTLSeconds = 2
+	// etcd expires a lease up to 2.5 s after its holder has failed, and grants no shorter one. So the
+	// leader renews at heartbeatInterval, and a standby revokes a lease that has not been renewed for 1 s.
+	heartbeatInterval = 200 * time.Millisecond
+	// silentRoundCount consecutive observations let the heartbeats that an etcd stall has delayed arrive.
+	silentRoundCount = 2
+)
+
+// Campaign waits until the coordinator at address is elected, or ctx ends. The returned context ends
+// when another coordinator is seen to be elected. It does not end while etcd is merely unreachable, so
+// the leader must also stop when the bucket shows a later epoch; safety rests on that epoch alone.
+// resign lets a standby be elected at once, and must be called.
+func (c *Client) Campaign(ctx context.Context, address string) (term context.Context, resign func(), err error) {
+	term, cancel := context.WithCancel(ctx)
+	elected, finished := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(finished)
+		defer cancel()
+		c.holdLeadership(term, address, elected)
+	}()
+	resign = func() {
+		cancel()
+		<-finished
+	}
+	select {
+	case <-elected:
+		return term, resign, nil
+	case <-finished:
+		return nil, nil, context.Cause(term)
+	}
+}
+
+// holdLeadership closes elected on the first win, and returns when ctx ends or a later round is lost.
+func (c *Client) holdLeadership(ctx context.Context, address string, elected chan<- struct{}) {
+	isLeader := false
+	for {
+		if granted, err := c.grantLease(ctx, leaderTTLSeconds, heartbeatInterval); err == nil {
+			isSuperseded, silentCount := false, 0
+			for {
+				holder, holderLease, err := c.putIfAbsent(granted.ctx, leaderKey, []byte(address), granted.id)
+				if err == nil && holderLease == granted.id {
+					if !isLeader {
+						isLeader = true
+						close(elected)
+					}
+					<-granted.ctx.Done()
+					break
+				}
+				// A key with this address and another lease is from an earlier lease or process, and will expire.
+				isSuperseded = err == nil && isLeader && string(holder) != address
+				if isSuperseded {
+					break
+				}
+				if silentCount++; err != nil || !c.isLeaseSilent(granted.ctx, holderLease) {
+					silentCount = 0
+				}
+				if silentCount >= silentRoundCount {
+					c.logger.Warn("the leader has not renewed its lease for 1 s; revoking it", "leader_address", string(holder))
+					silentCount = 0
+					c.revokeLease(granted.ctx, holderLease)
+				} else if !c.waitForLeaderChange(granted.ctx) {
+					break
+				}
+			}
+			granted.revoke()
+			if isSuperseded {
+				return
+			}
+		}
+		if !syncutil.Sleep(ctx, retryDelay) {
+			return
+		}
+	}
+}
+
+// isLeaseSilent reports whether a lease was last renewed more than 1 s ago. etcd rounds TTL down to seconds.
+func (c *Client) isLeaseSilent(ctx context.Context, id clientv3.LeaseID) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := c.etcd.TimeToLive(ctx, id)
+	return err == nil && response.GrantedTTL-response.TTL >= 2
+}
+
+// waitForLeaderChange returns when the leader key changes or retryDelay passes; false means that ctx ended.
+func (c *Client) waitForLeaderChange(ctx context.Context) bool {
+	watchContext, cancel := context.WithTimeout(ctx, retryDelay)
+	defer cancel()
+	select {
+	case <-c.etcd.Watch(watchContext, leaderKey):
+	case <-watchContext.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// watchLeader reports the leader until ctx ends. ctx is that of a lease, because a watch stays silent
+// for ever after etcd restarts empty, and the lease is lost in that case.
+func (c *Client) watchLeader(ctx context.Context, setLeader func(address string)) {
+	for {
+		getContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		response, err := c.etcd.Get(getContext, leaderKey)
+		cancel()
+		if err == nil {
+			address := ""
+			if len(response.Kvs) > 0 {
+				address = string(response.Kvs[0].Value)
+			}
+			setLeader(address)
+			watchContext, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+			for change := range c.etcd.Watch(watchContext, leaderKey, clientv3.WithRev(response.Header.Revision+1)) {
+				for _, event := range change.Events {
+					setLeader(string(event.Kv.Value))
+				}
+			}
+			cancel()
+		}
+		if !syncutil.Sleep(ctx, retryDelay) {
+			return
+		}
+	}
+}

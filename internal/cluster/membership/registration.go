@@ -1,0 +1,97 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+)
+
+const (
+	registrationTTLSeconds      = 6
+	registrationRenewalInterval = 2 * time.Second
+)
+
+// RegistrationHooks connects KeepRegistered to its node.
+type RegistrationHooks struct {
+	// Check runs after each registration, the first and each one after a lost lease. An error ends
+	// KeepRegistered.
+	Check func(ctx context.Context) error
+	// OnChecked runs when the registration records that Check has succeeded.
+	OnChecked func()
+	// SetLeader receives the leading coordinator's address, or "", whenever it may have changed.
+	SetLeader func(address string)
+}
+
+// KeepRegistered keeps node registered until ctx ends or hooks.Check fails, and then removes it.
+// Each process incarnation has its own key, so a paused predecessor stays visible until it expires.
+func (c *Client) KeepRegistered(ctx context.Context, node *seguepb.NodeRegistration, hooks RegistrationHooks) error {
+	var lastWarning time.Time
+	for {
+		granted, err := c.grantLease(ctx, registrationTTLSeconds, registrationRenewalInterval)
+		if err == nil {
+			if err = c.putRegistration(granted, node, false); err == nil {
+				if checkErr := hooks.Check(granted.ctx); checkErr != nil && granted.ctx.Err() == nil {
+					granted.revoke()
+					return checkErr
+				}
+				if err = c.putRegistration(granted, node, true); err == nil {
+					c.isRegistered.Store(true)
+					hooks.OnChecked()
+					c.watchLeader(granted.ctx, hooks.SetLeader)
+					c.isRegistered.Store(false)
+					err = fmt.Errorf("lease %x was lost", granted.id)
+				}
+			}
+			granted.revoke()
+		}
+		if !syncutil.Sleep(ctx, retryDelay) {
+			return nil
+		}
+		if time.Since(lastWarning) > 10*time.Second {
+			lastWarning = time.Now()
+			c.logger.Warn("not registered in etcd; retrying", "error", err)
+		}
+	}
+}
+
+// IsRegistered reports whether KeepRegistered holds a lease for a registration that has passed its check.
+func (c *Client) IsRegistered() bool { return c.isRegistered.Load() }
+
+func (c *Client) putRegistration(granted *lease, node *seguepb.NodeRegistration, gateChecked bool) error {
+	node = proto.CloneOf(node)
+	node.GateChecked = gateChecked
+	value, err := proto.Marshal(node)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(granted.ctx, requestTimeout)
+	defer cancel()
+	key := fmt.Sprintf("%s%s/%x", nodesPrefix, node.GetId(), node.GetIncarnation())
+	_, err = c.etcd.Put(ctx, key, string(value), clientv3.WithLease(granted.id))
+	return err
+}
+
+// ListNodes reads every registration linearizably. A restarted node can appear once per incarnation
+// for a few seconds.
+func (c *Client) ListNodes(ctx context.Context) ([]*seguepb.NodeRegistration, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := c.etcd.Get(ctx, nodesPrefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, fmt.Errorf("list the nodes in etcd: %w", err)
+	}
+	nodes := make([]*seguepb.NodeRegistration, len(response.Kvs))
+	for index, pair := range response.Kvs {
+		nodes[index] = &seguepb.NodeRegistration{}
+		if err := proto.Unmarshal(pair.Value, nodes[index]); err != nil {
+			return nil, fmt.Errorf("decode the registration %s: %w", pair.Key, err)
+		}
+	}
+	return nodes, nil
+}

@@ -1,0 +1,165 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+const (
+	clusterIDValue = "cluster-id"
+	etcdIDValue    = "etcd-id"
+	// claimTimeout is how long the running nodes have to reject a claim. It spans several of a
+	// coordinator's polls of the cluster record.
+	claimTimeout      = 4 * time.Second
+	claimPollInterval = 200 * time.Millisecond
+)
+
+// ErrClusterMismatch reports that etcd and the bucket belong to different clusters.
+var ErrClusterMismatch = errors.New("etcd and the bucket belong to different clusters")
+
+// valueStore is the part of membership.Client that a binding uses.
+type valueStore interface {
+	GetValue(ctx context.Context, name string) ([]byte, error)
+	PutValueIfAbsent(ctx context.Context, name string, value []byte) ([]byte, error)
+}
+
+// binding pairs one bucket with one etcd: etcd holds the bucket's cluster ID, and the bucket's cluster
+// record holds etcd's random ID. See journal/etcd-binding.md.
+type binding struct {
+	nodeID string
+	keeper *gate.Keeper
+	etcd   valueStore
+	// boundID is the etcd ID that this process last saw in both its etcd and the bucket.
+	boundID atomic.Value
+}
+
+// bind returns nil when etcd and the bucket name each other, and ErrClusterMismatch if either is in use
+// by another cluster. It makes one attempt at each etcd request.
+func (b *binding) bind(ctx context.Context) error {
+	// The three IDs are read in this order, so that a concurrent replacement of etcd is never taken for a mismatch.
+	boundID := b.boundID.Load()
+	cluster, err := b.readCluster(ctx)
+	if err != nil {
+		return err
+	}
+	checkClusterID := func(storedID []byte, err error) error {
+		if err == nil && storedID != nil && string(storedID) != cluster.GetClusterId() {
+			return fmt.Errorf("%w: etcd has cluster %s, and the bucket has cluster %s", ErrClusterMismatch, storedID, cluster.GetClusterId())
+		}
+		return err
+	}
+	if err := checkClusterID(b.etcd.GetValue(ctx, clusterIDValue)); err != nil {
+		return err
+	}
+	storedID, err := b.etcd.PutValueIfAbsent(ctx, etcdIDValue, []byte(rand.Text()))
+	if err != nil {
+		return err
+	}
+	etcdID, recordedID := string(storedID), cluster.GetEtcdId()
+	switch {
+	case recordedID == etcdID:
+	case recordedID == "" || recordedID == boundID:
+		// The cluster is new, or this node has seen its own etcd lose its data.
+		err = b.replaceEtcdID(ctx, recordedID, etcdID, func(*seguepb.EtcdClaim) error { return nil })
+	case etcdID == boundID:
+		err = fmt.Errorf("%w: nodes of another etcd took over the bucket while this node was unresponsive", ErrClusterMismatch)
+	default:
+		err = b.claimBucket(ctx, recordedID, etcdID)
+	}
+	if err != nil {
+		return err
+	}
+	b.boundID.Store(etcdID)
+	// This comes last, so that a refused node leaves its etcd usable with the right bucket.
+	return checkClusterID(b.etcd.PutValueIfAbsent(ctx, clusterIDValue, []byte(cluster.GetClusterId())))
+}
+
+func (b *binding) readCluster(ctx context.Context) (*seguepb.ClusterRecord, error) {
+	return b.keeper.Update(ctx, func(*seguepb.ClusterRecord) error { return catalog.ErrUnchanged })
+}
+
+// errBindingChanged reports a concurrent change; the caller binds again.
+var errBindingChanged = errors.New("the bucket's etcd ID has changed")
+
+// replaceEtcdID swaps previousID for etcdID, if checkClaim accepts the stored claim.
+func (b *binding) replaceEtcdID(ctx context.Context, previousID, etcdID string, checkClaim func(*seguepb.EtcdClaim) error) error {
+	_, err := b.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
+		if cluster.GetEtcdId() == etcdID {
+			return catalog.ErrUnchanged
+		}
+		if cluster.GetEtcdId() != previousID {
+			return errBindingChanged
+		}
+		if err := checkClaim(cluster.GetEtcdClaim()); err != nil {
+			return err
+		}
+		cluster.EtcdId, cluster.EtcdClaim = etcdID, nil
+		return nil
+	})
+	return err
+}
+
+// claimBucket takes the bucket over unless a node of previousID rejects the claim within claimTimeout.
+// A rejected claim also waits, because the running nodes may be about to see the same new etcd.
+func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string) error {
+	cluster, err := b.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
+		claim := cluster.GetEtcdClaim()
+		if cluster.GetEtcdId() != previousID || claim.GetEtcdId() == etcdID && claim.GetRejectedBy() == "" {
+			return catalog.ErrUnchanged
+		}
+		cluster.EtcdClaim = &seguepb.EtcdClaim{EtcdId: etcdID, Nonce: mathrand.Uint64()}
+		return nil
+	})
+	nonce := cluster.GetEtcdClaim().GetNonce()
+	for deadline := time.Now().Add(claimTimeout); err == nil && cluster.GetEtcdId() == previousID && time.Now().Before(deadline); {
+		if !syncutil.Sleep(ctx, claimPollInterval) {
+			return ctx.Err()
+		}
+		cluster, err = b.readCluster(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return b.replaceEtcdID(ctx, previousID, etcdID, func(claim *seguepb.EtcdClaim) error {
+		switch {
+		case claim.GetRejectedBy() != "":
+			return fmt.Errorf("%w: node %s uses this bucket with another etcd", ErrClusterMismatch, claim.GetRejectedBy())
+		case claim.GetNonce() != nonce:
+			// The claim was rejected and then renewed by a later node, or another etcd has claimed the bucket.
+			return fmt.Errorf("%w: other nodes use this bucket with another etcd", ErrClusterMismatch)
+		}
+		return nil
+	})
+}
+
+// reviewClaim rejects a claim on this node's bucket, and binds again if the latest cluster record gives a
+// reason to. The rejection needs no etcd, so an etcd outage does not expose the bucket.
+func (b *binding) reviewClaim(ctx context.Context) error {
+	hasOpenClaim := func(cluster *seguepb.ClusterRecord) bool {
+		return cluster.GetEtcdClaim() != nil && cluster.GetEtcdClaim().GetRejectedBy() == ""
+	}
+	if cluster := b.keeper.GetCluster(); cluster.GetEtcdId() == b.boundID.Load() && !hasOpenClaim(cluster) {
+		return nil
+	}
+	_, err := b.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
+		if cluster.GetEtcdId() != b.boundID.Load() || !hasOpenClaim(cluster) {
+			return catalog.ErrUnchanged
+		}
+		cluster.EtcdClaim.RejectedBy = b.nodeID
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return b.bind(ctx)
+}

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+var errEtcdDown = errors.New("etcd is down")
+
+type memoryEtcd struct {
+	values sync.Map
+	isDown bool
+}
+
+func (e *memoryEtcd) GetValue(_ context.Context, name string) ([]byte, error) {
+	if e.isDown {
+		return nil, errEtcdDown
+	}
+	stored, _ := e.values.Load(name)
+	value, _ := stored.([]byte)
+	return value, nil
+}
+
+func (e *memoryEtcd) PutValueIfAbsent(_ context.Context, name string, value []byte) ([]byte, error) {
+	if e.isDown {
+		return nil, errEtcdDown
+	}
+	stored, _ := e.values.LoadOrStore(name, value)
+	return stored.([]byte), nil
+}
+
+func newBucket(t *testing.T, clusterID string) *catalog.Catalog {
+	bucket := catalog.New(objstore.NewMemory())
+	_, err := bucket.UpdateCluster(t.Context(), func(cluster *seguepb.ClusterRecord) error {
+		cluster.ClusterId, cluster.Gate = clusterID, gate.New(1)
+		return nil
+	})
+	require.NoError(t, err)
+	return bucket
+}
+
+func newBinding(nodeID string, bucket *catalog.Catalog, etcd valueStore) *binding {
+	return &binding{nodeID: nodeID, keeper: gate.NewKeeper(bucket, 1), etcd: etcd}
+}
+
+func newRunningNode(t *testing.T, bucket *catalog.Catalog, etcd valueStore) *binding {
+	running := newBinding("running", bucket, etcd)
+	require.NoError(t, running.bind(t.Context()))
+	return running
+}
+
+// pollOnce does what pollCluster does at each interval.
+func pollOnce(t *testing.T, running *binding) error {
+	require.NoError(t, running.keeper.Check(t.Context()))
+	return running.reviewClaim(t.Context())
+}
+
+// startBind returns when the node has stored its claim and waits.
+func startBind(t *testing.T, starting *binding) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- starting.bind(t.Context()) }()
+	synctest.Wait()
+	return result
+}
+
+func TestASecondBucketIsRefusedAndLeftUnchanged(t *testing.T) {
+	etcd, otherBucket := &memoryEtcd{}, newBucket(t, "second")
+	newRunningNode(t, newBucket(t, "first"), etcd)
+	err := newBinding("starting", otherBucket, etcd).bind(t.Context())
+	require.ErrorIs(t, err, ErrClusterMismatch)
+	require.ErrorContains(t, err, "etcd has cluster first, and the bucket has cluster second")
+	cluster, err := otherBucket.ReadCluster(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, cluster.GetHeader().GetRevision())
+}
+
+func TestASecondEtcdIsRefusedEvenWhileTheFirstIsDown(t *testing.T) {
+	for _, isDown := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			bucket, etcd, otherEtcd := newBucket(t, "first"), &memoryEtcd{}, &memoryEtcd{}
+			running := newRunningNode(t, bucket, etcd)
+			etcd.isDown = isDown
+			result := startBind(t, newBinding("starting", bucket, otherEtcd))
+			require.False(t, isPermanent(pollOnce(t, running)))
+			err := <-result
+			require.ErrorIs(t, err, ErrClusterMismatch)
+			require.ErrorContains(t, err, "node running uses this bucket")
+
+			etcd.isDown = false
+			require.NoError(t, running.bind(t.Context()))
+			newRunningNode(t, newBucket(t, "second"), otherEtcd)
+		})
+	}
+}
+
+func TestARejectedClaimDoesNotSucceedThroughALaterClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, otherEtcd := newBucket(t, "first"), &memoryEtcd{}
+		running := newRunningNode(t, bucket, &memoryEtcd{})
+		first := startBind(t, newBinding("first", bucket, otherEtcd))
+		require.NoError(t, pollOnce(t, running))
+		time.Sleep(claimTimeout - time.Millisecond)
+		second := startBind(t, newBinding("second", bucket, otherEtcd))
+		require.ErrorIs(t, <-first, ErrClusterMismatch)
+		require.NoError(t, pollOnce(t, running))
+		require.ErrorIs(t, <-second, ErrClusterMismatch)
+	})
+}
+
+func TestRunningNodesAdoptAnEmptyEtcdWithoutWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, etcd, start := newBucket(t, "first"), &memoryEtcd{}, time.Now()
+		nodes := []*binding{newRunningNode(t, bucket, etcd), newRunningNode(t, bucket, etcd)}
+		for range 2 {
+			etcd.values.Clear()
+			require.NoError(t, nodes[0].bind(t.Context()))
+			require.NoError(t, pollOnce(t, nodes[1]))
+		}
+		require.Zero(t, time.Since(start))
+	})
+}
+
+func TestANodeThatReachesTheNewEtcdBeforeTheRunningNodesJoins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, etcd := newBucket(t, "first"), &memoryEtcd{}
+		running := newRunningNode(t, bucket, etcd)
+		etcd.values.Clear()
+		result := startBind(t, newBinding("starting", bucket, etcd))
+		require.NoError(t, pollOnce(t, running))
+		require.NoError(t, <-result)
+	})
+}
+
+func TestRestartedNodesTakeOverAndAPausedNodeOfTheOldEtcdExits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, newEtcd, start := newBucket(t, "first"), &memoryEtcd{}, time.Now()
+		paused := newRunningNode(t, bucket, &memoryEtcd{})
+		first := startBind(t, newBinding("first", bucket, newEtcd))
+		time.Sleep(time.Second)
+		second := startBind(t, newBinding("second", bucket, newEtcd))
+		require.NoError(t, <-first)
+		require.NoError(t, <-second)
+		require.InDelta(t, claimTimeout, time.Since(start), float64(claimPollInterval))
+		require.ErrorIs(t, pollOnce(t, paused), ErrClusterMismatch)
+	})
+}
+
+func TestOnlyOneOfTwoNewEtcdsGetsAnUnusedBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := newBucket(t, "first")
+		newRunningNode(t, bucket, &memoryEtcd{})
+		first := startBind(t, newBinding("first", bucket, &memoryEtcd{}))
+		time.Sleep(time.Second)
+		second := startBind(t, newBinding("second", bucket, &memoryEtcd{}))
+		require.ErrorIs(t, <-first, ErrClusterMismatch)
+		require.NoError(t, <-second)
+	})
+}

@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+const (
+	gatePollInterval = 5 * time.Second
+	// Coordinators poll more often, so that one of them rejects a claim within claimTimeout.
+	coordinatorPollInterval = time.Second
+	joinRetryDelay          = 100 * time.Millisecond
+	warningInterval         = 10 * time.Second
+)
+
+// isPermanent reports whether err means that this process must not run in the cluster.
+func isPermanent(err error) bool {
+	return errors.Is(err, gate.ErrRefused) || errors.Is(err, format.ErrUnsupportedVersion) || errors.Is(err, ErrClusterMismatch)
+}
+
+// retryWithWarning repeats attempt until it succeeds, ctx ends, or a retry cannot help.
+func retryWithWarning(ctx context.Context, logger *slog.Logger, warning string, attempt func() error) error {
+	var lastWarning time.Time
+	for {
+		err := attempt()
+		if err == nil || ctx.Err() != nil || isPermanent(err) || errors.Is(err, objstore.ErrConditionIgnored) ||
+			errors.Is(err, objstore.ErrRejected) || errors.Is(err, objstore.ErrPreconditionFailed) {
+			return err
+		}
+		if time.Since(lastWarning) > warningInterval {
+			lastWarning = time.Now()
+			logger.Warn(warning, "error", err)
+		}
+		time.Sleep(joinRetryDelay)
+	}
+}
+
+// checkStore waits for the bucket and verifies that it enforces conditional writes.
+func checkStore(ctx context.Context, env *Env) error {
+	return retryWithWarning(ctx, env.Logger, "the bucket is unavailable; retrying", func() error {
+		return objstore.CheckConditionalWrites(ctx, env.Store)
+	})
+}
+
+// openCluster reads the cluster record, and creates it if both the bucket and etcd are new.
+func (p *process) openCluster(ctx context.Context) error {
+	env := p.env
+	cluster, err := env.Catalog.ReadCluster(ctx)
+	if errors.Is(err, objstore.ErrNotFound) {
+		var knownID []byte
+		if err := retryWithWarning(ctx, env.Logger, "etcd is unavailable; retrying", func() (err error) {
+			knownID, err = env.Membership.GetValue(ctx, clusterIDValue)
+			return err
+		}); err != nil {
+			return err
+		}
+		cluster, err = env.Catalog.UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error {
+			if cluster.GetHeader() != nil {
+				return catalog.ErrUnchanged
+			}
+			if knownID != nil {
+				return fmt.Errorf("%w: etcd has cluster %s, and the bucket has no cluster", ErrClusterMismatch, knownID)
+			}
+			cluster.ClusterId, cluster.LogCount = rand.Text(), p.config.LogCount
+			cluster.Gate, cluster.ConvertedGeneration = gate.New(env.Registration.GetGeneration()), env.Registration.GetGeneration()
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	env.Gate.Observe(cluster)
+	// A refused binary changes nothing, and needs no etcd to learn that it is refused.
+	if cluster.GetGate().GetGeneration() > env.Registration.GetGeneration() {
+		return env.Gate.Check(ctx)
+	}
+	return p.bindEtcd(ctx)
+}
+
+func (p *process) bindEtcd(ctx context.Context) error {
+	return retryWithWarning(ctx, p.env.Logger, "cannot bind etcd to the bucket; retrying", func() error { return p.binding.bind(ctx) })
+}
+
+// checkRegistration runs after each registration. Reading the gate only then ensures that a
+// finalization either lists this node or is seen by it.
+func (p *process) checkRegistration(ctx context.Context) error {
+	if err := p.bindEtcd(ctx); err != nil {
+		return err
+	}
+	return p.env.Gate.Check(ctx)
+}
+
+// pollCluster returns when the cluster record excludes this process. The gate check needs no etcd, so it
+// also stops a node that was paused or cut off during a finalization.
+func (p *process) pollCluster(ctx context.Context) error {
+	env, interval := p.env, gatePollInterval
+	if env.HasCapability(CapabilityCoordinate) {
+		interval = coordinatorPollInterval
+	}
+	notAdmitted := make(chan struct{}, 1)
+	env.Gate.Subscribe(func() {
+		if !env.Gate.IsAdmitted() {
+			syncutil.Notify(notAdmitted)
+		}
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-notAdmitted:
+		case <-time.After(syncutil.GetTickDelay(interval)):
+		}
+		err := env.Gate.Check(ctx)
+		if err == nil {
+			err = p.binding.reviewClaim(ctx)
+		}
+		if isPermanent(err) {
+			return err
+		} else if err != nil && ctx.Err() == nil {
+			env.Logger.Warn("cannot check the cluster record", "error", err)
+		}
+	}
+}

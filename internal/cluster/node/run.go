@@ -1,0 +1,305 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/membership"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/codec"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/filecache"
+	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
+	"github.com/segue-db/segue/internal/transport/framed"
+	"github.com/segue-db/segue/internal/transport/security"
+)
+
+const (
+	stopTimeout       = 10 * time.Second
+	serverStopTimeout = 200 * time.Millisecond
+	cacheRetention    = 10 * time.Minute
+)
+
+// Config describes one node.
+type Config struct {
+	ID, Role     string
+	Generation   format.Generation
+	Capabilities []string
+	Codecs       codec.Set
+	// NewComponents creates the role's components.
+	NewComponents func(env *Env) ([]Component, error)
+
+	ListenAddress string
+	// AdvertiseAddress is the internal port as other nodes reach it; it defaults to the listener's address.
+	AdvertiseAddress  string
+	HTTPListenAddress string
+	// DialProxyAddress, if set, is an HTTP CONNECT proxy for every outbound connection.
+	DialProxyAddress string
+	CacheDirectory   string
+	S3               objstore.S3Config
+	Etcd             membership.Config
+	// Security may be nil, which turns authentication and TLS off.
+	Security *security.Policy
+	// LogCount applies if this node creates the cluster.
+	LogCount uint32
+}
+
+// process is the state of a running node.
+type process struct {
+	config  Config
+	env     *Env
+	store   *objstore.S3
+	binding *binding
+	// fail ends the process without draining.
+	fail          context.CancelCauseFunc
+	gateChecked   atomic.Bool
+	leaderChanges chan struct{}
+	drainChanges  chan struct{}
+	components    atomic.Pointer[[]Component]
+}
+
+// Run runs a node until it has drained after drainRequested is closed, or until ctx ends. It returns
+// gate.ErrRefused if the binary must not run in the cluster.
+func Run(ctx context.Context, config Config, drainRequested <-chan struct{}, logger *slog.Logger) error {
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if config.AdvertiseAddress == "" {
+		config.AdvertiseAddress = listener.Addr().String()
+	}
+	processContext, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	p := &process{config: config, fail: fail, leaderChanges: make(chan struct{}, 1), drainChanges: make(chan struct{}, 1)}
+	if err := p.createEnv(logger); err != nil {
+		return err
+	}
+	defer p.env.Membership.Close()
+	defer p.env.Peers.Close()
+	defer p.env.Log.Close()
+	httpListener, err := net.Listen("tcp", config.HTTPListenAddress)
+	if err != nil {
+		return err
+	}
+	httpServer := &http.Server{
+		Handler: p.env.HTTP, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+	defer httpServer.Close()
+	go func() { _ = httpServer.Serve(config.Security.WrapHTTPListener(httpListener)) }()
+	go func() {
+		select {
+		case <-drainRequested:
+			p.requestDrain()
+		case <-processContext.Done():
+		}
+	}()
+
+	var background sync.WaitGroup
+	fail(p.serve(processContext, listener, &background))
+	background.Wait()
+	if err := context.Cause(processContext); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (p *process) createEnv(logger *slog.Logger) (err error) {
+	config := p.config
+	dial := newDialer(config.DialProxyAddress)
+	config.S3.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
+	config.Etcd.Dial = dial
+	if p.store, err = objstore.NewS3(config.S3); err != nil {
+		return err
+	}
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.env = &Env{
+		Registration: &seguepb.NodeRegistration{
+			Id: config.ID, Incarnation: rand.Uint64(), Role: config.Role, Generation: config.Generation,
+			Address: config.AdvertiseAddress, Capabilities: config.Capabilities,
+			ReadVersions: config.Codecs.GetRanges(), WriteVersions: config.Codecs.GetRanges(),
+			CoreCount: uint32(runtime.GOMAXPROCS(0)),
+		},
+		Logger: logger, Metrics: metrics, HTTP: http.NewServeMux(), Store: p.store, Catalog: catalog.New(p.store),
+		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1),
+		Peers: NewPeers(append(config.Security.GetNodeDialOptions(), grpc.WithContextDialer(dial))...),
+	}
+	p.env.ReadDialer = framed.Dialer{DialTCP: dial, Security: config.Security}
+	p.env.Gate = gate.NewKeeper(p.env.Catalog, config.Generation)
+	p.env.Log = wal.NewClient(wal.ClientConfig{
+		Store: p.store, Catalog: p.env.Catalog, Logger: logger,
+		Connect: func(address string) (grpc.ClientConnInterface, error) { return p.env.Peers.GetConnection(address) },
+	})
+	p.env.HTTP.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	p.env.HTTP.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	p.env.HTTP.HandleFunc("GET /readyz", p.serveReadiness)
+	if p.env.Cache, err = filecache.New(config.CacheDirectory, p.store, logger); err != nil {
+		return err
+	}
+	if p.env.Membership, err = membership.New(config.Etcd, logger); err != nil {
+		return err
+	}
+	p.binding = &binding{nodeID: config.ID, keeper: p.env.Gate, etcd: p.env.Membership}
+	p.registerMetrics()
+	return nil
+}
+
+func (p *process) isReady() bool {
+	components, directive := p.components.Load(), p.env.GetDirective()
+	return components != nil && directive != nil && !directive.GetDrainPermitted() && areReady(*components)
+}
+
+func (p *process) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	if !p.isReady() {
+		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ready")
+}
+
+// requestDrain stops at once a node that has not yet received any work.
+func (p *process) requestDrain() {
+	p.env.drainRequested.Store(true)
+	p.env.Logger.Info("drain requested")
+	if p.env.GetDirective() == nil {
+		p.fail(nil)
+	}
+	syncutil.Notify(p.drainChanges)
+	p.env.NotifyChange()
+}
+
+// joinCluster returns when the node is registered and has passed the gate check.
+func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return checkStore(groupContext, p.env) })
+	group.Go(func() error { return p.openCluster(groupContext) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	joined := make(chan struct{})
+	markJoined := sync.OnceFunc(func() { close(joined) })
+	background.Go(func() {
+		p.fail(p.env.Membership.KeepRegistered(ctx, p.env.Registration, membership.RegistrationHooks{
+			Check: func(ctx context.Context) error {
+				// While etcd is down the node keeps working: it polls the gate, and no finalization can list nodes.
+				p.gateChecked.Store(false)
+				return p.checkRegistration(ctx)
+			},
+			OnChecked: func() {
+				p.gateChecked.Store(true)
+				markJoined()
+				p.env.NotifyChange()
+			},
+			SetLeader: p.setLeader,
+		}))
+	})
+	select {
+	case <-joined:
+		background.Go(func() { p.fail(p.pollCluster(ctx)) })
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (p *process) setLeader(address string) {
+	if p.env.ReplaceLeader(address) {
+		syncutil.Notify(p.leaderChanges)
+	}
+}
+
+func (p *process) serve(ctx context.Context, listener net.Listener, background *sync.WaitGroup) error {
+	if err := p.joinCluster(ctx, background); err != nil {
+		return err
+	}
+	components, err := p.config.NewComponents(p.env)
+	if err != nil {
+		return err
+	}
+	server := NewServer(p.config.Security.GetNodeServerOptions()...)
+	defer func() {
+		timer := time.AfterFunc(serverStopTimeout, server.Stop)
+		defer timer.Stop()
+		server.GracefulStop()
+	}()
+	workContext, stopWork := context.WithCancel(ctx)
+	defer stopWork()
+	var running sync.WaitGroup
+	for _, component := range components {
+		component.Register(server)
+		if reads, isReadServer := component.(ReadServer); isReadServer {
+			listener = framed.Serve(listener, p.config.Security, p.env.Logger, reads.ServeReads)
+		}
+		running.Go(func() {
+			if err := component.Run(workContext); err != nil && workContext.Err() == nil {
+				p.fail(err)
+			}
+		})
+	}
+	p.components.Store(&components)
+	go func() { _ = server.Serve(listener) }()
+	coordinatorSession := &session{
+		env: p.env, components: components, gateChecked: &p.gateChecked, leaderChanges: p.leaderChanges,
+		drainChanges: p.drainChanges, getRequestCounts: p.store.GetRequestCounts,
+	}
+	background.Go(func() { coordinatorSession.run(ctx) })
+	p.env.Logger.Info("node started", "generation", p.config.Generation, "address", p.config.AdvertiseAddress)
+
+	p.waitForPermit(ctx)
+	stopWork()
+	stopped := make(chan struct{})
+	go func() {
+		running.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(stopTimeout):
+		p.env.Logger.Warn("a component did not stop in time", "timeout", stopTimeout)
+	}
+	return nil
+}
+
+// waitForPermit returns when the node may stop or ctx ends. Meanwhile it removes unused cache files.
+func (p *process) waitForPermit(ctx context.Context) {
+	cleanup := time.NewTicker(time.Minute)
+	defer cleanup.Stop()
+	loggedBlocker := ""
+	for !p.env.IsDrainRequested() || !p.env.GetDirective().GetDrainPermitted() {
+		if blocker := p.env.GetDirective().GetDrainBlocker(); blocker != loggedBlocker && blocker != "" {
+			loggedBlocker = blocker
+			p.env.Logger.Info("waiting for a drain permit", "blocker", blocker)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.drainChanges:
+		case <-cleanup.C:
+			if err := p.env.Cache.RemoveUnused(cacheRetention); err != nil {
+				p.env.Logger.Warn("cannot clean the cache directory", "error", err)
+			}
+		}
+	}
+	p.env.Logger.Info("drain permitted; stopping")
+}

@@ -1,0 +1,190 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+)
+
+const (
+	// Log owners and proxies report more often: failover and the throttle depend on their reports.
+	shortReportInterval = 250 * time.Millisecond
+	reportInterval      = time.Second
+	minReportGap        = 5 * time.Millisecond
+	reconnectDelay      = 50 * time.Millisecond
+)
+
+// session keeps the node's stream to the leading coordinator.
+type session struct {
+	env           *Env
+	components    []Component
+	gateChecked   *atomic.Bool
+	leaderChanges <-chan struct{}
+	// drainChanges is notified after the components have applied a directive.
+	drainChanges     chan<- struct{}
+	getRequestCounts func() (requestCount, errorCount uint64)
+
+	lastWarning time.Time
+	cpuMeter    cpuMeter
+
+	// The values at the previous report.
+	requestCount, errorCount uint64
+	reportTime               time.Time
+}
+
+func (s *session) run(ctx context.Context) {
+	// The first seconds may pass without a coordinator.
+	s.lastWarning = time.Now().Add(-warningInterval / 2)
+	for ctx.Err() == nil {
+		current := s.env.leader.Load()
+		streamContext, cancel := context.WithCancel(ctx)
+		finished := make(chan struct{})
+		go func() {
+			defer close(finished)
+			if err := s.synchronize(streamContext); streamContext.Err() == nil {
+				s.logStreamError(err)
+			}
+			select {
+			case <-streamContext.Done():
+			case <-time.After(reconnectDelay):
+			}
+		}()
+		for isOpen := true; isOpen; {
+			select {
+			case <-finished:
+				isOpen = false
+			case <-s.leaderChanges:
+				isOpen = s.env.leader.Load() == current
+			}
+		}
+		cancel()
+		<-finished
+	}
+}
+
+// logStreamError warns of a refused token, and of any error before the first directive, which is how
+// a TLS mismatch appears. Other errors are normal during a failover.
+func (s *session) logStreamError(err error) {
+	needsOperator := status.Code(err) == codes.Unauthenticated || s.env.GetDirective() == nil
+	if needsOperator && time.Since(s.lastWarning) > warningInterval {
+		s.lastWarning = time.Now()
+		s.env.Logger.Warn("no stream to the coordinator", "error", err)
+	} else {
+		s.env.Logger.Debug("no stream to the coordinator", "error", err)
+	}
+}
+
+// synchronize sends reports and applies directives until the stream fails.
+func (s *session) synchronize(ctx context.Context) error {
+	connection, err := s.env.GetLeaderConnection()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := seguepb.NewCoordinatorClient(connection).Sync(ctx, grpc.WaitForReady(s.env.GetDirective() != nil))
+	if err != nil {
+		return err
+	}
+	var appliedRevision atomic.Uint64
+	senderFinished := make(chan struct{})
+	go func() {
+		defer close(senderFinished)
+		s.sendReports(ctx, stream, &appliedRevision)
+	}()
+	defer func() {
+		cancel()
+		<-senderFinished
+	}()
+	var previous *seguepb.NodeDirective
+	for {
+		directive, err := stream.Recv()
+		if err == nil {
+			err = DecodeDirective(previous, directive)
+		}
+		if err != nil {
+			return err
+		}
+		previous = directive
+		if directive.GetEpoch() < s.env.GetDirective().GetEpoch() {
+			continue
+		}
+		if cluster := directive.GetCluster(); cluster != nil {
+			if cluster.GetClusterId() != s.env.Gate.GetCluster().GetClusterId() {
+				s.env.Logger.Error("ignoring the coordinator of another cluster", "cluster_id", cluster.GetClusterId())
+				continue
+			}
+			s.env.Gate.Observe(cluster)
+		}
+		s.env.directive.Store(directive)
+		s.env.Log.SetAssignments(directive.GetLogs())
+		for _, component := range s.components {
+			component.ApplyDirective(directive)
+		}
+		syncutil.Notify(s.drainChanges)
+		appliedRevision.Store(directive.GetRevision())
+		s.env.NotifyChange()
+	}
+}
+
+func (s *session) sendReports(ctx context.Context, stream seguepb.Coordinator_SyncClient, appliedRevision *atomic.Uint64) {
+	var encoder reportEncoder
+	for {
+		report := s.buildReport(appliedRevision.Load())
+		encoder.encodeReport(report, s.reportTime)
+		if stream.Send(report) != nil {
+			return
+		}
+		interval := reportInterval
+		if len(report.GetLogs()) > 0 || s.env.HasCapability(CapabilityProxy) {
+			interval = shortReportInterval
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(syncutil.GetTickDelay(interval)):
+		case <-s.env.changes:
+			time.Sleep(minReportGap - time.Since(s.reportTime))
+		}
+	}
+}
+
+func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
+	registration := proto.CloneOf(s.env.Registration)
+	registration.GateChecked = s.gateChecked.Load()
+	requestCount, errorCount := s.getRequestCounts()
+	report := &seguepb.NodeReport{
+		Registration:      registration,
+		DirectiveRevision: directiveRevision,
+		AcceptsDeltas:     true,
+		Ready:             areReady(s.components),
+		DrainRequested:    s.env.IsDrainRequested(),
+		DrainPermitted:    s.env.GetDirective().GetDrainPermitted(),
+		WriteGeneration:   s.env.Gate.GetCluster().GetGate().GetGeneration(),
+		StoreRequestCount: requestCount - s.requestCount,
+		StoreErrorCount:   errorCount - s.errorCount,
+		UsedCores:         float32(s.cpuMeter.addSample(ReadCPUTime(), time.Now())),
+	}
+	s.requestCount, s.errorCount, s.reportTime = requestCount, errorCount, time.Now()
+	for _, component := range s.components {
+		component.FillReport(report)
+	}
+	return report
+}
+
+func areReady(components []Component) bool {
+	for _, component := range components {
+		if !component.IsReady() {
+			return false
+		}
+	}
+	return true
+}

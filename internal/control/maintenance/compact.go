@@ -1,0 +1,160 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+const (
+	// conversionSlotDivisor gives conversion a quarter of the slots even while other work waits.
+	conversionSlotDivisor = 4
+	// maxCandidatesPerShard bounds the tasks of a shard that one step considers.
+	maxCandidatesPerShard = 8
+	// Tasks that share the budget all finish late. So a task starts only while the inputs of its running
+	// peers total less than the budget transfers in admissionDuration. Its peers have its priority in the
+	// budget, and its size within a factor of peerSizeRatio, so that neither small nor large tasks starve.
+	admissionDuration = 1500 * time.Millisecond
+	peerSizeRatio     = 4
+	// A task also starts if no transfer has waited for the budget, and no task has started, for a quarter
+	// of the time that its input takes to transfer, within these bounds.
+	minUnusedDuration, maxUnusedDuration = 200 * time.Millisecond, 3 * time.Second
+)
+
+type candidate struct {
+	shard *shardState
+	task  *compaction.Task
+	// rank is the number of the shard's tasks that run or come first. It interleaves the shards.
+	rank int
+}
+
+// runningSizes has the input sizes of the running tasks, by whether they are conversions.
+type runningSizes map[bool][]uint64
+
+func (r runningSizes) addTask(task *compaction.Task) {
+	isConversion := task.Trigger == compaction.TriggerConversion
+	r[isConversion] = append(r[isConversion], task.InputBytes)
+}
+
+func (r runningSizes) admitsTask(task *compaction.Task, bytesPerSecond float64, unusedDuration time.Duration) bool {
+	var peerBytes uint64
+	for _, sizeBytes := range r[task.Trigger == compaction.TriggerConversion] {
+		if max(sizeBytes, task.InputBytes) <= peerSizeRatio*min(sizeBytes, task.InputBytes) {
+			peerBytes += sizeBytes
+		}
+	}
+	return float64(peerBytes) < bytesPerSecond*admissionDuration.Seconds() ||
+		unusedDuration.Seconds() >= min(max(float64(task.InputBytes)/bytesPerSecond/4, minUnusedDuration.Seconds()), maxUnusedDuration.Seconds())
+}
+
+func (m *Manager) scheduleCompactionsLocked(now time.Time) {
+	slotCount, freeCount := m.pool.countBackgroundSlots()
+	var candidates []candidate
+	running := runningSizes{}
+	for _, collection := range m.collections {
+		for _, attempt := range collection.attempts {
+			if attempt.task.GetConversion() && m.cluster.GetConversionPaused() {
+				attempt.cancel(errCancelled)
+			}
+		}
+		for _, shard := range collection.shards {
+			for _, task := range shard.running {
+				running.addTask(task)
+			}
+			if freeCount <= 0 || collection.training.running || shard.manual != shard.options.manual {
+				continue
+			}
+			for index, task := range shard.planned {
+				// Conversions sort last, and the last task keeps their share of the slots in use.
+				if index < min(freeCount, maxCandidatesPerShard) || index == len(shard.planned)-1 {
+					candidates = append(candidates, candidate{shard, task, len(shard.running) + index})
+				}
+			}
+		}
+	}
+	slices.SortFunc(candidates, func(left, right candidate) int {
+		return cmp.Or(cmp.Compare(left.task.Trigger, right.task.Trigger), cmp.Compare(left.rank, right.rank),
+			cmp.Compare(right.shard.debt.GetDeadRatio(), left.shard.debt.GetDeadRatio()))
+	})
+	if first := slices.IndexFunc(candidates, func(c candidate) bool { return c.task.Trigger == compaction.TriggerConversion }); first > 0 {
+		end := min(first+max(max(slotCount/conversionSlotDivisor, 1)-len(running[true]), 0), len(candidates))
+		candidates = slices.Concat(candidates[first:end], candidates[:first], candidates[end:])
+	}
+	bytesPerSecond, limitedTime := m.budget.getUsage(now)
+	for _, candidate := range candidates {
+		if freeCount <= 0 {
+			return
+		}
+		if !running.admitsTask(candidate.task, bytesPerSecond, min(now.Sub(limitedTime), now.Sub(m.compactionStartTime))) {
+			continue
+		}
+		request := workerRequest{capability: getCapability(candidate.task), inputs: candidate.task.Inputs, lastResortID: candidate.shard.failedNodeID}
+		if worker := m.pool.selectWorker(request); worker != nil {
+			m.startCompactionLocked(candidate.shard, worker, candidate.task)
+			running.addTask(candidate.task)
+			freeCount, m.compactionStartTime = freeCount-1, now
+		}
+	}
+}
+
+func getCapability(task *compaction.Task) string {
+	if task.Reassigns {
+		return node.CapabilityIndex
+	}
+	return node.CapabilityCompact
+}
+
+func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeRegistration, planned *compaction.Task) {
+	isPlanned := func(task *compaction.Task) bool { return task == planned }
+	shard.planned, shard.running = slices.DeleteFunc(shard.planned, isPlanned), append(shard.running, planned)
+	// The debt of a shard, and so the selection of the next early merge, depends on its running merge.
+	shard.isStale = shard.isStale || planned.Trigger == compaction.TriggerDeadRows
+	task := &seguepb.Task{
+		Inputs: planned.Inputs, TargetSegmentBytes: planned.TargetSegmentBytes, Conversion: planned.Trigger == compaction.TriggerConversion,
+		Operation: &seguepb.Task_Rewrite{Rewrite: &seguepb.RewriteTask{}},
+	}
+	if planned.MergeTombstones != nil {
+		task.Operation = &seguepb.Task_MergeTombstones{MergeTombstones: planned.MergeTombstones}
+	}
+	startTime := time.Now()
+	m.startAttemptLocked(shard.collection, shard, worker, task, func(ctx context.Context, result *seguepb.TaskResult) error {
+		m.prefetchResult(ctx, task, result)
+		return m.commitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
+			return compaction.CommitTask(manifest, planned, result, task.GetAttemptId())
+		})
+	}, func(err error) {
+		shard.running, shard.isStale = slices.DeleteFunc(shard.running, isPlanned), true
+		if err == nil {
+			shard.manual = shard.manual && planned.Trigger != compaction.TriggerManual
+			m.logger.Info("compaction committed", "collection", shard.collection.id, "shard", task.GetShard().GetId(), "trigger", planned.Trigger.String(),
+				"input_count", len(planned.ListInputIDs()), "input_bytes", planned.InputBytes, "node", worker.GetId(), "duration", time.Since(startTime))
+		} else if !isTransient(err) {
+			for _, inputID := range listSuspectInputs(planned, err) {
+				shard.failures[inputID] = cmp.Or(shard.failures[inputID], &backoff{})
+				shard.failures[inputID].record(err)
+			}
+		}
+	})
+}
+
+// listSuspectInputs returns the inputs that err names a file of, or else all inputs.
+func listSuspectInputs(task *compaction.Task, err error) (inputIDs []string) {
+	for _, segment := range task.Inputs.GetSegments() {
+		if task.MergeTombstones == nil && slices.ContainsFunc(catalog.ListSegmentFiles(segment), func(file *seguepb.FileReference) bool {
+			return strings.Contains(err.Error(), file.GetKey())
+		}) {
+			inputIDs = append(inputIDs, segment.GetId())
+		}
+	}
+	if len(inputIDs) == 0 {
+		return task.ListInputIDs()
+	}
+	return inputIDs
+}

@@ -1,0 +1,52 @@
+package maintenance
+
+import (
+	"time"
+
+	"github.com/segue-db/segue/internal/control/compaction"
+)
+
+// flushRateTimeConstant spans several flushes of a shard.
+const flushRateTimeConstant = time.Minute
+
+func (m *Manager) recordFlushLocked(shard *shardState, sizeBytes uint64) {
+	shard.flush.byteRate.addAmount(float64(sizeBytes), time.Now(), flushRateTimeConstant)
+	shard.flush.replicaCount = len(m.host.ListReplicas(shard.collection.id, shard.Shard.Shard.GetId()))
+}
+
+// isOverloaded reports whether the shard's writes must wait. They never wait for a shard whose tasks all fail.
+func (s *shardState) isOverloaded() bool {
+	return s.debt.IsOverloaded && len(s.planned)+len(s.running) > 0
+}
+
+func (c *collectionState) selectEarlyMerge() {
+	debts := make([]compaction.Debt, len(c.shards))
+	for index, shard := range c.shards {
+		debts[index] = shard.debt
+	}
+	c.earlyMergeShard = nil
+	if index := compaction.SelectEarlyMerge(debts); index >= 0 {
+		c.earlyMergeShard = c.shards[index]
+	}
+}
+
+// applyDebtLocked gives the budget the rate that compaction needs, and refuses writes where that has
+// not been enough.
+func (m *Manager) applyDebtLocked(now time.Time) {
+	requiredRate, overloadedLogs := 0.0, map[uint32]bool{}
+	for _, collection := range m.collections {
+		for _, shard := range collection.shards {
+			// A bulk load ends, so its compaction can wait for searches.
+			if collection.training.loading {
+				shard.flush.byteRate = rateMeter{}
+			}
+			shard.flush.byteRate.addAmount(0, now, flushRateTimeConstant)
+			requiredRate += compaction.ComputeRequiredRate(shard.debt, shard.flush.byteRate.perSecond, shard.flush.replicaCount)
+			if shard.isOverloaded() {
+				overloadedLogs[shard.Shard.Shard.GetLog()] = true
+			}
+		}
+	}
+	m.budget.setRequiredRate(requiredRate)
+	m.host.SetOverloadedLogs(overloadedLogs)
+}

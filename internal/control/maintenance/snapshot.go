@@ -1,0 +1,237 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+var snapshotNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,254}$`)
+
+// beginOperation returns a context that also ends with the term, and marks a snapshot as in use
+// until end is called.
+func (m *Manager) beginOperation(ctx context.Context, snapshotID string) (operationContext context.Context, end func()) {
+	operationContext, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(m.ctx, cancel)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.snapshotUseCounts[snapshotID]++
+	return operationContext, func() {
+		stop()
+		cancel()
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if m.snapshotUseCounts[snapshotID]--; m.snapshotUseCounts[snapshotID] == 0 {
+			delete(m.snapshotUseCounts, snapshotID)
+		}
+	}
+}
+
+func (m *Manager) isSnapshotInUse(snapshotID string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.snapshotUseCounts[snapshotID] > 0
+}
+
+// convertOperationError is convertError for a context of beginOperation.
+func (m *Manager) convertOperationError(err error) error {
+	if m.ctx.Err() != nil {
+		return errStopped
+	}
+	return convertError(err)
+}
+
+// CreateSnapshot stores a snapshot that has every write acknowledged before the call, and returns it.
+func (m *Manager) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+	if !snapshotNamePattern.MatchString(request.GetName()) {
+		return nil, status.Errorf(codes.InvalidArgument, "snapshot name %q does not match %s", request.GetName(), snapshotNamePattern)
+	}
+	snapshot, err := m.createSnapshot(ctx, request)
+	if err != nil {
+		cleanupContext, cancel := context.WithTimeout(m.ctx, recordTimeout)
+		defer cancel()
+		if err := m.dropIncompleteSnapshots(cleanupContext); err != nil {
+			m.logger.Warn("an incomplete snapshot remains until the next sweep", "snapshot", request.GetName(), "error", err)
+		}
+		return nil, m.convertOperationError(err)
+	}
+	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(request.GetName(), snapshot)}}, nil
+}
+
+// createSnapshot writes the directory entry first, because garbage collection removes every
+// reference that has none, and marks it complete last.
+func (m *Manager) createSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.Snapshot, error) {
+	name := request.GetName()
+	snapshot := &seguepb.Snapshot{Id: catalog.NewAttemptID(m.mirror.Epoch()), CollectionName: request.GetCollectionName(), CreatedUnixMs: time.Now().UnixMilli()}
+	ctx, end := m.beginOperation(ctx, snapshot.GetId())
+	defer end()
+	var collectionID uint64
+	_, err := m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		collectionID = cmp.Or(directory.GetCollections()[request.GetCollectionName()], directory.GetAliases()[request.GetCollectionName()])
+		if collectionID == 0 {
+			return status.Errorf(codes.NotFound, "collection %q does not exist", request.GetCollectionName())
+		}
+		if other := directory.GetSnapshots()[name]; other.GetComplete() || other != nil && other.GetId() != snapshot.GetId() && m.isSnapshotInUse(other.GetId()) {
+			return status.Errorf(codes.AlreadyExists, "snapshot %q exists", name)
+		}
+		if directory.Snapshots == nil {
+			directory.Snapshots = map[string]*seguepb.Snapshot{}
+		}
+		snapshot.Collection = &seguepb.CollectionRecord{Id: collectionID}
+		directory.Snapshots[name] = proto.CloneOf(snapshot)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := m.flushCollection(ctx, collectionID); err != nil {
+		return nil, err
+	}
+	var collection *collectionState
+	if err := m.waitForCollection(ctx, collectionID, func(found *collectionState) bool { collection = found; return true }); err != nil {
+		return nil, err
+	}
+	release, err := collection.acquireOperation(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if err := m.addSnapshotReferences(ctx, collectionID, snapshot); err != nil {
+		return nil, err
+	}
+	snapshot.Complete = true
+	_, err = m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		if directory.GetSnapshots()[name].GetId() != snapshot.GetId() {
+			return status.Errorf(codes.Aborted, "snapshot %q was dropped during its creation", name)
+		}
+		directory.Snapshots[name] = snapshot
+		return nil
+	})
+	return snapshot, err
+}
+
+// addSnapshotReferences stores each manifest's contents under the snapshot's ID, and fills in the
+// snapshot's collection and size. It requires the collection's operationSlot.
+func (m *Manager) addSnapshotReferences(ctx context.Context, collectionID uint64, snapshot *seguepb.Snapshot) error {
+	if err := m.mirror.ResolvePendingSwaps(ctx, collectionID); err != nil {
+		return err
+	}
+	sizes, usedCodebooks := map[string]uint64{}, map[uint64]bool{}
+	for _, shard := range m.mirror.GetCollection(collectionID).GetShards() {
+		var contents *seguepb.ShardContents
+		err := m.updateManifest(ctx, collectionID, shard.GetId(), func(manifest *seguepb.Manifest) error {
+			// Only the revision that this swap replaces is certain to have all of its files.
+			if manifest.Snapshots == nil {
+				manifest.Snapshots = map[string]*seguepb.ShardContents{}
+			}
+			contents = proto.CloneOf(cmp.Or(manifest.GetContents(), &seguepb.ShardContents{}))
+			manifest.Snapshots[snapshot.GetId()] = contents
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		for _, file := range catalog.ListFiles(contents) {
+			sizes[file.GetKey()] = file.GetSizeBytes()
+		}
+		for _, segment := range contents.GetSegments() {
+			for _, index := range segment.GetIndexes() {
+				usedCodebooks[index.GetCodebookId()] = true
+			}
+		}
+	}
+	// The record is read last, so it has the codebook of every segment above.
+	record := proto.CloneOf(m.mirror.GetCollection(collectionID))
+	if record == nil {
+		return status.Errorf(codes.NotFound, "collection %d does not exist", collectionID)
+	}
+	record.Codebooks = slices.DeleteFunc(record.Codebooks, func(codebook *seguepb.CodebookReference) bool {
+		return !codebook.GetActive() && !usedCodebooks[codebook.GetId()]
+	})
+	snapshot.Collection = record
+	for _, sizeBytes := range sizes {
+		snapshot.SizeBytes += sizeBytes
+	}
+	return nil
+}
+
+func describeSnapshot(name string, snapshot *seguepb.Snapshot) *seguepb.SnapshotStatus {
+	return &seguepb.SnapshotStatus{Name: name, CollectionName: snapshot.GetCollectionName(), CreatedUnixMs: snapshot.GetCreatedUnixMs(), SizeBytes: snapshot.GetSizeBytes()}
+}
+
+// ListSnapshots returns the complete snapshots in name order. A name or a collection name in the
+// request restricts the list.
+func (m *Manager) ListSnapshots(_ context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+	list, snapshots := &seguepb.SnapshotList{}, m.mirror.GetDirectory().GetSnapshots()
+	for _, name := range slices.Sorted(maps.Keys(snapshots)) {
+		snapshot := snapshots[name]
+		if snapshot.GetComplete() && cmp.Or(request.GetName(), name) == name && cmp.Or(request.GetCollectionName(), snapshot.GetCollectionName()) == snapshot.GetCollectionName() {
+			list.Snapshots = append(list.Snapshots, describeSnapshot(name, snapshot))
+		}
+	}
+	return list, nil
+}
+
+// DropSnapshot removes a snapshot and returns it. Garbage collection deletes its files later.
+func (m *Manager) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+	var dropped *seguepb.Snapshot
+	_, err := m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		snapshot := directory.GetSnapshots()[request.GetName()]
+		switch {
+		case snapshot == nil && dropped != nil:
+			return catalog.ErrUnchanged
+		case snapshot == nil:
+			return status.Errorf(codes.NotFound, "snapshot %q does not exist", request.GetName())
+		case m.isSnapshotInUse(snapshot.GetId()):
+			return status.Errorf(codes.FailedPrecondition, "snapshot %q is being created or restored", request.GetName())
+		}
+		dropped = snapshot
+		delete(directory.Snapshots, request.GetName())
+		return nil
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	m.requestCollectionPass(dropped.GetCollection().GetId())
+	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(request.GetName(), dropped)}}, nil
+}
+
+// requestCollectionPass schedules garbage collection with a listing.
+func (m *Manager) requestCollectionPass(collectionID uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if collection := m.collections[collectionID]; collection != nil {
+		collection.garbage.listTime = time.Time{}
+		syncutil.Notify(m.wake)
+	}
+}
+
+// dropIncompleteSnapshots removes the snapshots whose creation has ended without completing them.
+func (m *Manager) dropIncompleteSnapshots(ctx context.Context) error {
+	var collectionIDs []uint64
+	_, err := m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		result := catalog.ErrUnchanged
+		for name, snapshot := range directory.GetSnapshots() {
+			if !snapshot.GetComplete() && !m.isSnapshotInUse(snapshot.GetId()) {
+				delete(directory.Snapshots, name)
+				collectionIDs, result = append(collectionIDs, snapshot.GetCollection().GetId()), nil
+			}
+		}
+		return result
+	})
+	for _, collectionID := range collectionIDs {
+		m.requestCollectionPass(collectionID)
+	}
+	return err
+}

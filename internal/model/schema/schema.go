@@ -1,0 +1,107 @@
+// Package schema defines what every layer shares about a collection: its column layout, the hash of
+// a primary key, and the position of a row in the log.
+package schema
+
+import (
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/column"
+)
+
+const (
+	// PositionFieldID is the system column, of width 8, that holds each stored row's Position.
+	PositionFieldID = 1
+	// FirstFieldID is the lowest ID of a user field.
+	FirstFieldID = 100
+)
+
+// FindField returns the field with the given ID, or nil.
+func FindField(schema *seguepb.Schema, fieldID uint32) *seguepb.Field {
+	return findFirst(schema, func(field *seguepb.Field) bool { return field.GetId() == fieldID })
+}
+
+// FindFieldByName returns the field with the given name, or nil.
+func FindFieldByName(schema *seguepb.Schema, name string) *seguepb.Field {
+	return findFirst(schema, func(field *seguepb.Field) bool { return field.GetName() == name })
+}
+
+// FindPrimaryKey returns the primary key field, which every valid schema has.
+func FindPrimaryKey(schema *seguepb.Schema) *seguepb.Field {
+	return findFirst(schema, (*seguepb.Field).GetPrimaryKey)
+}
+
+// FindDynamicField returns the field that holds undeclared keys, or nil.
+func FindDynamicField(schema *seguepb.Schema) *seguepb.Field {
+	return findFirst(schema, (*seguepb.Field).GetDynamic)
+}
+
+func findFirst(schema *seguepb.Schema, matches func(*seguepb.Field) bool) *seguepb.Field {
+	for _, field := range schema.GetFields() {
+		if matches(field) {
+			return field
+		}
+	}
+	return nil
+}
+
+// IsVector reports whether field holds vectors.
+func IsVector(field *seguepb.Field) bool {
+	return field.GetType() == seguepb.DataType_DATA_TYPE_FLOAT_VECTOR
+}
+
+// IsIntegerInRange reports whether the integer type dataType can represent value.
+func IsIntegerInRange(dataType seguepb.DataType, value int64) bool {
+	switch dataType {
+	case seguepb.DataType_DATA_TYPE_INT8:
+		return int64(int8(value)) == value
+	case seguepb.DataType_DATA_TYPE_INT16:
+		return int64(int16(value)) == value
+	case seguepb.DataType_DATA_TYPE_INT32:
+		return int64(int32(value)) == value
+	}
+	return true
+}
+
+// NewColumn returns an empty column with the layout of field.
+func NewColumn(field *seguepb.Field) column.Column {
+	width := 8
+	switch field.GetType() {
+	case seguepb.DataType_DATA_TYPE_BOOL:
+		width = 1
+	case seguepb.DataType_DATA_TYPE_FLOAT_VECTOR:
+		width = 4 * int(field.GetDimension())
+	case seguepb.DataType_DATA_TYPE_STRING, seguepb.DataType_DATA_TYPE_JSON, seguepb.DataType_DATA_TYPE_ARRAY:
+		width = 0
+	}
+	return column.Column{FieldID: field.GetId(), Width: width}
+}
+
+// NewBatch returns empty columns for whole rows: the primary key, then the other fields in schema order.
+func NewBatch(schema *seguepb.Schema) column.Batch {
+	batch := column.Batch{NewColumn(FindPrimaryKey(schema))}
+	for _, field := range schema.GetFields() {
+		if !field.GetPrimaryKey() {
+			batch = append(batch, NewColumn(field))
+		}
+	}
+	return batch
+}
+
+// FindActiveCodebook returns the codebook that assigns new rows of a vector field, or nil.
+func FindActiveCodebook(collection *seguepb.CollectionRecord, fieldID uint32) *seguepb.CodebookReference {
+	for _, codebook := range collection.GetCodebooks() {
+		if codebook.GetActive() && codebook.GetFieldId() == fieldID {
+			return codebook
+		}
+	}
+	return nil
+}
+
+// FindShard returns the shard with the given ID, or nil.
+func FindShard(collection *seguepb.CollectionRecord, shardID uint32) *seguepb.Shard {
+	for _, shard := range collection.GetShards() {
+		if shard.GetId() == shardID {
+			return shard
+		}
+	}
+	return nil
+}

@@ -1,0 +1,267 @@
+// Package admin is the operator's client. It calls the Admin service through the public port of any
+// proxy, and retries while the coordinator fails over.
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/transport/security"
+)
+
+const (
+	defaultRetryTimeout = 30 * time.Second
+	retryInterval       = 100 * time.Millisecond
+	retryReportDelay    = time.Second
+	pollInterval        = 50 * time.Millisecond
+	// quickCallTimeout bounds one attempt of a call that a working leader answers at once.
+	quickCallTimeout = 4 * time.Second
+	maxResponseBytes = 64 << 20
+)
+
+// ErrRefused marks a request that the cluster's state does not allow. The message names each blocker.
+var ErrRefused = errors.New("refused")
+
+// Config selects a cluster.
+type Config struct {
+	// Endpoint is the HOST:PORT of a proxy's public port, or of a load balancer in front of the proxies.
+	Endpoint string
+	// Token is the operator token. It is empty for a cluster without authentication.
+	Token string
+	// TLS enables TLS if it is not nil.
+	TLS *tls.Config
+	// RetryTimeout bounds how long a call is retried while no coordinator answers. The default is 30 s.
+	RetryTimeout time.Duration
+	// OnRetry, if it is not nil, receives one message for each call that has been retried for a second.
+	OnRetry func(message string)
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config     Config
+	connection *grpc.ClientConn
+	service    seguepb.AdminClient
+}
+
+// Dial returns a client. It connects on the first call.
+func Dial(config Config) (*Client, error) {
+	if config.Endpoint == "" {
+		return nil, errors.New("the endpoint is empty, expected HOST:PORT")
+	}
+	if config.RetryTimeout == 0 {
+		config.RetryTimeout = defaultRetryTimeout
+	}
+	transport := insecure.NewCredentials()
+	if config.TLS != nil {
+		transport = credentials.NewTLS(config.TLS)
+	}
+	connection, err := grpc.NewClient("passthrough:///"+config.Endpoint,
+		grpc.WithTransportCredentials(transport),
+		security.WithToken(config.Token),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		}))
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", config.Endpoint, err)
+	}
+	return &Client{config: config, connection: connection, service: seguepb.NewAdminClient(connection)}, nil
+}
+
+// Close releases the connection.
+func (c *Client) Close() error { return c.connection.Close() }
+
+// callWithRetry repeats method while it fails with UNAVAILABLE, for at most Config.RetryTimeout.
+func callWithRetry[Request, Response any](ctx context.Context, c *Client,
+	method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	var firstFailure time.Time
+	onRetry := c.config.OnRetry
+	for {
+		response, err := method(ctx, request)
+		if status.Code(err) == codes.FailedPrecondition {
+			return response, fmt.Errorf("%w: %s", ErrRefused, status.Convert(err).Message())
+		}
+		if status.Code(err) != codes.Unavailable {
+			return response, err
+		}
+		if firstFailure.IsZero() {
+			firstFailure = time.Now()
+		}
+		if onRetry != nil && time.Since(firstFailure) >= retryReportDelay {
+			onRetry(fmt.Sprintf("retrying %s for up to %s: %s", c.config.Endpoint, c.config.RetryTimeout, status.Convert(err).Message()))
+			onRetry = nil
+		}
+		if time.Since(firstFailure) > c.config.RetryTimeout || syncutil.SleepOrError(ctx, retryInterval) != nil {
+			return response, fmt.Errorf("no coordinator answered through %s: %w", c.config.Endpoint, err)
+		}
+	}
+}
+
+// withAttemptTimeout turns a slow attempt into UNAVAILABLE. A proxy may have forwarded it to a leader that
+// is paused or cut off, and the next attempt reaches the successor.
+func withAttemptTimeout[Request any](method func(context.Context, Request, ...grpc.CallOption) (*seguepb.ClusterStatus, error),
+) func(context.Context, Request, ...grpc.CallOption) (*seguepb.ClusterStatus, error) {
+	return func(ctx context.Context, request Request, options ...grpc.CallOption) (*seguepb.ClusterStatus, error) {
+		attemptContext, cancel := context.WithTimeout(ctx, quickCallTimeout)
+		defer cancel()
+		response, err := method(attemptContext, request, options...)
+		if status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil {
+			err = status.Errorf(codes.Unavailable, "no answer within %s", quickCallTimeout)
+		}
+		return response, err
+	}
+}
+
+// GetStatus returns the cluster's status. NewReport gives its JSON form, and PlanUpgrade the next steps.
+func (c *Client) GetStatus(ctx context.Context) (*seguepb.ClusterStatus, error) {
+	return callWithRetry(ctx, c, withAttemptTimeout(c.service.GetStatus), &seguepb.GetStatusRequest{})
+}
+
+// WaitForStatus polls the status until done returns true. It returns the last status that it read.
+func (c *Client) WaitForStatus(ctx context.Context, done func(*seguepb.ClusterStatus) bool) (*seguepb.ClusterStatus, error) {
+	var last *seguepb.ClusterStatus
+	for {
+		current, err := c.GetStatus(ctx)
+		if err != nil {
+			return last, err
+		}
+		if last = current; done(last) {
+			return last, nil
+		}
+		if err := syncutil.SleepOrError(ctx, 2*pollInterval); err != nil {
+			return last, err
+		}
+	}
+}
+
+// FinalizeUpgrade arms the gate, or with dryRun only checks that it could. A refusal is ErrRefused.
+func (c *Client) FinalizeUpgrade(ctx context.Context, dryRun bool) (*seguepb.ClusterStatus, error) {
+	return callWithRetry(ctx, c, c.service.FinalizeUpgrade, &seguepb.FinalizeUpgradeRequest{DryRun: dryRun})
+}
+
+// CancelUpgrade reopens a proposed or armed gate. It returns ErrRefused once the gate is committed.
+func (c *Client) CancelUpgrade(ctx context.Context) (*seguepb.ClusterStatus, error) {
+	return callWithRetry(ctx, c, c.service.CancelUpgrade, &seguepb.CancelUpgradeRequest{})
+}
+
+// RequestDrain requests a drain permit for each node and returns at once. A request belongs to the
+// process that has the ID now, so a restarted node needs a new one.
+func (c *Client) RequestDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
+	return callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), &seguepb.DrainNodesRequest{NodeIds: nodeIDs})
+}
+
+// CancelDrain withdraws the nodes' drain requests and their permits.
+func (c *Client) CancelDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
+	return callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), &seguepb.DrainNodesRequest{NodeIds: nodeIDs, Cancel: true})
+}
+
+// DrainNodes requests drain permits and returns when every node has received one or has stopped. It calls
+// onChange, if that is not nil, when a node's permit or blocker changes. Nodes that cannot be down together
+// get their permits in waves, so the caller must restart each permitted node while this call is waiting.
+func (c *Client) DrainNodes(ctx context.Context, nodeIDs []string, onChange func(*seguepb.NodeStatus)) error {
+	current, err := c.RequestDrain(ctx, nodeIDs)
+	if err != nil {
+		return err
+	}
+	waiting := map[string]*seguepb.NodeStatus{}
+	for _, id := range nodeIDs {
+		waiting[id] = &seguepb.NodeStatus{Registration: FindNode(current, id).GetRegistration()}
+	}
+	for {
+		var forgotten []string
+		for id, previous := range waiting {
+			node := FindNode(current, id)
+			if node == nil || node.GetRegistration().GetIncarnation() != previous.GetRegistration().GetIncarnation() {
+				delete(waiting, id)
+				continue
+			}
+			if onChange != nil && (node.GetDrainPermitted() || node.GetDrainBlocker() != previous.GetDrainBlocker()) {
+				onChange(node)
+			}
+			waiting[id] = node
+			if node.GetDrainPermitted() {
+				delete(waiting, id)
+			} else if !node.GetDrainRequested() {
+				forgotten = append(forgotten, id)
+			}
+		}
+		if len(waiting) == 0 {
+			return nil
+		}
+		if err = syncutil.SleepOrError(ctx, pollInterval); err == nil && len(forgotten) > 0 {
+			// The coordinator failed before it stored these requests.
+			current, err = c.RequestDrain(ctx, forgotten)
+		} else if err == nil {
+			current, err = c.GetStatus(ctx)
+		}
+		if err != nil {
+			var blockers []string
+			for _, id := range nodeIDs {
+				if node, found := waiting[id]; found {
+					blockers = append(blockers, fmt.Sprintf("%s (%s)", id, node.GetDrainBlocker()))
+				}
+			}
+			return fmt.Errorf("no drain permit for %s: %w", strings.Join(blockers, ", "), err)
+		}
+	}
+}
+
+// FindNode returns the status of the node with the given ID, or nil.
+func FindNode(cluster *seguepb.ClusterStatus, nodeID string) *seguepb.NodeStatus {
+	for _, node := range cluster.GetNodes() {
+		if node.GetRegistration().GetId() == nodeID {
+			return node
+		}
+	}
+	return nil
+}
+
+// SetConversionPaused pauses or resumes conversion.
+func (c *Client) SetConversionPaused(ctx context.Context, paused bool) (*seguepb.ClusterStatus, error) {
+	return callWithRetry(ctx, c, c.service.SetConversion, &seguepb.SetConversionRequest{Paused: &paused})
+}
+
+// SetConversionLimit caps the background budget. A bytesPerSecond of 0 removes the cap.
+func (c *Client) SetConversionLimit(ctx context.Context, bytesPerSecond uint64) (*seguepb.ClusterStatus, error) {
+	return callWithRetry(ctx, c, c.service.SetConversion, &seguepb.SetConversionRequest{LimitBytesPerSecond: &bytesPerSecond})
+}
+
+// CreateSnapshot returns when the snapshot holds every write acknowledged before the call.
+func (c *Client) CreateSnapshot(ctx context.Context, name, collectionName string) error {
+	_, err := callWithRetry(ctx, c, c.service.CreateSnapshot, &seguepb.SnapshotRequest{Name: name, CollectionName: collectionName})
+	return err
+}
+
+// ListSnapshots returns the complete snapshots.
+func (c *Client) ListSnapshots(ctx context.Context) ([]*seguepb.SnapshotStatus, error) {
+	list, err := callWithRetry(ctx, c, c.service.ListSnapshots, &seguepb.SnapshotRequest{})
+	return list.GetSnapshots(), err
+}
+
+// RestoreSnapshot copies a snapshot into the new collection targetCollectionName.
+func (c *Client) RestoreSnapshot(ctx context.Context, name, targetCollectionName string) error {
+	_, err := callWithRetry(ctx, c, c.service.RestoreSnapshot, &seguepb.SnapshotRequest{Name: name, CollectionName: targetCollectionName})
+	return err
+}
+
+// DropSnapshot releases a snapshot's files to garbage collection.
+func (c *Client) DropSnapshot(ctx context.Context, name string) error {
+	_, err := callWithRetry(ctx, c, c.service.DropSnapshot, &seguepb.SnapshotRequest{Name: name})
+	return err
+}

@@ -1,0 +1,187 @@
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/segue-db/segue/internal/ingest/vectorfile"
+	"github.com/segue-db/segue/internal/model/column"
+)
+
+func isArrowNumber(dataType arrow.DataType) bool {
+	return arrow.IsFloating(dataType.ID()) || arrow.IsInteger(dataType.ID()) || arrow.IsDecimal(dataType.ID())
+}
+
+func isArrowNull(values arrow.Array, row int) bool {
+	return values.IsNull(row) || values.DataType().ID() == arrow.NULL
+}
+
+func inferArrowType(dataType arrow.DataType) schemapb.DataType {
+	switch id := dataType.ID(); {
+	case id == arrow.NULL:
+		return schemapb.DataType_None
+	case id == arrow.BOOL:
+		return schemapb.DataType_Bool
+	case arrow.IsInteger(id):
+		return schemapb.DataType_Int64
+	case id == arrow.FLOAT16 || id == arrow.FLOAT32:
+		return schemapb.DataType_Float
+	case isArrowNumber(dataType):
+		return schemapb.DataType_Double
+	case arrow.IsNested(id):
+		return schemapb.DataType_JSON
+	}
+	return schemapb.DataType_VarChar
+}
+
+// jsonArray is a column with the Parquet logical type JSON, which the library reads as plain text.
+type jsonArray struct{ arrow.Array }
+
+// findArrowText returns a row of a column of strings or bytes.
+func findArrowText(values arrow.Array, row int) (text string, isText bool) {
+	switch values := values.(type) {
+	case jsonArray:
+		return findArrowText(values.Array, row)
+	case *array.String:
+		return values.Value(row), true
+	case *array.Binary:
+		return values.ValueString(row), true
+	}
+	return "", false
+}
+
+// appendArrowValue converts a value that is not null. The frequent types are copied, and the others
+// take the path of JSON Lines.
+func (b *rowBuilder) appendArrowValue(output *target, values arrow.Array, row int) error {
+	dataType := output.field.GetType()
+	if text, isText := findArrowText(values, row); isText {
+		switch {
+		case output.field.GetDynamic():
+			return b.addDynamicObject(text)
+		case dataType == typeString || dataType == typeJSON:
+			output.values.Append([]byte(text))
+			return nil
+		}
+	}
+	switch values := values.(type) {
+	case *array.Int64:
+		if isInteger(dataType) {
+			output.values.AppendInt64(values.Value(row))
+			return checkIntegerRange(dataType, values.Value(row))
+		}
+	case *array.List:
+		if dataType == typeVector && arrow.IsFloating(values.ListValues().DataType().ID()) {
+			start, end := values.ValueOffsets(row)
+			return appendArrowVector(output, values.ListValues(), int(start), int(end))
+		}
+	}
+	text, err := formatArrowValue(nil, values, row)
+	if err != nil {
+		return err
+	}
+	return b.appendJSONValue(output, string(text))
+}
+
+func appendArrowVector(output *target, elements arrow.Array, start, end int) error {
+	if err := checkDimension(output.field, end-start); err != nil {
+		return err
+	}
+	for index := start; index < end && elements.NullN() > 0; index++ {
+		if elements.IsNull(index) {
+			return fmt.Errorf("component %d is null or NaN, expected a finite number", index-start)
+		}
+	}
+	offset := len(output.values.Data)
+	output.values.Data = append(output.values.Data, make([]byte, output.values.Width)...)
+	vector := column.Cast[float32](output.values.Data[offset:])
+	switch elements := elements.(type) {
+	case *array.Float32:
+		copy(vector, elements.Float32Values()[start:end])
+	case *array.Float64:
+		for index, value := range elements.Float64Values()[start:end] {
+			vector[index] = float32(value)
+		}
+	case *array.Float16:
+		for index, value := range elements.Values()[start:end] {
+			vector[index] = vectorfile.DecodeFloat16(value.Uint16())
+		}
+	}
+	return nil
+}
+
+// formatArrowValue appends the JSON text of one value.
+func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err error) {
+	if isArrowNull(values, row) {
+		return append(output, "null"...), nil
+	}
+	if text, isText := findArrowText(values, row); isText {
+		switch _, isJSON := values.(jsonArray); {
+		case !utf8.ValidString(text):
+			return nil, errors.New("the value is not valid UTF-8")
+		case !isJSON:
+			return appendJSONString(output, text), nil
+		case !isValidJSON(text):
+			return nil, errors.New("the value is not valid JSON")
+		}
+		return append(output, text...), nil
+	}
+	switch values := values.(type) {
+	case *array.Float16:
+		return formatFiniteFloat(output, float64(vectorfile.DecodeFloat16(values.Value(row).Uint16())))
+	case *array.Float32:
+		return formatFiniteFloat(output, float64(values.Value(row)))
+	case *array.Float64:
+		return formatFiniteFloat(output, values.Value(row))
+	case *array.Boolean:
+		return strconv.AppendBool(output, values.Value(row)), nil
+	case *array.Decimal128:
+		return append(output, values.Value(row).ToString(values.DataType().(*arrow.Decimal128Type).Scale)...), nil
+	case *array.Map:
+		start, end := values.ValueOffsets(row)
+		return formatArrowMembers(output, "{}", int(end-start), func(output []byte, index int) ([]byte, error) {
+			output = append(appendJSONString(output, values.Keys().ValueStr(int(start)+index)), ':')
+			return formatArrowValue(output, values.Items(), int(start)+index)
+		})
+	case *array.List:
+		start, end := values.ValueOffsets(row)
+		return formatArrowMembers(output, "[]", int(end-start), func(output []byte, index int) ([]byte, error) {
+			return formatArrowValue(output, values.ListValues(), int(start)+index)
+		})
+	case *array.Struct:
+		return formatArrowMembers(output, "{}", values.NumField(), func(output []byte, index int) ([]byte, error) {
+			output = append(appendJSONString(output, values.DataType().(*arrow.StructType).Field(index).Name), ':')
+			return formatArrowValue(output, values.Field(index), row)
+		})
+	}
+	if isArrowNumber(values.DataType()) {
+		return append(output, values.ValueStr(row)...), nil
+	}
+	return appendJSONString(output, values.ValueStr(row)), nil
+}
+
+func formatFiniteFloat(output []byte, value float64) ([]byte, error) {
+	if math.IsNaN(value) || math.IsInf(value, 0) {
+		return nil, fmt.Errorf("the value is %v, expected a finite number", value)
+	}
+	return formatJSONFloat(output, value, 64), nil
+}
+
+func formatArrowMembers(output []byte, brackets string, count int, formatMember func(output []byte, index int) ([]byte, error)) (_ []byte, err error) {
+	output = append(output, brackets[0])
+	for index := range count {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		if output, err = formatMember(output, index); err != nil {
+			return nil, err
+		}
+	}
+	return append(output, brackets[1]), nil
+}

@@ -1,0 +1,194 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+)
+
+const (
+	// definitionKey names the definition in the key-value metadata of a Parquet file.
+	definitionKey = "segue.collection"
+	// definitionSuffix follows the name of a JSON Lines file in the name of its definition.
+	definitionSuffix = ".schema.json"
+
+	dynamicFieldName   = "$meta"
+	defaultKeyName     = "id"
+	defaultVectorName  = "vector"
+	inferredMaxLength  = "65535"
+	inferredShardCount = 4
+)
+
+// definition is what an import needs to create a collection. Its JSON form is stored in exported files.
+type definition struct {
+	// Schema is a schemapb.CollectionSchema in protobuf JSON.
+	Schema           json.RawMessage   `json:"schema"`
+	ShardCount       int32             `json:"shard_count"`
+	ConsistencyLevel string            `json:"consistency_level"`
+	Indexes          []indexDefinition `json:"indexes"`
+}
+
+type indexDefinition struct {
+	Name       string                   `json:"name,omitempty"`
+	Field      string                   `json:"field"`
+	Parameters []*commonpb.KeyValuePair `json:"parameters"`
+}
+
+func decodeDefinition(text []byte) (*definition, error) {
+	var decoded definition
+	if err := json.Unmarshal(text, &decoded); err != nil {
+		return nil, fmt.Errorf("decode the stored schema: %w", err)
+	}
+	return &decoded, nil
+}
+
+// readDefinition returns the encoded definition of source.
+func (c *client) readDefinition(ctx context.Context, source *collection) ([]byte, error) {
+	description := source.description
+	stored := proto.CloneOf(description.GetSchema())
+	stored.Properties = description.GetProperties()
+	schemaText, err := protojson.Marshal(stored)
+	if err != nil {
+		return nil, err
+	}
+	result := definition{Schema: schemaText, ShardCount: description.GetShardsNum(), ConsistencyLevel: description.GetConsistencyLevel().String()}
+	indexes, err := callWithRetry(ctx, c, c.service.DescribeIndex, &milvuspb.DescribeIndexRequest{CollectionName: description.GetCollectionName()})
+	if err != nil && !isRefusal(err, milvusapi.ErrIndexNotFound) {
+		return nil, err
+	}
+	for _, index := range indexes.GetIndexDescriptions() {
+		result.Indexes = append(result.Indexes, indexDefinition{index.GetIndexName(), index.GetFieldName(), index.GetParams()})
+	}
+	return json.MarshalIndent(result, "", "  ")
+}
+
+// createCollection succeeds also if an interrupted call has created the collection or some of its indexes.
+func (c *client) createCollection(ctx context.Context, name string, source *definition) error {
+	collectionSchema := &schemapb.CollectionSchema{}
+	if err := protojson.Unmarshal(source.Schema, collectionSchema); err != nil {
+		return fmt.Errorf("decode the stored schema: %w", err)
+	}
+	collectionSchema.Name = name
+	encoded, err := proto.Marshal(collectionSchema)
+	if err != nil {
+		return err
+	}
+	_, err = callWithRetry(ctx, c, c.service.CreateCollection, &milvuspb.CreateCollectionRequest{
+		CollectionName: name, Schema: encoded, ShardsNum: source.ShardCount,
+		ConsistencyLevel: commonpb.ConsistencyLevel(commonpb.ConsistencyLevel_value[source.ConsistencyLevel]),
+	})
+	if err != nil {
+		return err
+	}
+	return c.createIndexes(ctx, name, source)
+}
+
+func (c *client) createIndexes(ctx context.Context, name string, source *definition) error {
+	for _, index := range source.Indexes {
+		request := &milvuspb.CreateIndexRequest{CollectionName: name, FieldName: index.Field, ExtraParams: index.Parameters}
+		if index.Name != index.Field {
+			request.IndexName = index.Name
+		}
+		if _, err := callWithRetry(ctx, c, c.service.CreateIndex, request); err != nil {
+			return fmt.Errorf("create the index on field %q: %w", index.Field, err)
+		}
+	}
+	return nil
+}
+
+// inputColumn describes a column of a file, or a key of its first row.
+type inputColumn struct {
+	name string
+	// dataType is DataType_None for a column whose type the file does not declare.
+	dataType schemapb.DataType
+	// dimension is nonzero if the first row is a list of that many numbers.
+	dimension int
+}
+
+// inferDefinition returns a collection for a file without a stored definition.
+func inferDefinition(columns []inputColumn, hasOnlyVectors bool, options *ImportOptions) (*definition, error) {
+	vectorNames, err := chooseVectorColumns(columns, options.VectorFields)
+	if err != nil {
+		return nil, err
+	}
+	key := &schemapb.FieldSchema{Name: cmp.Or(options.KeyField, defaultKeyName), DataType: schemapb.DataType_Int64, IsPrimaryKey: true}
+	inferred := &schemapb.CollectionSchema{Fields: []*schemapb.FieldSchema{key}, EnableDynamicField: !hasOnlyVectors}
+	result := &definition{ShardCount: inferredShardCount, ConsistencyLevel: commonpb.ConsistencyLevel_Bounded.String()}
+	hasKeys := false
+	for _, input := range columns {
+		field := &schemapb.FieldSchema{Name: input.name, DataType: input.dataType, Nullable: true}
+		switch {
+		case input.name == key.Name:
+			if field, hasKeys = key, true; input.dataType == schemapb.DataType_VarChar {
+				key.DataType = input.dataType
+			}
+		case slices.Contains(vectorNames, input.name):
+			field.DataType, field.Nullable = schemapb.DataType_FloatVector, false
+			field.TypeParams = []*commonpb.KeyValuePair{{Key: "dim", Value: strconv.Itoa(input.dimension)}}
+			result.Indexes = append(result.Indexes, indexDefinition{
+				Field: input.name, Parameters: []*commonpb.KeyValuePair{{Key: "metric_type", Value: cmp.Or(options.Metric, "COSINE")}},
+			})
+		case input.dataType == schemapb.DataType_None || input.name == dynamicFieldName:
+			continue
+		}
+		if field.DataType == schemapb.DataType_VarChar {
+			field.TypeParams = []*commonpb.KeyValuePair{{Key: "max_length", Value: inferredMaxLength}}
+		}
+		if field != key {
+			inferred.Fields = append(inferred.Fields, field)
+		}
+	}
+	if !hasKeys && options.KeyField != "" && !hasOnlyVectors {
+		return nil, fmt.Errorf("--key-field is %q, and the file has no such column", options.KeyField)
+	}
+	key.AutoID = !hasKeys && !hasOnlyVectors && options.FirstKey == nil
+	if _, err := milvusapi.DecodeSchema(inferred); err != nil {
+		return nil, fmt.Errorf("infer the schema: %w; see --rename and --ignore", err)
+	}
+	result.Schema, err = protojson.Marshal(inferred)
+	return result, err
+}
+
+func chooseVectorColumns(columns []inputColumn, requested []string) ([]string, error) {
+	var names, candidates, conventional []string
+	for _, input := range columns {
+		if names = append(names, input.name); input.dimension == 0 {
+			continue
+		}
+		candidates = append(candidates, input.name)
+		if name := strings.ToLower(input.name); strings.Contains(name, "vec") || strings.Contains(name, "emb") && !strings.Contains(name, "member") {
+			conventional = append(conventional, input.name)
+		}
+	}
+	for _, name := range requested {
+		if !slices.Contains(candidates, name) {
+			return nil, fmt.Errorf("--vector-field is %q, and the lists of numbers in the first row are %q", name, candidates)
+		}
+	}
+	switch {
+	case len(requested) > 0:
+		return requested, nil
+	case len(candidates) == 1:
+		return candidates, nil
+	case len(conventional) == 1:
+		return conventional, nil
+	case len(names) == 0:
+		return nil, errors.New("infer the schema: the file is empty")
+	case len(candidates) == 0:
+		return nil, fmt.Errorf("infer the schema: none of the columns %.64q holds a list of numbers in the first row", names)
+	}
+	return nil, fmt.Errorf("infer the schema: the columns %q are lists of numbers; name the vectors with --vector-field", candidates)
+}

@@ -1,0 +1,202 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/model/column"
+)
+
+const (
+	firstPageRows     = 256
+	targetPageBytes   = 8 << 20
+	exportParallelism = 6
+)
+
+// ExportOptions describes an export. A zero field selects its default.
+type ExportOptions struct {
+	Collection, Path string
+	// Format defaults to that of the extension of Path.
+	Format Format
+	// VectorField is the field of a NumPy or fvecs file. The default is the only vector field.
+	VectorField string
+	// RetryTimeout bounds how long one request is repeated.
+	RetryTimeout time.Duration
+	Observer     Observer
+}
+
+// sink writes one output file.
+type sink interface {
+	// encodeRows may run concurrently. The functions that it returns are called in the order of the rows.
+	encodeRows(rows column.Batch) (writeRows func() error, err error)
+	finishFile() error
+}
+
+// Export writes the rows of a collection in ascending key order, and returns their number. The file
+// appears under its name only when it is complete and durable.
+func Export(ctx context.Context, service milvuspb.MilvusServiceClient, options ExportOptions) (rowCount int64, err error) {
+	format, err := resolveFormat(options.Format, options.Path)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", options.Path, err)
+	}
+	c := newClient(service, options.RetryTimeout, options.Observer)
+	source, err := c.describeCollection(ctx, options.Collection)
+	if err != nil {
+		return 0, err
+	}
+	definitionText, err := c.readDefinition(ctx, source)
+	if err != nil {
+		return 0, err
+	}
+	err = writeFileAtomically(options.Path, func(file *os.File) (err error) {
+		var output sink
+		switch format {
+		case Parquet:
+			output, err = newParquetSink(file, source.schema, definitionText)
+		case JSONLines:
+			output = &jsonSink{file, source.schema}
+		default:
+			if output, err = newVectorSink(file, format, source.schema, options.VectorField); err == nil {
+				c.reportNotice("%s holds one vector field in ascending key order, without the keys and other fields", format)
+			}
+		}
+		if err == nil {
+			err = c.copyRows(ctx, source, output)
+		}
+		if err == nil {
+			err = output.finishFile()
+		}
+		if err != nil || format != JSONLines {
+			return err
+		}
+		return writeFileAtomically(options.Path+definitionSuffix, func(file *os.File) error {
+			_, err := file.Write(append(definitionText, '\n'))
+			return err
+		})
+	})
+	return c.progress.RowCount, err
+}
+
+// exporter divides the key space into adjacent ranges of about one page, and reads them concurrently.
+// Compaction and conversion change no key, so no row is repeated or skipped.
+type exporter struct {
+	client           *client
+	source           *collection
+	output           sink
+	expectedRowCount int
+	// pageRowCount follows the size of the rows that were read last.
+	pageRowCount atomic.Int64
+	// unplanned is the keys after the last planned range.
+	unplanned keyRange
+	isPlanned bool
+}
+
+// page is the first rows of a range.
+type page struct {
+	rowCount  int
+	writeRows func() error
+	// remainder is the rest of the range, or nil if that has no row.
+	remainder *keyRange
+}
+
+func (e *exporter) planRange(ctx context.Context) (func() (page, error), error) {
+	if e.isPlanned {
+		return nil, errNoMoreTasks
+	}
+	limit := int(e.pageRowCount.Load())
+	lastKey, err := e.client.findKeyAt(ctx, e.source, e.unplanned, limit-1)
+	keys := keyRange{above: e.unplanned.above, atMost: lastKey}
+	e.unplanned.above, e.isPlanned = lastKey, lastKey == nil
+	return func() (page, error) { return e.encodePage(ctx, keys, limit) }, err
+}
+
+func (e *exporter) encodePage(ctx context.Context, keys keyRange, limit int) (page, error) {
+	rows, hasMore, err := e.client.readPage(ctx, e.source, keys, limit)
+	if err != nil || rows.Len() == 0 {
+		return page{}, err
+	}
+	e.pageRowCount.Store(int64(getChunkRowCount(targetPageBytes, getBatchBytes(rows)/rows.Len())))
+	result := page{rowCount: rows.Len()}
+	if keys.above = getKey(rows.Keys(), rows.Len()-1); hasMore && !proto.Equal(keys.above, keys.atMost) {
+		result.remainder = &keys
+	}
+	result.writeRows, err = e.output.encodeRows(rows)
+	return result, err
+}
+
+// writeRange also reads the rest of a range that has grown since it was planned, or has very long rows.
+func (e *exporter) writeRange(ctx context.Context, next page) (err error) {
+	for err == nil && next.rowCount > 0 {
+		if err := next.writeRows(); err != nil {
+			return err
+		}
+		if e.client.addProgress(next.rowCount, float64(next.rowCount)/float64(e.expectedRowCount)); next.remainder == nil {
+			return nil
+		}
+		next, err = e.encodePage(ctx, *next.remainder, int(e.pageRowCount.Load()))
+	}
+	return err
+}
+
+func (c *client) copyRows(ctx context.Context, source *collection, output sink) error {
+	name := source.description.GetCollectionName()
+	statistics, err := callWithRetry(ctx, c, c.service.GetCollectionStatistics, &milvuspb.GetCollectionStatisticsRequest{CollectionName: name})
+	if err != nil {
+		return err
+	}
+	expectedRowCount := 1
+	for _, pair := range statistics.GetStats() {
+		if count, _ := strconv.Atoi(pair.GetValue()); pair.GetKey() == "row_count" {
+			expectedRowCount = max(count, 1)
+		}
+	}
+	e := &exporter{client: c, source: source, output: output, expectedRowCount: expectedRowCount}
+	e.pageRowCount.Store(firstPageRows)
+	if err := runOrdered(ctx, exportParallelism, e.planRange, func(next page) error { return e.writeRange(ctx, next) }); err != nil {
+		return err
+	}
+	current, err := c.describeCollection(ctx, name)
+	if err == nil && current.description.GetCollectionID() != source.description.GetCollectionID() {
+		err = fmt.Errorf("collection %q was replaced during the export", name)
+	}
+	return err
+}
+
+// writeFileAtomically passes a temporary file to write, and renames it to path if write succeeds.
+func writeFileAtomically(path string, write func(*os.File) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s has mode %s, expected a regular file", path, info.Mode())
+	}
+	temporaryPath := fmt.Sprintf("%s.%08x.partial", path, rand.Uint32())
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temporaryPath)
+	defer file.Close()
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}

@@ -1,0 +1,317 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+)
+
+const (
+	// DefaultParallelism is the default number of concurrent requests.
+	DefaultParallelism = 16
+	maxParallelism     = 256
+	defaultChunkBytes  = 2 << 20
+	// maxRequestBytes bounds the columns of a request. Their wire form can be several times larger.
+	maxRequestBytes = 8 << 20
+	maxCoderCount   = 16
+)
+
+// ImportOptions describes an import. A zero field selects its default.
+type ImportOptions struct {
+	Collection string
+	// Paths are imported in order: of two rows with one key, the later remains.
+	Paths []string
+	// Format defaults to that of each file's extension.
+	Format Format
+	// Create creates the collection, if it is absent, from the first file.
+	Create bool
+	// KeyField and Metric apply to a collection whose schema is inferred.
+	KeyField, Metric string
+	// VectorFields names the vector columns of an inferred schema, or the field of a NumPy or fvecs file.
+	VectorFields []string
+	// ShardCount applies to a created collection.
+	ShardCount int32
+	// FirstKey numbers the rows of the files without keys.
+	FirstKey *int64
+	// Renames maps a column name to a field name. Ignored lists column names.
+	Renames map[string]string
+	Ignored []string
+	// Parallelism bounds the concurrent requests.
+	Parallelism int
+	// RetryTimeout bounds how long one request is repeated.
+	RetryTimeout time.Duration
+	Observer     Observer
+
+	chunkBytes int
+}
+
+func (o *ImportOptions) validate() error {
+	switch {
+	case len(o.Paths) == 0:
+		return errors.New("no input file is named")
+	case o.Parallelism < 1 || o.Parallelism > maxParallelism:
+		return fmt.Errorf("--parallelism is %d, outside [1, %d]", o.Parallelism, maxParallelism)
+	case !slices.Contains([]string{"", "L2", "IP", "COSINE"}, strings.ToUpper(o.Metric)):
+		return fmt.Errorf("--metric is %q, expected L2, IP or COSINE", o.Metric)
+	}
+	return nil
+}
+
+// pendingWrite is a request that the cluster may not have acknowledged yet.
+type pendingWrite struct {
+	keyHashes    []uint64
+	acknowledged chan struct{}
+}
+
+type importer struct {
+	options    *ImportOptions
+	client     *client
+	collection *collection
+	totalBytes int64
+	writers    *errgroup.Group
+	pending    []pendingWrite
+	// numberedRowCount is the number of rows that have received sequential keys.
+	numberedRowCount int64
+}
+
+// Import upserts the rows of the files, and returns how many the cluster acknowledged. It sends no row
+// that follows an invalid one. Repeating an import, complete or not, gives the result of one import.
+func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options ImportOptions) (rowCount int64, err error) {
+	options.Parallelism, options.chunkBytes = cmp.Or(options.Parallelism, DefaultParallelism), cmp.Or(options.chunkBytes, defaultChunkBytes)
+	if err := options.validate(); err != nil {
+		return 0, err
+	}
+	i := &importer{options: &options, client: newClient(service, options.RetryTimeout, options.Observer)}
+	// An absent file or a damaged header stops the import before its first change.
+	if err := i.visitInputs(options.Paths, func(file *input) error { i.totalBytes += file.size; return nil }); err != nil {
+		return 0, err
+	}
+	if err := i.prepareCollection(ctx); err != nil {
+		return 0, err
+	}
+	i.writers, ctx = errgroup.WithContext(ctx)
+	i.writers.SetLimit(options.Parallelism)
+	err = i.visitInputs(options.Paths, func(file *input) error { return i.importFile(ctx, file) })
+	err = cmp.Or(i.writers.Wait(), err)
+	return i.client.progress.RowCount, err
+}
+
+func (i *importer) visitInputs(paths []string, visit func(*input) error) error {
+	for _, path := range paths {
+		file, err := openInput(path, i.options)
+		if err == nil {
+			err = visit(file)
+			file.file.Close()
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func (i *importer) prepareCollection(ctx context.Context) (err error) {
+	name := i.options.Collection
+	i.collection, err = i.client.describeCollection(ctx, name)
+	isAbsent := isRefusal(err, milvusapi.ErrCollectionNotFound)
+	switch {
+	case isAbsent && !i.options.Create:
+		return fmt.Errorf("collection %q does not exist; pass --create to create it", name)
+	case !isAbsent && (err != nil || !i.options.Create):
+		return err
+	}
+	var created *definition
+	err = i.visitInputs(i.options.Paths[:1], func(file *input) (err error) {
+		if created = file.getDefinition(); created == nil {
+			created, err = inferDefinition(file.listColumns(), file.hasOnlyVectors, i.options)
+		}
+		return err
+	})
+	if !isAbsent {
+		// An interrupted run may have created only some of the indexes. The cluster refuses these calls,
+		// and changes nothing, if the collection has another schema or other indexes.
+		if err == nil {
+			if err := i.client.createCollection(ctx, name, created); !isRefusal(err, milvusapi.ErrAlreadyExists) {
+				return err
+			}
+		}
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	created.ShardCount = cmp.Or(i.options.ShardCount, created.ShardCount)
+	if err := i.client.createCollection(ctx, name, created); err != nil {
+		return fmt.Errorf("create collection %q: %w", name, err)
+	}
+	if i.collection, err = i.client.describeCollection(ctx, name); err != nil {
+		return err
+	}
+	var fields []string
+	for _, field := range i.collection.schema.GetFields() {
+		fields = append(fields, field.GetName()+" "+formatType(field.GetType()))
+	}
+	i.client.reportNotice("created collection %s (%s)", name, strings.Join(fields, ", "))
+	return nil
+}
+
+// decodedChunk is the rows of a chunk. Its key column is empty if the rows get sequential keys.
+type decodedChunk struct {
+	rows       column.Batch
+	rowNumbers []int64
+	fraction   float64
+}
+
+func (i *importer) importFile(ctx context.Context, file *input) error {
+	key, columns := i.collection.key, file.listColumns()
+	hasKeys := !file.hasOnlyVectors && (len(columns) == 0 || slices.ContainsFunc(columns, func(input inputColumn) bool { return input.name == key.GetName() }))
+	hashesKeys := !hasKeys && key.GetAutoId() && i.options.FirstKey == nil
+	if !hasKeys && !hashesKeys && !file.hasOnlyVectors && i.options.FirstKey == nil {
+		return fmt.Errorf("the first row has no column %q, the primary key; name it with --rename, or number the rows with --first-key", key.GetName())
+	}
+	nextTask := func(context.Context) (func() (decodedChunk, error), error) {
+		next, err := file.readChunk(i.options.chunkBytes)
+		return func() (decodedChunk, error) {
+			builder := newRowBuilder(i.collection.schema, !hasKeys)
+			err := next.decodeRows(builder)
+			if err == nil && hashesKeys {
+				appendHashedKeys(builder.rows, filepath.Base(file.file.Name()), builder.rowNumbers)
+			}
+			return decodedChunk{builder.rows, builder.rowNumbers, next.fraction * float64(file.size) / float64(i.totalBytes)}, err
+		}, err
+	}
+	return runOrdered(ctx, getCoderCount(), nextTask, func(decoded decodedChunk) error {
+		if !hasKeys && !hashesKeys {
+			return i.sendNumberedRows(ctx, decoded)
+		}
+		return i.sendRows(ctx, decoded)
+	})
+}
+
+func getCoderCount() int { return min(runtime.GOMAXPROCS(0)+1, maxCoderCount) }
+
+func (i *importer) sendNumberedRows(ctx context.Context, decoded decodedChunk) error {
+	firstKey, isGuarded := i.numberedRowCount, i.numberedRowCount == 0 && i.options.FirstKey == nil
+	if i.options.FirstKey != nil {
+		firstKey += *i.options.FirstKey
+	}
+	i.numberedRowCount += int64(len(decoded.rowNumbers))
+	if err := appendSequentialKeys(decoded.rows.Keys(), firstKey, len(decoded.rowNumbers)); err != nil {
+		return err
+	}
+	if !isGuarded {
+		return i.sendRows(ctx, decoded)
+	}
+	if err := i.checkFirstKeyUnused(ctx, decoded.rows); err != nil {
+		return err
+	}
+	// A request is not atomic across shards, so the row that the check reads is written before any other.
+	if err := i.sendRows(ctx, decoded.selectRows(0, 1)); err != nil {
+		return err
+	}
+	if err := waitForWrite(ctx, i.pending[len(i.pending)-1]); err != nil {
+		return err
+	}
+	return i.sendRows(ctx, decoded.selectRows(1, len(decoded.rowNumbers)))
+}
+
+func (c decodedChunk) selectRows(start, end int) decodedChunk {
+	selected := make([]uint32, end-start)
+	for index := range selected {
+		selected[index] = uint32(start + index)
+	}
+	return decodedChunk{c.rows.Select(selected), c.rowNumbers[start:end], c.fraction * float64(end-start) / float64(len(c.rowNumbers))}
+}
+
+func getBatchBytes(rows column.Batch) (byteCount int) {
+	for index := range rows {
+		byteCount += len(rows[index].Data)
+	}
+	return byteCount
+}
+
+// sendRows validates the rows and starts their request, which follows every earlier request with a common key.
+func (i *importer) sendRows(ctx context.Context, decoded decodedChunk) error {
+	rowCount := len(decoded.rowNumbers)
+	if rowCount == 0 {
+		return nil
+	}
+	if rowCount > 1 && getBatchBytes(decoded.rows) > maxRequestBytes {
+		if err := i.sendRows(ctx, decoded.selectRows(0, rowCount/2)); err != nil {
+			return err
+		}
+		return i.sendRows(ctx, decoded.selectRows(rowCount/2, rowCount))
+	}
+	request, err := i.encodeRequest(decoded)
+	if err != nil {
+		return err
+	}
+	i.pending = slices.DeleteFunc(i.pending, func(write pendingWrite) bool {
+		select {
+		case <-write.acknowledged:
+			return true
+		default:
+			return false
+		}
+	})
+	earlierWrites, write := slices.Clone(i.pending), pendingWrite{hashKeys(decoded.rows.Keys()), make(chan struct{})}
+	i.pending = append(i.pending, write)
+	fraction := decoded.fraction
+	i.writers.Go(func() error {
+		for _, earlier := range earlierWrites {
+			if hasCommonHash(earlier.keyHashes, write.keyHashes) {
+				if err := waitForWrite(ctx, earlier); err != nil {
+					return err
+				}
+			}
+		}
+		if _, err := callWithRetry(ctx, i.client, i.client.service.Upsert, request); err != nil {
+			return fmt.Errorf("write to collection %q: %w", i.options.Collection, err)
+		}
+		close(write.acknowledged)
+		i.client.addProgress(rowCount, fraction)
+		return nil
+	})
+	return nil
+}
+
+func waitForWrite(ctx context.Context, write pendingWrite) error {
+	select {
+	case <-write.acknowledged:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// encodeRequest applies the cluster's validation, so that an error has the row number in the file.
+func (i *importer) encodeRequest(decoded decodedChunk) (*milvuspb.UpsertRequest, error) {
+	fieldsData, err := milvusapi.EncodeRows(i.collection.schema, decoded.rows)
+	if err == nil {
+		_, err = milvusapi.DecodeRows(i.collection.schema, fieldsData, len(decoded.rowNumbers))
+	}
+	if err != nil {
+		for row, rowNumber := range decoded.rowNumbers {
+			if err := milvusapi.CheckRow(i.collection.schema, decoded.rows, row); err != nil {
+				return nil, &RowError{rowNumber, err}
+			}
+		}
+		return nil, err
+	}
+	return &milvuspb.UpsertRequest{
+		CollectionName: i.collection.description.GetCollectionName(), SchemaTimestamp: i.collection.description.GetUpdateTimestamp(),
+		FieldsData: fieldsData, NumRows: uint32(len(decoded.rowNumbers)),
+	}, nil
+}

@@ -1,0 +1,81 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+)
+
+// keyRange selects rows by key. A nil bound is absent.
+type keyRange struct{ above, atLeast, atMost *schemapb.TemplateValue }
+
+func getKey(keys *column.Column, row int) *schemapb.TemplateValue {
+	if keys.Width > 0 {
+		return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_Int64Val{Int64Val: keys.Int64(row)}}
+	}
+	return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_StringVal{StringVal: string(keys.Bytes(row))}}
+}
+
+// queryRange reads strongly, in ascending key order. It also returns the keys of the result.
+func (c *client) queryRange(ctx context.Context, source *collection, keys keyRange, outputField string, offset, limit int) ([]*schemapb.FieldData, *schemapb.ScalarField, error) {
+	request := &milvuspb.QueryRequest{
+		CollectionName: source.description.GetCollectionName(), OutputFields: []string{outputField}, ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
+		QueryParams:        []*commonpb.KeyValuePair{{Key: "limit", Value: strconv.Itoa(limit)}, {Key: "offset", Value: strconv.Itoa(offset)}},
+		ExprTemplateValues: map[string]*schemapb.TemplateValue{},
+	}
+	var conditions []string
+	addCondition := func(operator, name string, bound *schemapb.TemplateValue) {
+		if bound != nil {
+			conditions, request.ExprTemplateValues[name] = append(conditions, fmt.Sprintf("%s %s {%s}", source.key.GetName(), operator, name)), bound
+		}
+	}
+	addCondition(">", "above", keys.above)
+	addCondition(">=", "at_least", keys.atLeast)
+	addCondition("<=", "at_most", keys.atMost)
+	request.Expr = strings.Join(conditions, " and ")
+	response, err := callWithRetry(ctx, c, c.service.Query, request)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read collection %q: %w", request.CollectionName, err)
+	}
+	for _, data := range response.GetFieldsData() {
+		if data.GetFieldName() == source.key.GetName() {
+			return response.GetFieldsData(), data.GetScalars(), nil
+		}
+	}
+	return nil, nil, nil
+}
+
+// findKeyAt returns the key at offset in a range, or nil if the range has fewer rows.
+func (c *client) findKeyAt(ctx context.Context, source *collection, keys keyRange, offset int) (*schemapb.TemplateValue, error) {
+	_, found, err := c.queryRange(ctx, source, keys, source.key.GetName(), offset, 1)
+	if integers := found.GetLongData().GetData(); len(integers) > 0 {
+		return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_Int64Val{Int64Val: integers[0]}}, nil
+	}
+	if texts := found.GetStringData().GetData(); len(texts) > 0 {
+		return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_StringVal{StringVal: texts[0]}}, nil
+	}
+	return nil, err
+}
+
+// readPage returns the first whole rows of a range, at most limit, and whether more may follow.
+func (c *client) readPage(ctx context.Context, source *collection, keys keyRange, limit int) (rows column.Batch, hasMore bool, err error) {
+	fieldsData, found, err := c.queryRange(ctx, source, keys, "*", 0, limit)
+	if limit > 1 && isRefusal(err, milvusapi.ErrInvalid) {
+		// A page of unusually long rows can exceed the limit of a result.
+		return c.readPage(ctx, source, keys, max(limit/8, 1))
+	}
+	rowCount := len(found.GetLongData().GetData()) + len(found.GetStringData().GetData())
+	if rowCount == 0 {
+		return nil, false, err
+	}
+	rows, err = milvusapi.DecodeRows(source.schema, fieldsData, rowCount)
+	return rows, rowCount == limit, err
+}

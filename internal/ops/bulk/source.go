@@ -1,0 +1,159 @@
+package bulk
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/ingest/vectorfile"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+)
+
+// chunk is a run of consecutive rows of a file.
+type chunk struct {
+	// fraction is the chunk's part of the file.
+	fraction float64
+	// decodeRows appends the rows to builder. Chunks are decoded concurrently.
+	decodeRows func(builder *rowBuilder) error
+}
+
+// source reads one input file.
+type source interface {
+	// listColumns returns the columns, after ImportOptions.Renames and Ignored.
+	listColumns() []inputColumn
+	// getDefinition returns the definition that an export stored, or nil.
+	getDefinition() *definition
+	// readChunk returns about byteCount bytes of rows, or errNoMoreTasks.
+	readChunk(byteCount int) (chunk, error)
+}
+
+// inputFile is the part of *os.File that the sources use.
+type inputFile interface {
+	io.ReadSeeker
+	io.ReaderAt
+}
+
+// input is an open file.
+type input struct {
+	source
+	file *os.File
+	size int64
+	// hasOnlyVectors is set for a format without keys and column names.
+	hasOnlyVectors bool
+}
+
+func openInput(path string, options *ImportOptions) (*input, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("the file mode is %s, expected a regular file; name the files of a directory with a shell pattern", info.Mode())
+	}
+	format, err := resolveFormat(options.Format, path)
+	if err != nil {
+		return nil, err
+	}
+	opened := &input{size: info.Size()}
+	if opened.file, err = os.Open(path); err != nil {
+		return nil, err
+	}
+	switch format {
+	case Parquet:
+		opened.source, err = newParquetSource(opened.file, options)
+	case JSONLines:
+		opened.source, err = newJSONSource(opened.file, opened.size, path+definitionSuffix, options)
+	default:
+		opened.hasOnlyVectors = true
+		opened.source, err = newVectorSource(vectorfile.Format(format), opened.file, opened.size, options)
+	}
+	if err != nil {
+		opened.file.Close()
+		return nil, err
+	}
+	return opened, nil
+}
+
+// mapName returns the field name of a column, and false if the column is ignored.
+func (o *ImportOptions) mapName(name string) (string, bool) {
+	return cmp.Or(o.Renames[name], name), !slices.Contains(o.Ignored, name)
+}
+
+// chooseVectorField returns the vector field with the given name, or the only one if name is empty.
+func chooseVectorField(collectionSchema *seguepb.Schema, name string) (*seguepb.Field, error) {
+	var names []string
+	for _, field := range collectionSchema.GetFields() {
+		if schema.IsVector(field) {
+			names = append(names, field.GetName())
+		}
+	}
+	if name == "" && len(names) == 1 {
+		name = names[0]
+	}
+	if !slices.Contains(names, name) {
+		return nil, fmt.Errorf("--vector-field is %q, expected one of %q", name, names)
+	}
+	return schema.FindFieldByName(collectionSchema, name), nil
+}
+
+// vectorSource reads NumPy and fvecs files.
+type vectorSource struct {
+	reader *vectorfile.Reader
+	// fieldName is empty for the collection's only vector field.
+	fieldName string
+	nextRow   int64
+}
+
+func newVectorSource(format vectorfile.Format, file io.ReaderAt, size int64, options *ImportOptions) (*vectorSource, error) {
+	if len(options.VectorFields) > 1 {
+		return nil, fmt.Errorf("--vector-field names %d fields, and the file holds one", len(options.VectorFields))
+	}
+	reader, err := vectorfile.NewReader(format, file, size)
+	return &vectorSource{reader: reader, fieldName: cmp.Or(options.VectorFields...)}, err
+}
+
+func (s *vectorSource) listColumns() []inputColumn {
+	return []inputColumn{{name: cmp.Or(s.fieldName, defaultVectorName), dimension: s.reader.Dimension}}
+}
+
+func (s *vectorSource) getDefinition() *definition { return nil }
+
+func (s *vectorSource) readChunk(byteCount int) (chunk, error) {
+	firstRow := s.nextRow
+	if firstRow == s.reader.RowCount {
+		return chunk{}, errNoMoreTasks
+	}
+	rowCount := int(min(int64(getChunkRowCount(byteCount, 4*s.reader.Dimension)), s.reader.RowCount-firstRow))
+	s.nextRow += int64(rowCount)
+	return chunk{float64(rowCount) / float64(s.reader.RowCount), func(builder *rowBuilder) error {
+		field, err := chooseVectorField(builder.schema, s.fieldName)
+		if err != nil {
+			return err
+		}
+		if err := checkDimension(field, s.reader.Dimension); err != nil {
+			return &RowError{firstRow + 1, newFieldError(field, err)}
+		}
+		values, err := s.reader.ReadRows(firstRow, rowCount)
+		if err != nil {
+			return err
+		}
+		builder.rows.Find(field.GetId()).Data = column.Cast[byte](values)
+		for row := range int64(rowCount) {
+			if err := builder.finishRow(firstRow + row + 1); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}, nil
+}
+
+// maxChunkRows bounds a chunk of small rows.
+const maxChunkRows = 16384
+
+func getChunkRowCount(byteCount, rowBytes int) int {
+	return min(max(byteCount/max(rowBytes, 1), 1), maxChunkRows)
+}

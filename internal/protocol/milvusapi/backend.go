@@ -1,0 +1,90 @@
+// Package milvusapi translates the Milvus client protocol into calls on a Backend.
+//
+// The methods of Server take and return Milvus messages and report failures as Go errors, so any
+// transport can call them. Over gRPC, GetServerOptions converts those errors into the form that the
+// SDKs expect; another transport uses GetErrorCodes.
+package milvusapi
+
+import (
+	"context"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
+)
+
+// Collection is an immutable description of a collection: its name, its record and its replicas.
+type Collection = seguepb.CollectionRoute
+
+// Backend is the database in Segue's own types. Its errors wrap the sentinels of this package.
+type Backend interface {
+	CatalogBackend
+	DataBackend
+}
+
+// CatalogBackend looks up and changes collections.
+type CatalogBackend interface {
+	// FindCollection resolves a collection name or an alias, or returns ErrCollectionNotFound.
+	FindCollection(ctx context.Context, name string) (*Collection, error)
+	// GetRouting returns every collection and alias. The caller must not modify the result.
+	GetRouting() *seguepb.Routing
+	CreateCollection(ctx context.Context, request *seguepb.CreateCollectionRequest) error
+	AlterCollection(ctx context.Context, request *seguepb.AlterCollectionRequest) error
+	DropCollection(ctx context.Context, name string) error
+	SetAlias(ctx context.Context, request *seguepb.SetAliasRequest) error
+	FlushCollection(ctx context.Context, collectionID uint64) (*seguepb.CollectionState, error)
+	CompactCollection(ctx context.Context, collectionID uint64) (*seguepb.CollectionState, error)
+	GetCollectionState(ctx context.Context, collectionID uint64) (*seguepb.CollectionState, error)
+}
+
+// DataBackend reads and writes rows.
+type DataBackend interface {
+	// AllocateIDs returns the first of count consecutive keys that no other call returns.
+	AllocateIDs(ctx context.Context, count int) (int64, error)
+	// Write applies a mutation; of rows with equal keys, the last one wins. After any error other
+	// than ErrOutcomeUnknown, no row was written.
+	Write(ctx context.Context, collection *Collection, mutation record.Mutation) error
+	Search(ctx context.Context, collection *Collection, request *SearchRequest) (SearchResult, error)
+	// Query returns the matching rows in ascending key order.
+	Query(ctx context.Context, collection *Collection, options ReadOptions) (column.Batch, error)
+	// Count returns the number of matching rows. It uses only Strong and Filter.
+	Count(ctx context.Context, collection *Collection, options ReadOptions) (uint64, error)
+}
+
+// ReadOptions selects the rows and columns of a read.
+type ReadOptions struct {
+	// Strong makes the read reflect every write that was acknowledged before it began.
+	Strong bool
+	// Filter is nil to match every row.
+	Filter *seguepb.Expression
+	// OutputFieldIDs excludes the primary key, which is the first column of every result.
+	OutputFieldIDs []uint32
+	// The result is rows [Offset, Offset+Limit), for each query vector in a search. Limit is positive.
+	Offset, Limit int
+}
+
+// SearchRequest asks for the rows nearest to each query vector.
+type SearchRequest struct {
+	ReadOptions
+	Field  *seguepb.Field
+	Metric seguepb.Metric
+	// Vectors holds the query vectors, concatenated.
+	Vectors []float32
+	// ProbeCount is 0 for the calibrated default.
+	ProbeCount int
+	Exact      bool
+	// Only rows with MinDistance <= distance < MaxDistance match. A nil bound is absent.
+	MinDistance, MaxDistance *float32
+}
+
+// GetQueryCount returns the number of query vectors.
+func (r *SearchRequest) GetQueryCount() int { return len(r.Vectors) / int(r.Field.GetDimension()) }
+
+// SearchResult holds the hits of all query vectors, concatenated, each sorted by (distance, key).
+type SearchResult struct {
+	Rows column.Batch
+	// Distances holds the squared L2 distance or the negated similarity of each row.
+	Distances []float32
+	// HitCounts holds the row count of each query vector.
+	HitCounts []uint32
+}

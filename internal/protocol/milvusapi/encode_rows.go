@@ -1,0 +1,132 @@
+package milvusapi
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/column"
+)
+
+func wrapBools(values []bool) *schemapb.ScalarField {
+	return &schemapb.ScalarField{Data: &schemapb.ScalarField_BoolData{BoolData: &schemapb.BoolArray{Data: values}}}
+}
+
+func wrapInt32s(values []int32) *schemapb.ScalarField {
+	return &schemapb.ScalarField{Data: &schemapb.ScalarField_IntData{IntData: &schemapb.IntArray{Data: values}}}
+}
+
+func wrapInt64s(values []int64) *schemapb.ScalarField {
+	return &schemapb.ScalarField{Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: values}}}
+}
+
+func wrapFloat32s(values []float32) *schemapb.ScalarField {
+	return &schemapb.ScalarField{Data: &schemapb.ScalarField_FloatData{FloatData: &schemapb.FloatArray{Data: values}}}
+}
+
+func wrapFloat64s(values []float64) *schemapb.ScalarField {
+	return &schemapb.ScalarField{Data: &schemapb.ScalarField_DoubleData{DoubleData: &schemapb.DoubleArray{Data: values}}}
+}
+
+func wrapStrings(values []string) *schemapb.ScalarField {
+	return &schemapb.ScalarField{Data: &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: values}}}
+}
+
+func wrapJSON(values [][]byte) *schemapb.ScalarField {
+	return &schemapb.ScalarField{Data: &schemapb.ScalarField_JsonData{JsonData: &schemapb.JSONArray{Data: values}}}
+}
+
+func mapRows[Value any](values *column.Column, getValue func(row int) Value) []Value {
+	mapped := make([]Value, values.Len())
+	for row := range mapped {
+		mapped[row] = getValue(row)
+	}
+	return mapped
+}
+
+func copyStrings(values *column.Column) []string {
+	return mapRows(values, func(row int) string { return string(values.Bytes(row)) })
+}
+
+func encodeKeys(keys *column.Column) *schemapb.IDs {
+	if keys.Width > 0 {
+		return &schemapb.IDs{IdField: &schemapb.IDs_IntId{IntId: &schemapb.LongArray{Data: column.Cast[int64](keys.Data)}}}
+	}
+	return &schemapb.IDs{IdField: &schemapb.IDs_StrId{StrId: &schemapb.StringArray{Data: copyStrings(keys)}}}
+}
+
+// encodeColumn returns the Milvus form of values, with a placeholder for each null. It may alias values.
+func encodeColumn(field *seguepb.Field, values *column.Column) (*schemapb.FieldData, error) {
+	data := &schemapb.FieldData{Type: milvusTypes[field.GetType()], FieldName: field.GetName(), FieldId: int64(field.GetId()), IsDynamic: field.GetDynamic()}
+	if field.GetNullable() {
+		data.ValidData = mapRows(values, func(row int) bool { return !values.IsNull(row) })
+	}
+	var scalars *schemapb.ScalarField
+	switch field.GetType() {
+	case typeVector:
+		data.Field = &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
+			Dim:  int64(field.GetDimension()),
+			Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: column.Cast[float32](values.Data)}},
+		}}
+		return data, nil
+	case typeBool:
+		scalars = wrapBools(mapRows(values, func(row int) bool { return values.Data[row] != 0 }))
+	case typeInt8, typeInt16, typeInt32:
+		scalars = wrapInt32s(mapRows(values, func(row int) int32 { return int32(values.Int64(row)) }))
+	case typeInt64:
+		scalars = wrapInt64s(column.Cast[int64](values.Data))
+	case typeFloat:
+		scalars = wrapFloat32s(mapRows(values, func(row int) float32 { return float32(values.Float64(row)) }))
+	case typeDouble:
+		scalars = wrapFloat64s(column.Cast[float64](values.Data))
+	case typeString:
+		scalars = wrapStrings(copyStrings(values))
+	case typeJSON:
+		scalars = wrapJSON(mapRows(values, func(row int) []byte {
+			if values.IsNull(row) {
+				return []byte("null")
+			}
+			return values.Bytes(row)
+		}))
+	case typeArray:
+		arrays := &schemapb.ArrayArray{ElementType: milvusTypes[field.GetElementType()], Data: make([]*schemapb.ScalarField, values.Len())}
+		for row := range arrays.Data {
+			var err error
+			if arrays.Data[row], err = parseArray(field.GetElementType(), values.Bytes(row)); err != nil {
+				return nil, fmt.Errorf("field %q: parse the stored array: %w", field.GetName(), err)
+			}
+		}
+		scalars = &schemapb.ScalarField{Data: &schemapb.ScalarField_ArrayData{ArrayData: arrays}}
+	}
+	data.Field = &schemapb.FieldData_Scalars{Scalars: scalars}
+	return data, nil
+}
+
+// parseArray returns the elements of one row. text is empty for a null.
+func parseArray(elementType seguepb.DataType, text []byte) (*schemapb.ScalarField, error) {
+	switch elementType {
+	case typeBool:
+		return parseElements(text, wrapBools)
+	case typeInt64:
+		return parseElements(text, wrapInt64s)
+	case typeFloat:
+		return parseElements(text, wrapFloat32s)
+	case typeDouble:
+		return parseElements(text, wrapFloat64s)
+	case typeString:
+		return parseElements(text, wrapStrings)
+	}
+	return parseElements(text, wrapInt32s)
+}
+
+func parseElements[Value any](text []byte, wrap func([]Value) *schemapb.ScalarField) (*schemapb.ScalarField, error) {
+	var values []Value
+	if len(text) > 0 {
+		if err := json.Unmarshal(text, &values); err != nil {
+			return nil, err
+		}
+	}
+	return wrap(values), nil
+}

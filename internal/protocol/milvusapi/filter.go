@@ -1,0 +1,105 @@
+package milvusapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/search/filter"
+)
+
+// parseFilter returns nil for a filter that is blank or always true.
+func parseFilter(collection *Collection, text string, templates map[string]*schemapb.TemplateValue) (*seguepb.Expression, error) {
+	if text == "" {
+		return nil, nil
+	}
+	values := make(map[string]any, len(templates))
+	for name, template := range templates {
+		value, err := decodeTemplate(template)
+		if err != nil {
+			return nil, newInvalidError("filter template %.255q: %v", name, err)
+		}
+		values[name] = value
+	}
+	expression, err := filter.Parse(getSchema(collection), text, values)
+	if err != nil {
+		return nil, newInvalidError("%v", err)
+	}
+	return expression, nil
+}
+
+func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
+
+func decodeTemplate(template *schemapb.TemplateValue) (any, error) {
+	switch value := template.GetVal().(type) {
+	case *schemapb.TemplateValue_BoolVal:
+		return value.BoolVal, nil
+	case *schemapb.TemplateValue_Int64Val:
+		return value.Int64Val, nil
+	case *schemapb.TemplateValue_FloatVal:
+		return value.FloatVal, nil
+	case *schemapb.TemplateValue_StringVal:
+		return value.StringVal, nil
+	}
+	// pymilvus sends an empty list as a value without a type.
+	return decodeTemplateArray(template.GetArrayVal())
+}
+
+func decodeTemplateArray(array *schemapb.TemplateArrayValue) (any, error) {
+	switch data := array.GetData().(type) {
+	case *schemapb.TemplateArrayValue_BoolData:
+		return data.BoolData.GetData(), nil
+	case *schemapb.TemplateArrayValue_LongData:
+		return data.LongData.GetData(), nil
+	case *schemapb.TemplateArrayValue_DoubleData:
+		return data.DoubleData.GetData(), nil
+	case *schemapb.TemplateArrayValue_StringData:
+		return data.StringData.GetData(), nil
+	case *schemapb.TemplateArrayValue_ArrayData:
+		return convertElements(data.ArrayData.GetData(), decodeTemplateArray)
+	case *schemapb.TemplateArrayValue_JsonData:
+		return convertElements(data.JsonData.GetData(), decodeJSONTemplate)
+	}
+	return []any{}, nil
+}
+
+func convertElements[Element any](elements []Element, convert func(Element) (any, error)) (any, error) {
+	values := make([]any, len(elements))
+	for index, element := range elements {
+		var err error
+		if values[index], err = convert(element); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// decodeJSONTemplate converts JSON text to a template value of package filter. Integers stay exact.
+func decodeJSONTemplate(text []byte) (any, error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	var value any
+	if err := decoder.Decode(&value); err != nil {
+		return nil, err
+	}
+	return convertJSONValue(value)
+}
+
+func convertJSONValue(value any) (any, error) {
+	switch typed := value.(type) {
+	case bool, string:
+		return value, nil
+	case json.Number:
+		if integer, err := typed.Int64(); err == nil {
+			return integer, nil
+		}
+		return typed.Float64()
+	case []any:
+		return convertElements(typed, convertJSONValue)
+	}
+	return nil, fmt.Errorf("a value has type %T, expected a boolean, a number, a string or a list", value)
+}

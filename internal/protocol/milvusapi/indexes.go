@@ -1,0 +1,197 @@
+package milvusapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
+)
+
+// metricNames is indexed by seguepb.Metric.
+var metricNames = [...]string{seguepb.Metric_METRIC_L2: "L2", seguepb.Metric_METRIC_INNER_PRODUCT: "IP", seguepb.Metric_METRIC_COSINE: "COSINE"}
+
+var (
+	exactIndexTypes = []string{"FLAT", "GPU_BRUTE_FORCE"}
+	// approximateIndexTypes all select Segue's one vector index.
+	approximateIndexTypes = []string{
+		"AUTOINDEX", "IVF_FLAT", "IVF_SQ8", "IVF_PQ", "IVF_RABITQ", "HNSW", "HNSW_SQ", "HNSW_PQ", "HNSW_PRQ",
+		"SCANN", "DISKANN", "AISAQ", "GPU_IVF_FLAT", "GPU_IVF_PQ", "GPU_CAGRA",
+	}
+	scalarIndexTypes = []string{"AUTOINDEX", "INVERTED", "STL_SORT", "TRIE", "BITMAP", "HYBRID", "NGRAM"}
+)
+
+func decodeMetric(name string) (seguepb.Metric, error) {
+	for metric := seguepb.Metric_METRIC_L2; int(metric) < len(metricNames); metric++ {
+		if strings.EqualFold(name, metricNames[metric]) {
+			return metric, nil
+		}
+	}
+	return 0, newUnsupportedError("metric type %.64q; the metrics are L2, IP and COSINE", name)
+}
+
+// CreateIndex sets the metric of a vector field, and records the definition for DescribeIndex.
+func (s *Server) CreateIndex(ctx context.Context, request *milvuspb.CreateIndexRequest) (*commonpb.Status, error) {
+	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	if err != nil {
+		return nil, err
+	}
+	index := indexDefinition{FieldName: request.GetFieldName(), Parameters: toMap(request.GetExtraParams())}
+	field := schema.FindFieldByName(getSchema(collection), index.FieldName)
+	if field == nil {
+		field = schema.FindDynamicField(getSchema(collection))
+	}
+	if field == nil {
+		return nil, newInvalidError("field %.255q does not exist", index.FieldName)
+	}
+	index.Name = cmp.Or(request.GetIndexName(), index.FieldName)
+	if request.GetIndexName() != "" {
+		if err := checkName("index", index.Name); err != nil {
+			return nil, err
+		}
+	}
+	change, err := planIndex(field, &index)
+	if err != nil {
+		return nil, err
+	}
+	for _, existing := range listIndexes(collection) {
+		isSameField := existing.FieldName == index.FieldName
+		if isSameField && maps.Equal(existing.Parameters, index.Parameters) && (existing.Name == index.Name || request.GetIndexName() == "") {
+			return newSuccess(), nil
+		}
+		if existing.Name == index.Name || isSameField && field.GetType() != typeJSON {
+			return nil, NewError(ErrAlreadyExists, "index %q on field %q has a different definition; drop it first", existing.Name, existing.FieldName)
+		}
+	}
+	change.CollectionId = collection.GetCollection().GetId()
+	return toStatus(s.backend.AlterCollection(ctx, change))
+}
+
+// planIndex fills in the default parameters of index, and returns the change that creates it.
+func planIndex(field *seguepb.Field, index *indexDefinition) (change *seguepb.AlterCollectionRequest, err error) {
+	// Some SDKs nest the type and the metric in the JSON parameter "params".
+	var nested struct {
+		IndexType  string `json:"index_type"`
+		MetricType string `json:"metric_type"`
+	}
+	if text := index.Parameters["params"]; text != "" {
+		if err := json.Unmarshal([]byte(text), &nested); err != nil {
+			return nil, newInvalidError("index params: %v", err)
+		}
+	}
+	index.Parameters["index_type"] = cmp.Or(index.Parameters["index_type"], nested.IndexType, "AUTOINDEX")
+	indexType := strings.ToUpper(index.Parameters["index_type"])
+	change = &seguepb.AlterCollectionRequest{Attributes: map[string][]byte{}}
+	knownTypes := scalarIndexTypes
+	if schema.IsVector(field) {
+		knownTypes = slices.Concat(exactIndexTypes, approximateIndexTypes)
+		metric, err := decodeMetric(cmp.Or(index.Parameters["metric_type"], nested.MetricType, "COSINE"))
+		if err != nil {
+			return nil, err
+		}
+		index.Parameters["metric_type"] = metricNames[metric]
+		change.Metrics = map[uint32]seguepb.Metric{field.GetId(): metric}
+		if slices.Contains(exactIndexTypes, indexType) {
+			change.Attributes[exactPrefix+field.GetName()] = []byte("true")
+		}
+	}
+	if !slices.Contains(knownTypes, indexType) {
+		return nil, newUnsupportedError("index type %.64q on field %.255q of type %s", indexType, index.FieldName, milvusTypes[field.GetType()])
+	}
+	change.Attributes[indexPrefix+index.Name], err = encodeAttribute(index.Name, index)
+	return change, err
+}
+
+// findIndexes returns the indexes that match the names, of which an empty one matches all.
+func (s *Server) findIndexes(ctx context.Context, collectionName, fieldName, indexName string) (*Collection, []indexDefinition, error) {
+	collection, err := s.backend.FindCollection(ctx, collectionName)
+	if err != nil {
+		return nil, nil, err
+	}
+	indexes := slices.DeleteFunc(listIndexes(collection), func(index indexDefinition) bool {
+		return fieldName != "" && index.FieldName != fieldName || indexName != "" && index.Name != indexName
+	})
+	if len(indexes) == 0 {
+		return nil, nil, NewError(ErrIndexNotFound, "collection %q, field %.255q, index %.255q", collectionName, fieldName, indexName)
+	}
+	return collection, indexes, nil
+}
+
+// DescribeIndex reports every index as finished, because rows that await an index are searched exactly.
+func (s *Server) DescribeIndex(ctx context.Context, request *milvuspb.DescribeIndexRequest) (*milvuspb.DescribeIndexResponse, error) {
+	collection, indexes, err := s.findIndexes(ctx, request.GetCollectionName(), request.GetFieldName(), request.GetIndexName())
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.backend.GetCollectionState(ctx, collection.GetCollection().GetId())
+	if err != nil {
+		return nil, err
+	}
+	var rowCount int64
+	for _, segment := range state.GetSegments() {
+		rowCount += int64(segment.GetRowCount())
+	}
+	pendingRowCount := min(int64(state.GetPendingIndexRowCount()), rowCount)
+	response := &milvuspb.DescribeIndexResponse{Status: newSuccess()}
+	for _, index := range indexes {
+		response.IndexDescriptions = append(response.IndexDescriptions, &milvuspb.IndexDescription{
+			IndexName: index.Name, IndexID: hashName(index.Name), FieldName: index.FieldName, Params: toPairs(index.Parameters),
+			State: commonpb.IndexState_Finished, TotalRows: rowCount, IndexedRows: rowCount - pendingRowCount, PendingIndexRows: pendingRowCount,
+		})
+	}
+	return response, nil
+}
+
+// GetIndexStatistics returns what DescribeIndex returns.
+func (s *Server) GetIndexStatistics(ctx context.Context, request *milvuspb.GetIndexStatisticsRequest) (*milvuspb.GetIndexStatisticsResponse, error) {
+	response, err := s.DescribeIndex(ctx, &milvuspb.DescribeIndexRequest{CollectionName: request.GetCollectionName(), IndexName: request.GetIndexName()})
+	if err != nil {
+		return nil, err
+	}
+	return &milvuspb.GetIndexStatisticsResponse{Status: newSuccess(), IndexDescriptions: response.IndexDescriptions}, nil
+}
+
+// GetIndexState reports an existing index as finished.
+func (s *Server) GetIndexState(ctx context.Context, request *milvuspb.GetIndexStateRequest) (*milvuspb.GetIndexStateResponse, error) {
+	if _, _, err := s.findIndexes(ctx, request.GetCollectionName(), request.GetFieldName(), request.GetIndexName()); err != nil {
+		return nil, err
+	}
+	return &milvuspb.GetIndexStateResponse{Status: newSuccess(), State: commonpb.IndexState_Finished}, nil
+}
+
+// GetIndexBuildProgress returns the row counts of DescribeIndex.
+func (s *Server) GetIndexBuildProgress(ctx context.Context, request *milvuspb.GetIndexBuildProgressRequest) (*milvuspb.GetIndexBuildProgressResponse, error) {
+	response, err := s.DescribeIndex(ctx, &milvuspb.DescribeIndexRequest{
+		CollectionName: request.GetCollectionName(), FieldName: request.GetFieldName(), IndexName: request.GetIndexName(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	index := response.IndexDescriptions[0]
+	return &milvuspb.GetIndexBuildProgressResponse{Status: newSuccess(), IndexedRows: index.IndexedRows, TotalRows: index.TotalRows}, nil
+}
+
+// DropIndex removes a definition. The field keeps its metric until the next CreateIndex.
+func (s *Server) DropIndex(ctx context.Context, request *milvuspb.DropIndexRequest) (*commonpb.Status, error) {
+	collection, indexes, err := s.findIndexes(ctx, request.GetCollectionName(), request.GetFieldName(), request.GetIndexName())
+	switch {
+	case errors.Is(err, ErrIndexNotFound):
+		return newSuccess(), nil
+	case err != nil:
+		return nil, err
+	case len(indexes) > 1:
+		return nil, newInvalidError("%d indexes match; index_name must select one", len(indexes))
+	}
+	return toStatus(s.backend.AlterCollection(ctx, &seguepb.AlterCollectionRequest{
+		CollectionId: collection.GetCollection().GetId(),
+		Attributes:   map[string][]byte{indexPrefix + indexes[0].Name: nil, exactPrefix + indexes[0].FieldName: nil},
+	}))
+}

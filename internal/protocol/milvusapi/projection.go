@@ -1,0 +1,143 @@
+package milvusapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+)
+
+// projection is the resolved output_fields of a request.
+type projection struct {
+	fields []*seguepb.Field
+	// dynamicKeys restricts the dynamic field to these keys. It is empty if the whole field is returned.
+	dynamicKeys []string
+}
+
+func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projection, error) {
+	var resolved projection
+	if len(names) > maxOutputFieldCount {
+		return resolved, newInvalidError("output_fields has %d names, and the limit is %d", len(names), maxOutputFieldCount)
+	}
+	dynamicField := schema.FindDynamicField(collectionSchema)
+	for _, name := range names {
+		name = strings.TrimSpace(name)
+		if name == "*" {
+			for _, field := range collectionSchema.GetFields() {
+				resolved.addField(field)
+			}
+		} else if field := schema.FindFieldByName(collectionSchema, name); field != nil {
+			resolved.addField(field)
+		} else if key, isKey := parseDynamicKey(name); !isKey {
+			return resolved, newUnsupportedError("the expression %.255q in output_fields", name)
+		} else if dynamicField == nil {
+			return resolved, newInvalidError("output field %.255q does not exist", name)
+		} else if !slices.Contains(resolved.dynamicKeys, key) {
+			resolved.dynamicKeys = append(resolved.dynamicKeys, key)
+		}
+	}
+	if slices.Contains(resolved.fields, dynamicField) {
+		resolved.dynamicKeys = nil
+	} else if len(resolved.dynamicKeys) > 0 {
+		resolved.addField(dynamicField)
+	}
+	return resolved, nil
+}
+
+// parseDynamicKey accepts `key` and `$meta["key"]`, but no aggregate and no other path.
+func parseDynamicKey(name string) (key string, isKey bool) {
+	if quoted, hasPrefix := strings.CutPrefix(name, dynamicFieldName+"["); hasPrefix {
+		key, err := strconv.Unquote(strings.ReplaceAll(strings.TrimSuffix(quoted, "]"), "'", `"`))
+		return key, err == nil
+	}
+	return name, name != "" && !strings.ContainsAny(name, "([")
+}
+
+func (p *projection) addField(field *seguepb.Field) {
+	if !slices.Contains(p.fields, field) {
+		p.fields = append(p.fields, field)
+	}
+}
+
+// listFieldIDs returns ReadOptions.OutputFieldIDs.
+func (p *projection) listFieldIDs() []uint32 {
+	var ids []uint32
+	for _, field := range p.fields {
+		if !field.GetPrimaryKey() {
+			ids = append(ids, field.GetId())
+		}
+	}
+	return ids
+}
+
+// listNames returns the output_fields of the response.
+func (p *projection) listNames() []string {
+	var names []string
+	for _, field := range p.fields {
+		if !field.GetDynamic() || len(p.dynamicKeys) == 0 {
+			names = append(names, field.GetName())
+		}
+	}
+	return append(names, p.dynamicKeys...)
+}
+
+// getMaxRowCount returns how many rows a result may have, judged by its columns of fixed width.
+func (p *projection) getMaxRowCount() int {
+	rowBytes := 8
+	for _, field := range p.fields {
+		rowBytes += schema.NewColumn(field).Width
+	}
+	return min(MaxResultBytes/rowBytes, maxResultRows)
+}
+
+func (p *projection) encodeRows(rows column.Batch) ([]*schemapb.FieldData, error) {
+	fieldsData, totalBytes := make([]*schemapb.FieldData, len(p.fields)), 0
+	for index, field := range p.fields {
+		values := rows.Find(field.GetId())
+		if values == nil {
+			return nil, fmt.Errorf("the result lacks field %q", field.GetName())
+		}
+		if totalBytes += len(values.Data); totalBytes > MaxResultBytes {
+			return nil, newInvalidError("the result exceeds the limit of %d bytes; lower limit or name fewer output_fields", MaxResultBytes)
+		}
+		var err error
+		if field.GetDynamic() && len(p.dynamicKeys) > 0 {
+			if values, err = selectKeys(values, p.dynamicKeys); err != nil {
+				return nil, fmt.Errorf("field %q: %w", field.GetName(), err)
+			}
+		}
+		if fieldsData[index], err = encodeColumn(field, values); err != nil {
+			return nil, err
+		}
+	}
+	return fieldsData, nil
+}
+
+// selectKeys returns a copy of a column of JSON objects that has only the given keys.
+func selectKeys(objects *column.Column, keys []string) (*column.Column, error) {
+	selected := &column.Column{FieldID: objects.FieldID}
+	for row := range objects.Len() {
+		var object map[string]json.RawMessage
+		if err := json.Unmarshal(objects.Bytes(row), &object); err != nil {
+			return nil, err
+		}
+		for key := range object {
+			if !slices.Contains(keys, key) {
+				delete(object, key)
+			}
+		}
+		text, err := marshalJSON(object)
+		if err != nil {
+			return nil, err
+		}
+		selected.Append(text)
+	}
+	return selected, nil
+}

@@ -1,0 +1,290 @@
+package milvusapi
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+)
+
+// searchParameters is the decoded search_params of a request.
+type searchParameters struct {
+	limit, offset, probeCount int
+	// roundDecimal is -1 to leave the scores as they are.
+	roundDecimal          int
+	fieldName, metricName string
+	exact                 bool
+	radius, rangeFilter   *float32
+	iterator              iteratorParameters
+}
+
+// Search returns the rows nearest to each query vector.
+func (s *Server) Search(ctx context.Context, request *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
+	if err := checkSearchFeatures(request); err != nil {
+		return nil, err
+	}
+	collection, err := s.findReadable(ctx, request.GetCollectionName(), request.GetPartitionNames())
+	if err != nil {
+		return nil, err
+	}
+	parameters := searchParameters{roundDecimal: -1}
+	for _, pair := range request.GetSearchParams() {
+		if err := parameters.setValue(pair.GetKey(), pair.GetValue()); err != nil {
+			return nil, err
+		}
+	}
+	output, err := resolveProjection(getSchema(collection), request.GetOutputFields())
+	if err != nil {
+		return nil, err
+	}
+	search, err := buildSearch(collection, request, &parameters, &output)
+	if err != nil {
+		return nil, err
+	}
+	var result SearchResult
+	var cursor *schemapb.SearchIteratorV2Results
+	if parameters.iterator.isIterator {
+		result, cursor, err = s.searchPage(ctx, collection, *search, parameters.iterator, output.getMaxRowCount())
+	} else {
+		result, err = s.backend.Search(ctx, collection, search)
+	}
+	if err != nil {
+		return nil, err
+	}
+	data := &schemapb.SearchResultData{
+		NumQueries:       int64(len(result.HitCounts)),
+		Ids:              encodeKeys(result.Rows.Keys()),
+		Scores:           convertToScores(result.Distances, search.Metric, parameters.roundDecimal),
+		Topks:            make([]int64, len(result.HitCounts)),
+		OutputFields:     output.listNames(),
+		PrimaryFieldName: schema.FindPrimaryKey(getSchema(collection)).GetName(),
+	}
+	data.SearchIteratorV2Results = cursor
+	for index, hitCount := range result.HitCounts {
+		data.Topks[index] = int64(hitCount)
+		data.TopK = max(data.TopK, int64(hitCount))
+	}
+	if data.FieldsData, err = output.encodeRows(result.Rows); err != nil {
+		return nil, err
+	}
+	return &milvuspb.SearchResults{Status: newSuccess(), Results: data, CollectionName: collection.GetName(), SessionTs: parameters.iterator.getSessionTimestamp()}, nil
+}
+
+func checkSearchFeatures(request *milvuspb.SearchRequest) error {
+	switch {
+	case request.GetIds() != nil || request.GetSearchByPrimaryKeys(): //nolint:staticcheck // Older clients set the flag.
+		return newUnsupportedError("search by primary key (ids)")
+	case len(request.GetSubReqs()) > 0:
+		return newUnsupportedError("hybrid search (sub_reqs)")
+	case len(request.GetFunctionScore().GetFunctions()) > 0:
+		return newUnsupportedError("rankers (function_score)")
+	case request.GetHighlighter() != nil:
+		return newUnsupportedError("highlighter")
+	case request.GetNamespace() != "":
+		return newUnsupportedError("namespace")
+	case request.GetTravelTimestamp() != 0:
+		return newUnsupportedError("travel_timestamp")
+	}
+	return nil
+}
+
+// checkReadParameter refuses the search and query parameters that would change the result if they
+// were ignored. Others, such as ef, only tune an index that Segue does not have.
+func checkReadParameter(key, value string) error {
+	switch key {
+	case "group_by_field", "group_by_fields", "order_by_fields", "order_by", "ignore_growing":
+		if value != "" && !strings.EqualFold(value, "false") {
+			return newUnsupportedError("the parameter %s", key)
+		}
+	}
+	return nil
+}
+
+func (p *searchParameters) setValue(key, value string) (err error) {
+	if value == "" || value == "null" || value == "None" {
+		return nil
+	}
+	switch key {
+	case "topk":
+		p.limit, err = parseInteger("limit (topk)", value, 1, maxWindowRows)
+	case "offset":
+		p.offset, err = parseInteger(key, value, 0, maxWindowRows)
+	case "round_decimal":
+		p.roundDecimal, err = parseInteger(key, value, -1, 6)
+	case "nprobe":
+		p.probeCount, err = parseInteger(key, value, 1, math.MaxInt32)
+	case "anns_field":
+		p.fieldName = value
+	case "metric_type":
+		p.metricName = value
+	case "exact":
+		if p.exact, err = strconv.ParseBool(value); err != nil {
+			err = newInvalidError("exact is %.64q, expected true or false", value)
+		}
+	case "radius":
+		p.radius, err = parseBound(key, value)
+	case "range_filter":
+		p.rangeFilter, err = parseBound(key, value)
+	case "params":
+		err = p.setNestedValues(value)
+	default:
+		err = p.iterator.setValue(key, value)
+	}
+	return err
+}
+
+// setNestedValues decodes the JSON object in the parameter "params".
+func (p *searchParameters) setNestedValues(text string) error {
+	if text == "{}" {
+		return nil
+	}
+	var values map[string]json.RawMessage
+	if err := json.Unmarshal([]byte(text), &values); err != nil {
+		return newInvalidError("params is not a JSON object: %v", err)
+	}
+	for key, value := range values {
+		if key == "params" || key == "topk" {
+			continue
+		}
+		if err := p.setValue(key, strings.Trim(string(value), `"`)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func parseBound(name, text string) (*float32, error) {
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsNaN(value) {
+		return nil, newInvalidError("%s is %.64q, expected a number", name, text)
+	}
+	return new(float32(value)), nil
+}
+
+func buildSearch(collection *Collection, request *milvuspb.SearchRequest, parameters *searchParameters, output *projection) (search *SearchRequest, err error) {
+	if parameters.limit == 0 || parameters.limit+parameters.offset > maxWindowRows {
+		return nil, newInvalidError("limit (topk) is %d and offset is %d; limit must be positive and their sum at most %d", parameters.limit, parameters.offset, maxWindowRows)
+	}
+	search = &SearchRequest{
+		ReadOptions: ReadOptions{Strong: isStrong(collection, request), OutputFieldIDs: output.listFieldIDs(), Offset: parameters.offset, Limit: parameters.limit},
+		ProbeCount:  parameters.probeCount,
+	}
+	if search.Field, err = resolveVectorField(getSchema(collection), parameters.fieldName); err != nil {
+		return nil, err
+	}
+	if search.Metric, err = resolveMetric(search.Field, parameters.metricName); err != nil {
+		return nil, err
+	}
+	search.Exact = parameters.exact || len(getAttribute(collection, exactPrefix+search.Field.GetName())) > 0
+	if err := setDistanceRange(search, parameters.radius, parameters.rangeFilter); err != nil {
+		return nil, err
+	}
+	if search.Vectors, err = decodeQueryVectors(search.Field, request.GetPlaceholderGroup()); err != nil {
+		return nil, err
+	}
+	if rowCount := search.GetQueryCount() * (search.Offset + search.Limit); rowCount > output.getMaxRowCount() {
+		return nil, newInvalidError("nq * (offset + limit) is %d, and the limit for these output_fields is %d", rowCount, output.getMaxRowCount())
+	}
+	search.Filter, err = parseFilter(collection, request.GetDsl(), request.GetExprTemplateValues())
+	return search, err
+}
+
+func resolveVectorField(collectionSchema *seguepb.Schema, name string) (*seguepb.Field, error) {
+	var found *seguepb.Field
+	for _, field := range collectionSchema.GetFields() {
+		if !schema.IsVector(field) || name != "" && field.GetName() != name {
+			continue
+		}
+		if found != nil {
+			return nil, newInvalidError("anns_field is required, because the collection has several vector fields")
+		}
+		found = field
+	}
+	if found == nil {
+		return nil, newInvalidError("anns_field %.255q is not a vector field", name)
+	}
+	return found, nil
+}
+
+func resolveMetric(field *seguepb.Field, name string) (seguepb.Metric, error) {
+	hasIndex := field.GetMetric() != seguepb.Metric_METRIC_UNSPECIFIED
+	if name == "" {
+		if !hasIndex {
+			return 0, NewError(ErrIndexNotFound, "field %q has no index, so the search needs a metric_type", field.GetName())
+		}
+		return field.GetMetric(), nil
+	}
+	metric, err := decodeMetric(name)
+	if err == nil && hasIndex && metric != field.GetMetric() {
+		err = newInvalidError("metric_type is %s, but the index of field %q has %s", name, field.GetName(), metricNames[field.GetMetric()])
+	}
+	return metric, err
+}
+
+// setDistanceRange converts score bounds: radius is the far, exclusive one under every metric.
+func setDistanceRange(search *SearchRequest, radius, rangeFilter *float32) error {
+	toDistance := func(score *float32) *float32 {
+		if score == nil || search.Metric == seguepb.Metric_METRIC_L2 {
+			return score
+		}
+		return new(-*score)
+	}
+	search.MinDistance, search.MaxDistance = toDistance(rangeFilter), toDistance(radius)
+	if radius != nil && rangeFilter != nil && *search.MinDistance >= *search.MaxDistance {
+		return newInvalidError("range_filter %v must be nearer than radius %v under metric %s", *rangeFilter, *radius, metricNames[search.Metric])
+	}
+	return nil
+}
+
+func decodeQueryVectors(field *seguepb.Field, encodedGroup []byte) ([]float32, error) {
+	group := &commonpb.PlaceholderGroup{}
+	if err := proto.Unmarshal(encodedGroup, group); err != nil || len(group.GetPlaceholders()) != 1 {
+		return nil, newInvalidError("placeholder_group must hold exactly one placeholder")
+	}
+	placeholder, dimension := group.GetPlaceholders()[0], int(field.GetDimension())
+	if placeholder.GetType() != commonpb.PlaceholderType_FloatVector {
+		return nil, newInvalidError("the query vectors have type %s, but field %q has type FloatVector", placeholder.GetType(), field.GetName())
+	}
+	values := placeholder.GetValues()
+	if len(values) < 1 || len(values) > MaxQueryCount {
+		return nil, newInvalidError("nq is %d, outside [1, %d]", len(values), MaxQueryCount)
+	}
+	for index, value := range values {
+		if len(value) != 4*dimension {
+			return nil, newInvalidError("query vector %d has dimension %v, but field %q has dimension %d", index, float64(len(value))/4, field.GetName(), dimension)
+		}
+	}
+	encoded := values[0]
+	if len(values) > 1 {
+		encoded = slices.Concat(values...)
+	}
+	vectors := column.Cast[float32](encoded)
+	if index := findNonFinite(vectors); index >= 0 {
+		return nil, newInvalidError("query vector %d: component %d is %v, expected a finite number", index/dimension, index%dimension, vectors[index])
+	}
+	return vectors, nil
+}
+
+// convertToScores overwrites distances with Milvus scores and returns them.
+func convertToScores(distances []float32, metric seguepb.Metric, roundDecimal int) []float32 {
+	for index, score := range distances {
+		score = convertScore(score, metric)
+		if roundDecimal >= 0 {
+			scale := math.Pow10(roundDecimal)
+			score = float32(math.Round(float64(score)*scale) / scale)
+		}
+		distances[index] = score
+	}
+	return distances
+}

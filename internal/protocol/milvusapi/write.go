@@ -1,0 +1,156 @@
+package milvusapi
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+)
+
+// putRequest is what inserts and upserts have in common.
+type putRequest interface {
+	GetCollectionName() string
+	GetPartitionName() string
+	GetNamespace() string
+	GetSchemaTimestamp() uint64
+	GetFieldsData() []*schemapb.FieldData
+	GetNumRows() uint32
+}
+
+// Insert writes rows. A row replaces any older row with its key.
+func (s *Server) Insert(ctx context.Context, request *milvuspb.InsertRequest) (*milvuspb.MutationResult, error) {
+	return s.putRows(ctx, request, record.Insert)
+}
+
+// Upsert writes whole rows under the keys of the request, also if the key is automatic.
+func (s *Server) Upsert(ctx context.Context, request *milvuspb.UpsertRequest) (*milvuspb.MutationResult, error) {
+	if request.GetPartialUpdate() || len(request.GetFieldOps()) > 0 {
+		return nil, newUnsupportedError("partial upsert (partial_update, field_ops)")
+	}
+	result, err := s.putRows(ctx, request, record.Upsert)
+	if err != nil {
+		return nil, err
+	}
+	result.UpsertCnt, result.DeleteCnt = result.InsertCnt, result.InsertCnt
+	return result, nil
+}
+
+func (s *Server) putRows(ctx context.Context, request putRequest, operation record.Operation) (*milvuspb.MutationResult, error) {
+	if request.GetNamespace() != "" {
+		return nil, newUnsupportedError("namespace")
+	}
+	if err := checkPartitions(request.GetPartitionName()); err != nil {
+		return nil, err
+	}
+	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	if err != nil {
+		return nil, err
+	}
+	if timestamp := request.GetSchemaTimestamp(); timestamp != 0 && timestamp != getSchemaTimestamp(collection) {
+		return nil, NewError(ErrSchemaMismatch, "the request was built for another collection named %q", request.GetCollectionName())
+	}
+	rowCount := int(request.GetNumRows())
+	rows, err := decodeRows(getSchema(collection), request.GetFieldsData(), rowCount)
+	if err != nil {
+		return nil, err
+	}
+	switch keyField, hasKeys := schema.FindPrimaryKey(getSchema(collection)), rows.Keys().Len() > 0; {
+	case !hasKeys && operation == record.Upsert:
+		err = newInvalidError("field %q: an upsert needs the primary key", keyField.GetName())
+	case !hasKeys:
+		err = s.appendAutomaticKeys(ctx, keyField, rows.Keys(), rowCount)
+	case keyField.GetAutoId() && operation == record.Insert && !isPropertyEnabled(collection, "allow_insert_auto_id"):
+		err = newInvalidError("field %q has auto_id, so an insert omits it unless the property allow_insert_auto_id is true", keyField.GetName())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := s.backend.Write(ctx, collection, record.Mutation{Operation: operation, Rows: rows}); err != nil {
+		return nil, err
+	}
+	return &milvuspb.MutationResult{
+		Status: newSuccess(), IDs: encodeKeys(rows.Keys()), SuccIndex: listRowIndexes(rowCount), InsertCnt: int64(rowCount), Timestamp: getCurrentTimestamp(),
+	}, nil
+}
+
+func (s *Server) appendAutomaticKeys(ctx context.Context, keyField *seguepb.Field, keys *column.Column, rowCount int) error {
+	firstID, err := s.backend.AllocateIDs(ctx, rowCount)
+	if err != nil {
+		return err
+	}
+	for id := firstID; id < firstID+int64(rowCount); id++ {
+		if keyField.GetType() == typeInt64 {
+			keys.AppendInt64(id)
+			continue
+		}
+		text := strconv.FormatInt(id, 10)
+		if len(text) > int(keyField.GetMaxLength()) {
+			return newInvalidError("field %q: the automatic key %s exceeds max_length %d", keyField.GetName(), text, keyField.GetMaxLength())
+		}
+		keys.Append([]byte(text))
+	}
+	return nil
+}
+
+// Delete removes the rows that match a filter. A filter that only lists keys needs no read, and its
+// count includes the keys that had no row.
+func (s *Server) Delete(ctx context.Context, request *milvuspb.DeleteRequest) (*milvuspb.MutationResult, error) {
+	if err := checkPartitions(request.GetPartitionName()); err != nil {
+		return nil, err
+	}
+	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	if err != nil {
+		return nil, err
+	}
+	expression, err := parseFilter(collection, request.GetExpr(), request.GetExprTemplateValues())
+	if err != nil {
+		return nil, err
+	}
+	if filter.IsAlwaysTrue(expression) {
+		return nil, newInvalidError("the filter of a delete must not be empty or always true")
+	}
+	var deletedCount int
+	if keys, remainder, found := filter.SplitKeys(getSchema(collection), expression); found && remainder == nil {
+		deletedCount, err = keys.Len(), s.deleteKeys(ctx, collection, column.Batch{keys})
+	} else {
+		deletedCount, err = s.deleteMatches(ctx, collection, expression)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &milvuspb.MutationResult{Status: newSuccess(), IDs: &schemapb.IDs{}, DeleteCnt: int64(deletedCount), Timestamp: getCurrentTimestamp()}, nil
+}
+
+func (s *Server) deleteKeys(ctx context.Context, collection *Collection, keys column.Batch) error {
+	if keys.Len() == 0 {
+		return nil
+	}
+	return s.backend.Write(ctx, collection, record.Mutation{Operation: record.Delete, Rows: keys})
+}
+
+// deleteMatches reads the matching keys in ascending pages, always strongly, and deletes each page.
+func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expression *seguepb.Expression) (deletedCount int, err error) {
+	options := ReadOptions{Strong: true, Filter: expression, Limit: deletePageRows}
+	for {
+		page, err := s.backend.Query(ctx, collection, options)
+		if err == nil {
+			err = s.deleteKeys(ctx, collection, page)
+		}
+		if err != nil && deletedCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
+			return 0, NewError(ErrOutcomeUnknown, "the delete failed after %d rows: %v", deletedCount, err)
+		}
+		if deletedCount += page.Len(); err != nil || page.Len() < deletePageRows {
+			return deletedCount, err
+		}
+		lastKey := page.Keys().Bytes(page.Len() - 1)
+		options.Filter = filter.And(expression, filter.MatchGreater(schema.FindPrimaryKey(getSchema(collection)), lastKey))
+	}
+}

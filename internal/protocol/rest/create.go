@@ -1,0 +1,164 @@
+package rest
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+)
+
+type fieldDefinition struct {
+	FieldName, DataType, ElementDataType, Description    string
+	IsPrimary, IsPartitionKey, IsClusteringKey, Nullable bool
+	DefaultValue                                         json.RawMessage
+	ElementTypeParams                                    jsonValues
+}
+
+type schemaDefinition struct {
+	Fields                     []fieldDefinition
+	AutoID, EnableDynamicField bool
+	// EnabledDynamicField is the spelling in the Milvus manual's examples.
+	EnabledDynamicField bool
+}
+
+type indexDefinition struct {
+	FieldName, IndexName, MetricType, IndexType string
+	Params                                      jsonValues
+}
+
+type createParameters struct {
+	CollectionName, Description string
+	Schema                      schemaDefinition
+	IndexParams                 []indexDefinition
+	ConsistencyLevel            consistencyLevel
+	Params, Properties          jsonValues
+	// The following define a collection that has no Schema.
+	Dimension                                                              int
+	IDType, MetricType, PrimaryFieldName, VectorFieldName, VectorFieldType string
+	AutoID                                                                 bool
+}
+
+// applyQuickSetup defines a key, a vector, the dynamic field and an index.
+func (p *createParameters) applyQuickSetup() {
+	key := fieldDefinition{FieldName: cmp.Or(p.PrimaryFieldName, "id"), DataType: cmp.Or(p.IDType, "Int64"), IsPrimary: true}
+	if key.DataType == "Varchar" || key.DataType == "VarChar" {
+		key.DataType, key.ElementTypeParams = "VarChar", jsonValues{"max_length": p.Params["max_length"]}
+	}
+	vector := fieldDefinition{
+		FieldName: cmp.Or(p.VectorFieldName, "vector"), DataType: cmp.Or(p.VectorFieldType, "FloatVector"),
+		ElementTypeParams: jsonValues{"dim": json.RawMessage(strconv.Itoa(p.Dimension))},
+	}
+	p.Schema = schemaDefinition{Fields: []fieldDefinition{key, vector}, EnableDynamicField: formatValue(p.Params["enableDynamicField"]) != "false"}
+	if len(p.IndexParams) == 0 {
+		p.IndexParams = []indexDefinition{{FieldName: vector.FieldName, MetricType: p.MetricType}}
+	}
+}
+
+func decodeDataType(name string) (schemapb.DataType, error) {
+	dataType, isKnown := schemapb.DataType_value[name]
+	if !isKnown {
+		return 0, milvusapi.NewError(milvusapi.ErrUnsupported, "data type %.64q", name)
+	}
+	return schemapb.DataType(dataType), nil
+}
+
+func (d *fieldDefinition) convertToSchema(hasAutoID bool) (field *schemapb.FieldSchema, err error) {
+	field = &schemapb.FieldSchema{
+		Name: d.FieldName, Description: d.Description, IsPrimaryKey: d.IsPrimary, AutoID: d.IsPrimary && hasAutoID,
+		IsPartitionKey: d.IsPartitionKey, IsClusteringKey: d.IsClusteringKey, Nullable: d.Nullable, TypeParams: d.ElementTypeParams.listPairs(),
+	}
+	if field.DataType, err = decodeDataType(d.DataType); err != nil {
+		return nil, err
+	}
+	if field.ElementType, err = decodeDataType(cmp.Or(d.ElementDataType, "None")); err != nil {
+		return nil, err
+	}
+	field.DefaultValue, err = decodeDefaultValue(field.DataType, d.DefaultValue)
+	return field, err
+}
+
+func (p *createParameters) buildRequest() (request *milvuspb.CreateCollectionRequest, err error) {
+	schema := &schemapb.CollectionSchema{
+		Name: p.CollectionName, Description: p.Description, EnableDynamicField: p.Schema.EnableDynamicField || p.Schema.EnabledDynamicField,
+	}
+	for _, definition := range p.Schema.Fields {
+		field, err := definition.convertToSchema(p.AutoID || p.Schema.AutoID)
+		if err != nil {
+			return nil, fmt.Errorf("field %.255q: %w", definition.FieldName, err)
+		}
+		schema.Fields = append(schema.Fields, field)
+	}
+	request = &milvuspb.CreateCollectionRequest{CollectionName: p.CollectionName, Properties: p.Properties.listPairs()}
+	for _, pair := range p.Params.listPairs() {
+		switch pair.Key {
+		case "consistencyLevel":
+			p.ConsistencyLevel = consistencyLevel(pair.Value)
+		case "shardsNum":
+			shardCount, err := strconv.ParseInt(pair.Value, 10, 32)
+			if err != nil {
+				return nil, newInvalidError("shardsNum is %.64q, expected an integer", pair.Value)
+			}
+			request.ShardsNum = int32(shardCount)
+		case "ttlSeconds":
+			request.Properties = append(request.Properties, newPair("collection.ttl.seconds", pair.Value))
+		case "max_length", "enableDynamicField", "partitionsNum":
+		default:
+			request.Properties = append(request.Properties, pair)
+		}
+	}
+	if request.ConsistencyLevel, err = p.ConsistencyLevel.decodeLevel(); err != nil {
+		return nil, err
+	}
+	request.Schema, err = proto.Marshal(schema)
+	return request, err
+}
+
+// createCollection also creates the indexes and loads the collection, if the request defines an index.
+func (c *call) createCollection(ctx context.Context, parameters *createParameters) (memberWriter, error) {
+	if len(parameters.Schema.Fields) == 0 {
+		parameters.applyQuickSetup()
+	}
+	request, err := parameters.buildRequest()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := c.server.CreateCollection(ctx, request); err != nil || len(parameters.IndexParams) == 0 {
+		return returnEmpty(nil, err)
+	}
+	if _, err := c.createIndexes(ctx, &createIndexParameters{parameters.CollectionName, parameters.IndexParams}); err != nil {
+		return nil, fmt.Errorf("the collection was created, but not its index: %w", err)
+	}
+	return c.loadCollection(ctx, &collectionParameters{parameters.CollectionName})
+}
+
+type createIndexParameters struct {
+	CollectionName string
+	IndexParams    []indexDefinition
+}
+
+func (c *call) createIndexes(ctx context.Context, parameters *createIndexParameters) (memberWriter, error) {
+	if len(parameters.IndexParams) == 0 {
+		return nil, newInvalidError("indexParams is empty")
+	}
+	for _, index := range parameters.IndexParams {
+		pairs := index.Params.listPairs()
+		for _, pair := range []*commonpb.KeyValuePair{newPair("metric_type", index.MetricType), newPair("index_type", index.IndexType)} {
+			if pair.Value != "" {
+				pairs = append(pairs, pair)
+			}
+		}
+		request := &milvuspb.CreateIndexRequest{CollectionName: parameters.CollectionName, FieldName: index.FieldName, IndexName: index.IndexName, ExtraParams: pairs}
+		if _, err := c.server.CreateIndex(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	return returnEmpty(nil, nil)
+}

@@ -1,0 +1,312 @@
+// Package rest serves the Milvus REST v2 protocol. It converts each request to the message of a
+// milvusapi.Server method, so both transports share their validation and their results.
+package rest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+)
+
+const (
+	pathPrefix = "/v2/vectordb/"
+	// memoryPerBodyByte covers the text, the decoded vectors (4 bytes for at least 2) and their log records.
+	memoryPerBodyByte = 3
+	// memoryPerParameterByte covers encoding/json, which can make a 24-byte value of 2 bytes.
+	memoryPerParameterByte = 24
+	// maxPooledBytes bounds a buffer that is kept for later requests.
+	maxPooledBytes  = 1 << 20
+	responseTimeout = 5 * time.Minute
+)
+
+var (
+	errMalformed       = errors.New("malformed request")
+	errUnauthenticated = errors.New("unauthenticated")
+	errTooLarge        = fmt.Errorf("%w: the request exceeds the limit of %d bytes", milvusapi.ErrInvalid, milvusapi.MaxRequestBytes)
+	errUnknownPath     = fmt.Errorf("%w: the call", milvusapi.ErrUnsupported)
+)
+
+func newInvalidError(message string, arguments ...any) error {
+	return milvusapi.NewError(milvusapi.ErrInvalid, message, arguments...)
+}
+
+// Handler is the http.Handler of the public port.
+type Handler struct {
+	server      *milvusapi.Server
+	budget      *milvusapi.MemoryBudget
+	authorize   func(authorization string) error
+	endpoints   map[string]endpoint
+	crossOrigin http.CrossOriginProtection
+	buffers     sync.Pool
+}
+
+// NewHandler returns a Handler. authorize checks the Authorization header before the body is read.
+func NewHandler(server *milvusapi.Server, budget *milvusapi.MemoryBudget, authorize func(authorization string) error) *Handler {
+	return &Handler{
+		server: server, budget: budget, authorize: authorize, endpoints: listEndpoints(),
+		buffers: sync.Pool{New: func() any { return new([]byte) }},
+	}
+}
+
+// call is one request.
+type call struct {
+	server      *milvusapi.Server
+	reservation milvusapi.Reservation
+	// parameters is the body without the members "data" and "dbName".
+	parameters []byte
+	// data is the unvalidated text of the member "data", or nil.
+	data []byte
+}
+
+type endpoint func(context.Context, *call) (memberWriter, error)
+
+// dataReader marks the parameters of the calls that have the member "data".
+type dataReader interface{ acceptData() }
+
+// bindParameters returns an endpoint that refuses any member which Parameters does not declare.
+func bindParameters[Parameters any](handle func(*call, context.Context, *Parameters) (memberWriter, error)) endpoint {
+	return func(ctx context.Context, c *call) (memberWriter, error) {
+		parameters := new(Parameters)
+		if _, readsData := any(parameters).(dataReader); c.data != nil && !readsData {
+			return nil, milvusapi.NewError(milvusapi.ErrUnsupported, `the parameter "data"`)
+		}
+		decoder := json.NewDecoder(bytes.NewReader(c.parameters))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(parameters); err != nil {
+			if name, isUnknown := strings.CutPrefix(err.Error(), "json: unknown field "); isUnknown {
+				return nil, milvusapi.NewError(milvusapi.ErrUnsupported, "the parameter %.255s", name)
+			}
+			return nil, fmt.Errorf("%w: %.512s", errMalformed, err.Error())
+		}
+		return handle(c, ctx, parameters)
+	}
+}
+
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	c := &call{server: h.server, reservation: h.budget.NewReservation()}
+	defer c.reservation.Release()
+	writeMembers, err := h.executeCall(c, writer, request)
+
+	buffer := h.buffers.Get().(*[]byte)
+	output := &encoder{output: writer, text: (*buffer)[:0], quotesInt64: strings.EqualFold(request.Header.Get("Accept-Type-Allow-Int64"), "false")}
+	writer.Header().Set("Content-Type", "application/json; charset=utf-8")
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseTimeout))
+	if err != nil {
+		httpStatus, code := classifyError(err)
+		writer.WriteHeader(httpStatus)
+		output.writeRaw(`{"code":` + strconv.Itoa(code) + `,"message":`)
+		output.writeString(strings.ToValidUTF8(err.Error(), "?"))
+	} else {
+		output.writeRaw(`{"code":0`)
+		writeMembers(output)
+	}
+	output.writeRaw("}")
+	// This has no effect after a first part was sent. Otherwise it saves the chunked encoding.
+	writer.Header().Set("Content-Length", strconv.Itoa(len(output.text)))
+	output.flushText()
+	if *buffer = output.text; cap(*buffer) <= maxPooledBytes {
+		h.buffers.Put(buffer)
+	}
+}
+
+// classifyError follows Milvus, which reports most errors with HTTP status 200. An error that is safe to
+// retry has 503, and an unknown outcome has no status that HTTP clients retry.
+func classifyError(err error) (httpStatus, code int) {
+	code = int(milvusapi.GetErrorCodes(err).Code)
+	switch {
+	case errors.Is(err, errUnauthenticated):
+		return http.StatusUnauthorized, 1800
+	case errors.Is(err, errMalformed):
+		return http.StatusOK, 1801
+	case errors.Is(err, errUnknownPath):
+		return http.StatusNotFound, code
+	case errors.Is(err, errTooLarge):
+		return http.StatusRequestEntityTooLarge, code
+	case errors.Is(err, milvusapi.ErrUnavailable):
+		return http.StatusServiceUnavailable, code
+	}
+	return http.StatusOK, code
+}
+
+func (h *Handler) executeCall(c *call, writer http.ResponseWriter, request *http.Request) (memberWriter, error) {
+	// The deadline precedes every refusal, because net/http discards an unread body before it sends the response.
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(milvusapi.BodyTimeout))
+	// The second check keeps a web page from calling an unauthenticated proxy on its visitor's loopback.
+	if err := errors.Join(h.authorize(request.Header.Get("Authorization")), h.crossOrigin.Check(request)); err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnauthenticated, err)
+	}
+	name, hasPrefix := strings.CutPrefix(request.URL.Path, pathPrefix)
+	handle := h.endpoints[name]
+	if !hasPrefix || handle == nil || request.Method != http.MethodPost {
+		return nil, fmt.Errorf("%w %.16s %.255s", errUnknownPath, request.Method, request.URL.Path)
+	}
+	if err := milvusapi.CheckDatabase(request.Header.Get("Db-Name")); err != nil {
+		return nil, err
+	}
+	ctx := request.Context()
+	if text := request.Header.Get("Request-Timeout"); text != "" {
+		seconds, err := strconv.ParseFloat(text, 64)
+		if err != nil || !(seconds > 0 && seconds <= 1e6) {
+			return nil, newInvalidError("Request-Timeout is %.64q, expected seconds in (0, 1000000]", text)
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(seconds*float64(time.Second)))
+		defer cancel()
+	}
+	body, err := readBody(request, &c.reservation)
+	if err != nil {
+		return nil, err
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	if err := c.splitBody(body); err != nil {
+		return nil, err
+	}
+	return handle(ctx, c)
+}
+
+// readBody reserves memory before it allocates it: at once for a declared length, and otherwise by doubling.
+func readBody(request *http.Request, reservation *milvusapi.Reservation) ([]byte, error) {
+	if request.ContentLength > milvusapi.MaxRequestBytes {
+		return nil, errTooLarge
+	}
+	var body []byte
+	// The last byte of the capacity is only there to observe the end of the body.
+	capacity := int(request.ContentLength) + 1
+	if request.ContentLength < 0 {
+		capacity = 16 << 10
+	}
+	for ; len(body) <= milvusapi.MaxRequestBytes; capacity = min(2*capacity, milvusapi.MaxRequestBytes+1) {
+		if err := reservation.Grow(memoryPerBodyByte * (capacity - len(body))); err != nil {
+			return nil, err
+		}
+		body = append(make([]byte, 0, capacity), body...)
+		for len(body) < capacity {
+			byteCount, err := request.Body.Read(body[len(body):capacity])
+			if body = body[:len(body)+byteCount]; errors.Is(err, io.EOF) && len(body) <= milvusapi.MaxRequestBytes {
+				return body, nil
+			} else if err != nil && !errors.Is(err, io.EOF) {
+				return nil, milvusapi.NewError(milvusapi.ErrUnavailable, "read the request: %v", err)
+			}
+		}
+	}
+	return nil, errTooLarge
+}
+
+// splitBody separates the member "data", which can be large, from the parameters.
+func (c *call) splitBody(body []byte) error {
+	input := scanner{text: body}
+	c.parameters = append(make([]byte, 0, 256), '{')
+	if len(body) == 0 {
+		input.text = []byte("{}")
+	}
+	err := input.readObject(func(key []byte, keyPosition int) (err error) {
+		switch string(key) {
+		case "data":
+			if c.data != nil {
+				return newInvalidError("the request has data twice")
+			}
+			c.data, err = input.skipValue()
+			return err
+		case "dbName":
+			if input.consumeLiteral("null") {
+				return nil
+			}
+			name, err := input.readString()
+			if err != nil {
+				return err
+			}
+			return milvusapi.CheckDatabase(string(name))
+		}
+		if _, err = input.skipValue(); err != nil {
+			return err
+		}
+		if len(c.parameters) > 1 {
+			c.parameters = append(c.parameters, ',')
+		}
+		c.parameters = append(c.parameters, body[keyPosition:input.position]...)
+		return nil
+	})
+	if c.parameters = append(c.parameters, '}'); err != nil {
+		return err
+	}
+	if err := input.checkEnd(); err != nil {
+		return err
+	}
+	return c.reservation.Grow(memoryPerParameterByte * len(c.parameters))
+}
+
+type object = map[string]any
+
+// returnData returns the response of a call whose result is small.
+func returnData(data any, err error) (memberWriter, error) {
+	if err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(data)
+	return func(e *encoder) {
+		e.writeKey("data")
+		e.text = append(e.text, text...)
+	}, err
+}
+
+// returnEmpty returns the response of a call without a result.
+func returnEmpty(_ any, err error) (memberWriter, error) { return returnData(object{}, err) }
+
+// returnNames returns a list that is never null.
+func returnNames(names []string, err error) (memberWriter, error) {
+	return returnData(append([]string{}, names...), err)
+}
+
+func listEndpoints() map[string]endpoint {
+	return map[string]endpoint{
+		"entities/search": bindParameters((*call).searchRows),
+		"entities/query":  bindParameters((*call).queryRows),
+		"entities/get":    bindParameters((*call).getRows),
+		"entities/insert": bindParameters((*call).insertRows),
+		"entities/upsert": bindParameters((*call).upsertRows),
+		"entities/delete": bindParameters((*call).deleteRows),
+
+		"collections/create":               bindParameters((*call).createCollection),
+		"collections/list":                 bindParameters((*call).listCollections),
+		"collections/has":                  bindParameters((*call).hasCollection),
+		"collections/describe":             bindParameters((*call).describeCollection),
+		"collections/drop":                 bindParameters((*call).dropCollection),
+		"collections/rename":               bindParameters((*call).renameCollection),
+		"collections/alter_properties":     bindParameters((*call).alterProperties),
+		"collections/drop_properties":      bindParameters((*call).alterProperties),
+		"collections/load":                 bindParameters((*call).loadCollection),
+		"collections/refresh_load":         bindParameters((*call).loadCollection),
+		"collections/release":              bindParameters((*call).releaseCollection),
+		"collections/get_load_state":       bindParameters((*call).getLoadState),
+		"collections/get_stats":            bindParameters((*call).getStatistics),
+		"collections/flush":                bindParameters((*call).flushCollection),
+		"collections/compact":              bindParameters((*call).compactCollection),
+		"collections/get_compaction_state": bindParameters((*call).getCompactionState),
+
+		"indexes/create":   bindParameters((*call).createIndexes),
+		"indexes/list":     bindParameters((*call).listIndexes),
+		"indexes/describe": bindParameters((*call).describeIndex),
+		"indexes/drop":     bindParameters((*call).dropIndex),
+
+		"aliases/create":   bindParameters((*call).createAlias),
+		"aliases/alter":    bindParameters((*call).alterAlias),
+		"aliases/drop":     bindParameters((*call).dropAlias),
+		"aliases/describe": bindParameters((*call).describeAlias),
+		"aliases/list":     bindParameters((*call).listAliases),
+
+		"partitions/list": bindParameters((*call).listPartitions),
+		"partitions/has":  bindParameters((*call).hasPartition),
+		"databases/list":  bindParameters((*call).listDatabases),
+	}
+}

@@ -1,0 +1,399 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/codebook"
+	"github.com/segue-db/segue/internal/format/tombstone"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/search/ivf"
+	"github.com/segue-db/segue/internal/search/keyindex"
+)
+
+// maxReplayRounds bounds the replays that run without the replica's mutex. A load needs more only
+// if Apply is never idle, and then the last replay blocks Apply.
+const maxReplayRounds = 8
+
+// LoadManifest replaces the replica's segments with those of manifest, and indexes the unflushed
+// rows with the active codebooks of collection. Call it when either record changes; a record older
+// than the loaded one is ignored. Neither may be modified afterwards.
+//
+// Reads and Apply continue during the load. If the flush sequence is above GetEndSequence, the end
+// sequence advances to it. After an error the replica is unchanged. A file that this binary cannot
+// read gives format.ErrUnsupportedVersion or format.ErrCorrupt.
+func (r *Replica) LoadManifest(ctx context.Context, collection *seguepb.CollectionRecord, manifest *seguepb.Manifest) error {
+	r.loadMutex.Lock()
+	defer r.loadMutex.Unlock()
+	l := &loader{Replica: r, next: &state{version: version{collection: collection, manifest: manifest}}}
+	r.mutex.Lock()
+	l.previous = r.state
+	l.start, _ = r.AcquireView()
+	r.mutex.Unlock()
+	if l.start != nil {
+		defer l.start.Release()
+		if collection.GetHeader().GetRevision() < l.start.collection.GetHeader().GetRevision() {
+			l.next.collection = l.start.collection
+		}
+		if manifest.GetHeader().GetRevision() < l.start.GetRevision() {
+			l.next.manifest = l.start.manifest
+		}
+	}
+	err := l.load(ctx)
+	if err == nil {
+		if l.previous == nil {
+			// A restarted replica takes its full share of the searches as soon as it serves.
+			r.MergeIndexes()
+		}
+		return nil
+	}
+	if l.next.files != nil {
+		l.next.files.release()
+	}
+	return fmt.Errorf("shard %d: load manifest revision %d: %w", r.config.Shard.GetId(), l.next.manifest.GetHeader().GetRevision(), err)
+}
+
+// loader builds the next state beside the current one.
+type loader struct {
+	*Replica
+	// previous and start are nil in the first load. Apply keeps changing previous; start is its
+	// snapshot from the beginning of the load.
+	previous *state
+	start    *View
+	next     *state
+
+	codebooks map[uint64]*ivf.Codebook
+	// privateSegments and privateTail are the parts of next that previous does not share. Apply does
+	// not reach them until the swap, so the loader replays the log on them.
+	privateSegments []liveSegment
+	privateTail     *tail
+	// replayedCount is the number of history steps of previous that have been replayed or skipped.
+	replayedCount int
+}
+
+func (l *loader) getFlushSequence() uint64 { return l.next.manifest.GetContents().GetFlushSequence() }
+
+// getConcurrency leaves most processors to searches. While every processor is busy, the Go runtime
+// polls the network only each 10 ms, and all replicas of a shard load at the same time.
+func (l *loader) getConcurrency() int {
+	if l.previous == nil {
+		return max(runtime.GOMAXPROCS(0)/2, 1)
+	}
+	return max(runtime.GOMAXPROCS(0)/4, 1)
+}
+
+func (l *loader) load(ctx context.Context) error {
+	var previousFiles *fileSet
+	if l.start != nil {
+		previousFiles = l.start.files
+		if loaded := l.start.manifest.GetContents().GetFlushSequence(); l.getFlushSequence() < loaded {
+			return format.NewCorruptError(format.KindManifest, "the flush sequence decreased from %d to %d", loaded, l.getFlushSequence())
+		}
+	}
+	codebooks, err := l.listCodebooks()
+	if err != nil {
+		return err
+	}
+	references, err := l.listFiles(codebooks)
+	if err != nil {
+		return err
+	}
+	if l.next.files, err = openFileSet(ctx, l.config.Files, references, previousFiles, 2*l.getConcurrency()); err != nil {
+		return err
+	}
+	if err := l.decodeCodebooks(codebooks); err != nil {
+		return err
+	}
+	if err := l.loadSegments(ctx); err != nil {
+		return err
+	}
+	l.prepareTail()
+	return l.replayAndSwap(ctx)
+}
+
+// listCodebooks returns the active codebooks and those that the segments use.
+func (l *loader) listCodebooks() (map[uint64]*seguepb.CodebookReference, error) {
+	known, needed := map[uint64]*seguepb.CodebookReference{}, map[uint64]*seguepb.CodebookReference{}
+	if l.previous != nil {
+		// The collection record can drop a codebook before the manifest that retires it arrives here.
+		maps.Copy(known, l.previous.codebookReferences)
+	}
+	for _, reference := range l.next.collection.GetCodebooks() {
+		if known[reference.GetId()] = reference; reference.GetActive() {
+			needed[reference.GetId()] = reference
+		}
+	}
+	for _, segment := range l.next.manifest.GetContents().GetSegments() {
+		for _, index := range segment.GetIndexes() {
+			reference := known[index.GetCodebookId()]
+			if reference == nil || reference.GetFieldId() != index.GetFieldId() {
+				return nil, fmt.Errorf("segment %s: collection revision %d has no codebook %d for field %d",
+					segment.GetId(), l.next.collection.GetHeader().GetRevision(), index.GetCodebookId(), index.GetFieldId())
+			}
+			needed[reference.GetId()] = reference
+		}
+	}
+	l.next.codebookReferences = needed
+	return needed, nil
+}
+
+// listFiles returns every file of the next state, after checking that this binary reads its version.
+// It includes the tombstone files whose deletes the log has already supplied, because an open file
+// stays in the cache for a restart.
+func (l *loader) listFiles(codebooks map[uint64]*seguepb.CodebookReference) (references []*seguepb.FileReference, err error) {
+	addFile := func(reference *seguepb.FileReference, kind format.Kind, versions format.Range) {
+		references = append(references, reference)
+		problem := versions.Check(kind, reference.GetVersion())
+		if format.Kind(reference.GetKind()) != kind {
+			problem = format.NewCorruptError(format.KindManifest, "the reference has kind %d, expected %s", reference.GetKind(), kind)
+		}
+		if problem != nil && err == nil {
+			err = fmt.Errorf("file %s: %w", reference.GetKey(), problem)
+		}
+	}
+	codecs, contents := l.config.Codecs, l.next.manifest.GetContents()
+	segmentIDs := map[string]bool{}
+	for _, segment := range contents.GetSegments() {
+		if len(segment.GetFiles()) == 0 || segmentIDs[segment.GetId()] {
+			return nil, format.NewCorruptError(format.KindManifest, "segment %s has no files or is listed twice", segment.GetId())
+		}
+		segmentIDs[segment.GetId()] = true
+		for _, file := range segment.GetFiles() {
+			addFile(file, format.KindSegment, codecs.Segments.Range())
+			if first := segment.GetFiles()[0]; file.GetVersion() != first.GetVersion() && err == nil {
+				err = format.NewCorruptError(format.KindManifest, "segment %s has files of versions %d and %d", segment.GetId(), first.GetVersion(), file.GetVersion())
+			}
+		}
+		for _, index := range segment.GetIndexes() {
+			addFile(index.GetFile(), format.KindIndex, codecs.Indexes.Range())
+		}
+	}
+	for _, file := range contents.GetTombstoneFiles() {
+		addFile(file.GetFile(), format.KindTombstone, codecs.Tombstones.Range())
+	}
+	for _, reference := range codebooks {
+		addFile(reference.GetFile(), format.KindCodebook, format.Range{Min: codebook.Version, Max: codebook.Version})
+	}
+	return references, err
+}
+
+func (l *loader) decodeCodebooks(references map[uint64]*seguepb.CodebookReference) error {
+	l.codebooks = map[uint64]*ivf.Codebook{}
+	for id, reference := range references {
+		decoded, err := l.config.Codebooks.decode(reference.GetFile().GetKey(), l.next.files.getData(reference.GetFile()))
+		if err != nil {
+			return fmt.Errorf("codebook %d: %w", id, err)
+		}
+		if field := schema.FindField(l.config.Schema, reference.GetFieldId()); !schema.IsVector(field) || decoded.Dimension() != int(field.GetDimension()) {
+			return format.NewCorruptError(format.KindCodebook, "codebook %d has dimension %d, field %d has dimension %d",
+				id, decoded.Dimension(), reference.GetFieldId(), field.GetDimension())
+		}
+		l.codebooks[id] = decoded
+	}
+	return nil
+}
+
+// loadSegments fills next.segments, with every tombstone below the flush sequence applied.
+func (l *loader) loadSegments(ctx context.Context) error {
+	contents := l.next.manifest.GetContents()
+	reusable := map[string]liveSegment{}
+	if l.previous != nil {
+		for _, segment := range l.previous.segments {
+			reusable[segment.metadata.GetId()] = segment
+		}
+	}
+	segments := make([]liveSegment, len(contents.GetSegments()))
+	// Segment i reflects the tombstones below appliedSequences[i].
+	appliedSequences := make([]uint64, len(segments))
+	minimumSequence := uint64(math.MaxUint64)
+	for index, metadata := range contents.GetSegments() {
+		appliedSequences[index] = metadata.GetDeletesAppliedSequence()
+		if loaded, found := reusable[metadata.GetId()]; found && loaded.hasSameFiles(metadata) {
+			segments[index], appliedSequences[index] = loaded, l.start.endSequence
+		}
+		minimumSequence = min(minimumSequence, appliedSequences[index])
+	}
+	// The segments decode while the first one that needs the tombstones merges them.
+	getTombstones := sync.OnceValues(func() (*keyindex.Tombstones, error) { return l.mergeTombstones(minimumSequence) })
+	tombstoneEnd := uint64(0)
+	for _, file := range contents.GetTombstoneFiles() {
+		tombstoneEnd = max(tombstoneEnd, file.GetEndSequence())
+	}
+
+	l.indexer.expireTargets()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(l.getConcurrency())
+	for index, metadata := range contents.GetSegments() {
+		group.Go(func() (err error) {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			source := getTombstones
+			if appliedSequences[index] >= tombstoneEnd {
+				source = nil
+			}
+			if segments[index], err = l.loadSegment(metadata, segments[index], source); err != nil {
+				return fmt.Errorf("segment %s: %w", metadata.GetId(), err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	l.next.segments = segments
+	for _, segment := range segments {
+		if segment.deletes != reusable[segment.metadata.GetId()].deletes {
+			l.privateSegments = append(l.privateSegments, segment)
+		}
+	}
+	return nil
+}
+
+// loadSegment opens a segment unless loaded is set, and applies tombstones unless getTombstones is nil.
+func (l *loader) loadSegment(metadata *seguepb.Segment, loaded liveSegment, getTombstones func() (*keyindex.Tombstones, error)) (result liveSegment, err error) {
+	if result = loaded; loaded.openSegment == nil {
+		if result.openSegment, err = l.decodeSegment(metadata); err != nil {
+			return result, err
+		}
+		result.deletes = newDeleteSet(result.reader.RowCount())
+	}
+	if getTombstones != nil {
+		tombstones, err := getTombstones()
+		if err != nil {
+			return result, err
+		}
+		err = result.forEachCoveredRow(tombstones, func(row uint32) {
+			if result.deletes.isMarked(row) {
+				return
+			}
+			if result.deletes == loaded.deletes {
+				// The manifest is ahead of the log. The current views must keep this row, because
+				// they do not have the row that replaced it.
+				result.deletes = loaded.deletes.clone(result.reader.RowCount())
+			}
+			result.deletes.markDeleted(row)
+		})
+		if err != nil {
+			return result, err
+		}
+	}
+	if loaded.openSegment != nil {
+		return result, nil
+	}
+	l.indexer.buildIndexes(&result.table)
+	l.advisePaging(result)
+	return result, result.indexKeys(l.config.Shard.GetRange())
+}
+
+// mergeTombstones indexes the tombstone files that end above appliedSequence.
+func (l *loader) mergeTombstones(appliedSequence uint64) (*keyindex.Tombstones, error) {
+	keyWidth := schema.NewColumn(schema.FindPrimaryKey(l.config.Schema)).Width
+	var sets []tombstone.Set
+	for _, file := range l.next.manifest.GetContents().GetTombstoneFiles() {
+		if file.GetEndSequence() <= appliedSequence {
+			continue
+		}
+		tombstoneCodec, err := l.config.Codecs.Tombstones.Find(file.GetFile().GetVersion())
+		if err != nil {
+			return nil, err
+		}
+		set, err := tombstoneCodec.Decode(l.next.files.getData(file.GetFile()))
+		if count := len(set.Positions); err == nil && (uint64(count) != file.GetTombstoneCount() || count > 0 && set.Keys.Width != keyWidth) {
+			err = format.NewCorruptError(format.KindTombstone, "%d keys of width %d, expected %d of width %d", count, set.Keys.Width, file.GetTombstoneCount(), keyWidth)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("file %s: %w", file.GetFile().GetKey(), err)
+		}
+		sets = append(sets, set)
+	}
+	return keyindex.MergeTombstones(sets...), nil
+}
+
+// prepareTail shares the current tail if the load changes nothing in it, and otherwise starts a new one.
+func (l *loader) prepareTail() {
+	codebooks := make([]*ivf.Codebook, len(l.config.Schema.GetFields()))
+	for _, field := range l.config.Schema.GetFields() {
+		codebooks[filter.GetColumnIndex(l.config.Schema, field.GetId())] = l.codebooks[schema.FindActiveCodebook(l.next.collection, field.GetId()).GetId()]
+	}
+	if l.start != nil && l.start.endSequence >= l.getFlushSequence() {
+		steps := l.start.history.steps
+		hasCodebooks := slices.EqualFunc(l.start.getUnflushedPart().vectors, codebooks, func(source ivf.Source, active *ivf.Codebook) bool {
+			return source.Buffer == nil && active == nil || source.Buffer != nil && source.Buffer.Codebook() == active
+		})
+		if hasCodebooks && (len(steps) == 0 || steps[0].sequence >= l.getFlushSequence()) {
+			l.next.tail = l.previous.tail
+			return
+		}
+	}
+	l.privateTail = newTail(l.config.Schema, codebooks)
+	l.next.tail = l.privateTail
+}
+
+// replay applies the steps of view that are new since the last call to the private parts.
+func (l *loader) replay(view *View) {
+	if view == nil {
+		return
+	}
+	steps := view.history.steps[l.replayedCount:]
+	l.replayedCount = len(view.history.steps)
+	if l.privateTail == nil && len(l.privateSegments) == 0 {
+		return
+	}
+	steps = steps[sort.Search(len(steps), func(index int) bool { return steps[index].sequence >= l.getFlushSequence() }):]
+	for len(steps) > 0 {
+		mutation := view.readMutation(steps, l.privateTail == nil)
+		applyMutation(l.config.Shard.GetRange(), l.privateSegments, l.privateTail, steps[0].sequence, mutation)
+		steps = steps[mutation.Rows.Len():]
+	}
+}
+
+// replayAndSwap replays until it finds, under the mutex, that Apply has added nothing. It then
+// installs the next state.
+func (l *loader) replayAndSwap(ctx context.Context) error {
+	for round := 1; ; round++ {
+		l.replay(l.view.Load())
+		if l.privateTail != nil {
+			l.indexer.buildIndexes(&l.privateTail.takeSnapshot().table)
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if isSwapped, err := l.trySwap(round == maxReplayRounds); isSwapped || err != nil {
+			return err
+		}
+	}
+}
+
+func (l *loader) trySwap(mustSwap bool) (bool, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return false, ErrNotLoaded
+	}
+	l.next.endSequence = max(l.getFlushSequence(), 1)
+	if current := l.view.Load(); current != nil {
+		if len(current.history.steps) > l.replayedCount && !mustSwap {
+			return false, nil
+		}
+		l.replay(current)
+		l.next.endSequence = max(l.next.endSequence, current.endSequence)
+		l.next.merged = bindIndexes(current.listMergedIndexes(-1), l.next.segments)
+		defer current.Release()
+	}
+	l.state = l.next
+	l.publishLocked()
+	l.merger.scheduleMerge(len(l.next.merged) == 0)
+	return true, nil
+}

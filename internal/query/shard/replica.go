@@ -1,0 +1,220 @@
+// Package shard holds the rows of one shard on a query node and executes reads on them.
+//
+// A Replica combines a manifest with the log records after its flush sequence. One goroutine calls
+// Apply, another calls LoadManifest, and any number read immutable Views without locks.
+// docs/replicas.md describes the structures.
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/codec"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/ivf"
+	"github.com/segue-db/segue/internal/storage/filecache"
+	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
+// ErrNotLoaded reports that a replica is closed, or has not loaded a manifest yet.
+var ErrNotLoaded = errors.New("replica is not loaded")
+
+// FileOpener maps verified files. *filecache.Cache implements it.
+type FileOpener interface {
+	Open(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) (*filecache.File, error)
+}
+
+// Config describes a replica.
+type Config struct {
+	Schema *seguepb.Schema
+	Shard  *seguepb.Shard
+	Codecs codec.Set
+	Files  FileOpener
+	// Codebooks is shared by the replicas of a node, so that each codebook is decoded once and a
+	// search ranks it once.
+	Codebooks *CodebookCache
+}
+
+// Replica is one shard's rows. Its methods are safe for concurrent use.
+type Replica struct {
+	config  Config
+	indexer *indexer
+	merger  *merger
+	// view is nil before the first load and after Close.
+	view atomic.Pointer[View]
+
+	// loadMutex serializes LoadManifest. It is taken before mutex.
+	loadMutex sync.Mutex
+	// mutex guards the fields below and the stores to view.
+	mutex    sync.Mutex
+	state    *state
+	isClosed bool
+
+	// These are last, so that their stores do not invalidate the cache line of view.
+	probedLists, scannedCodes, refinedRows, exactRows atomic.Int64
+}
+
+// NewReplica returns a replica without rows. It serves after the first LoadManifest.
+func NewReplica(config Config) (*Replica, error) {
+	switch hashRange := config.Shard.GetRange(); {
+	case schema.FindPrimaryKey(config.Schema) == nil:
+		return nil, errors.New("replica config: Schema has no primary key")
+	case hashRange.GetStart() >= hashRange.GetEnd():
+		return nil, fmt.Errorf("replica config: hash range [%d, %d) is empty", hashRange.GetStart(), hashRange.GetEnd())
+	case config.Files == nil || config.Codebooks == nil:
+		return nil, errors.New("replica config: Files and Codebooks must be set")
+	case len(config.Codecs.Segments) == 0 || len(config.Codecs.Records) == 0 || len(config.Codecs.Indexes) == 0 || len(config.Codecs.Tombstones) == 0:
+		return nil, errors.New("replica config: Codecs must have a codec of each kind")
+	}
+	r := &Replica{config: config}
+	r.indexer, r.merger = newIndexer(r), newMerger(r)
+	return r, nil
+}
+
+// Apply makes a batch of log records visible, all at once. It skips the records below
+// GetEndSequence, which a manifest or an earlier batch has supplied. The caller must leave no gap
+// between that sequence and the batch. After an error the replica is unchanged.
+func (r *Replica) Apply(batch wal.Batch) error {
+	mutations := make([]record.Mutation, len(batch.Entries))
+	for index, entry := range batch.Entries {
+		if entry.Position.Sequence() < r.GetEndSequence() {
+			continue
+		}
+		var err error
+		if mutations[index], err = r.decodeEntry(entry, batch.EndSequence); err != nil {
+			return fmt.Errorf("shard %d: log record at sequence %d: %w", r.config.Shard.GetId(), entry.Position.Sequence(), err)
+		}
+	}
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := r.state
+	if current == nil {
+		return ErrNotLoaded
+	}
+	if batch.EndSequence <= current.endSequence {
+		return nil
+	}
+	for index, entry := range batch.Entries {
+		if sequence := entry.Position.Sequence(); sequence >= current.endSequence {
+			applyMutation(r.config.Shard.GetRange(), current.segments, current.tail, sequence, mutations[index])
+		}
+	}
+	current.endSequence = batch.EndSequence
+	r.publishLocked()
+	return nil
+}
+
+func (r *Replica) decodeEntry(entry wal.Entry, endSequence uint64) (record.Mutation, error) {
+	recordCodec, err := r.config.Codecs.Records.Find(entry.Version)
+	if err != nil {
+		return record.Mutation{}, err
+	}
+	mutation, err := recordCodec.Decode(r.config.Schema, entry.Data)
+	if err == nil && (mutation.Rows.Len() != entry.RowCount || entry.Position.Sequence() >= endSequence) {
+		err = format.NewCorruptError(format.KindRecord, "%d rows in an entry of %d rows, in a batch that ends at sequence %d",
+			mutation.Rows.Len(), entry.RowCount, endSequence)
+	}
+	return mutation, err
+}
+
+// publishLocked replaces the view with a snapshot of r.state.
+func (r *Replica) publishLocked() {
+	view := r.state.takeSnapshot(r)
+	if previous := r.view.Swap(view); previous != nil {
+		close(previous.replaced)
+	}
+	r.indexer.scheduleBuild(view)
+}
+
+// AcquireView returns the current view, which the caller must release. It returns false before the
+// first load and after Close.
+func (r *Replica) AcquireView() (*View, bool) {
+	for {
+		view := r.view.Load()
+		if view == nil {
+			return nil, false
+		}
+		// A file set loses its last reference only after its view has been replaced.
+		if view.files.tryAcquire() {
+			return view, true
+		}
+	}
+}
+
+// GetEndSequence returns the first log sequence that the current view does not reflect, or 0 if
+// there is no view. It never decreases before Close.
+func (r *Replica) GetEndSequence() uint64 {
+	if view := r.view.Load(); view != nil {
+		return view.endSequence
+	}
+	return 0
+}
+
+// WaitForSequence returns when GetEndSequence is at least endSequence. Its error is ErrNotLoaded or
+// the context's.
+func (r *Replica) WaitForSequence(ctx context.Context, endSequence uint64) error {
+	for {
+		view := r.view.Load()
+		if view == nil {
+			return ErrNotLoaded
+		}
+		if view.endSequence >= endSequence {
+			return nil
+		}
+		select {
+		case <-view.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// GetSearchStatistics returns the work of all searches so far. A search of several shards counts
+// towards its first.
+func (r *Replica) GetSearchStatistics() ivf.Statistics {
+	return ivf.Statistics{
+		ProbedLists: int(r.probedLists.Load()), ScannedCodes: int(r.scannedCodes.Load()),
+		RefinedRows: int(r.refinedRows.Load()), ExactRows: int(r.exactRows.Load()),
+	}
+}
+
+func (r *Replica) addSearchStatistics(work ivf.Statistics) {
+	r.probedLists.Add(int64(work.ProbedLists))
+	r.scannedCodes.Add(int64(work.ScannedCodes))
+	r.refinedRows.Add(int64(work.RefinedRows))
+	r.exactRows.Add(int64(work.ExactRows))
+}
+
+// FillReport sets the shard ID, the serving revision and the row counts of report.
+func (r *Replica) FillReport(report *seguepb.ReplicaReport) {
+	report.ShardId = r.config.Shard.GetId()
+	view := r.view.Load()
+	if view == nil {
+		return
+	}
+	report.ServingRevision = view.GetRevision()
+	report.LiveRowCount = uint64(view.CountLiveRows())
+	report.DeadRowCounts = map[string]uint64{}
+	for index, segment := range view.manifest.GetContents().GetSegments() {
+		report.DeadRowCounts[segment.GetId()] = uint64(view.parts[index].deletes.count)
+	}
+}
+
+// Close drops the rows. The files are unmapped after the last acquired view is released.
+func (r *Replica) Close() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed, r.state = true, nil
+	if view := r.view.Swap(nil); view != nil {
+		close(view.replaced)
+		view.Release()
+	}
+}

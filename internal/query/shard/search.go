@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/search/ivf"
+)
+
+// Limits of one search. They leave room above the limits of the client protocol.
+const (
+	// MaxSearchLimit bounds the rows per query vector.
+	MaxSearchLimit = 1 << 18
+	// MaxQueryVectors bounds the query vectors.
+	MaxQueryVectors = 1 << 14
+)
+
+// validateSearch returns the dimension of the searched field.
+func (e *executor) validateSearch() (int, error) {
+	search := e.request.GetSearch()
+	field := schema.FindField(e.schema, search.GetFieldId())
+	if !schema.IsVector(field) {
+		return 0, newInvalidError("field %d is not a vector field", search.GetFieldId())
+	}
+	dimension, size := int(field.GetDimension()), len(search.GetVectors())
+	vectorCount := size / (4 * dimension)
+	switch metric, limit, fraction := search.GetMetric(), e.request.GetLimit(), search.GetHashFraction(); {
+	case size == 0 || size%(4*dimension) != 0 || vectorCount > MaxQueryVectors:
+		return 0, newInvalidError("%d bytes are not 1 to %d query vectors of dimension %d", size, MaxQueryVectors, dimension)
+	case metric < seguepb.Metric_METRIC_L2 || metric > seguepb.Metric_METRIC_COSINE:
+		return 0, newInvalidError("metric %v is not supported", metric)
+	case limit == 0 || limit > MaxSearchLimit:
+		return 0, newInvalidError("limit %d is outside [1, %d]", limit, MaxSearchLimit)
+	case len(search.GetProbes()) != 0 && len(search.GetProbes()) != vectorCount:
+		return 0, newInvalidError("%d probe lists for %d query vectors", len(search.GetProbes()), vectorCount)
+	case !(fraction >= 0 && fraction <= 1):
+		return 0, newInvalidError("hash_fraction %v is outside [0, 1]", fraction)
+	case math.IsNaN(float64(search.GetMinDistance())) || math.IsNaN(float64(search.GetMaxDistance())):
+		return 0, newInvalidError("min_distance or max_distance is NaN")
+	}
+	const exponentMask = 0x7f800000
+	for index, element := range column.Cast[uint32](search.GetVectors()) {
+		if element&exponentMask == exponentMask {
+			return 0, newInvalidError("element %d of query vector %d is not finite", index%dimension, index/dimension)
+		}
+	}
+	return dimension, nil
+}
+
+// executeSearch sets hits to one top-k over all sources for each query vector. If hasKeys is set,
+// hits holds the rows to search when it is called.
+func (e *executor) executeSearch(ctx context.Context, hasKeys bool) error {
+	dimension, err := e.validateSearch()
+	if err != nil {
+		return err
+	}
+	search := e.request.GetSearch()
+	for _, hit := range e.hits {
+		e.sources[hit.Source].rows = append(e.sources[hit.Source].rows, hit.Row)
+	}
+	e.hits = e.hits[:0]
+	columnIndex := filter.GetColumnIndex(e.schema, search.GetFieldId())
+	for index := range e.sources {
+		simd.PrefetchValue(e.sources[index].getVectors(columnIndex))
+	}
+	for index := range e.sources {
+		rows := &e.sources[index]
+		slices.Sort(rows.rows)
+		vectorSource := *rows.getVectors(columnIndex)
+		vectorSource.RowCount = rows.rowCount
+		if hasKeys || e.program != nil || rows.liveRowCount < rows.rowCount {
+			vectorSource.Filter = rows
+		}
+		e.vectorSources = append(e.vectorSources, vectorSource)
+	}
+
+	e.query = ivf.Query{
+		Metric: search.GetMetric(), K: int(e.request.GetLimit()), ProbeCount: int(search.GetProbeCount()), Exact: search.GetExact(),
+		MinDistance: search.MinDistance, MaxDistance: search.MaxDistance, HashFraction: search.GetHashFraction(), CompareTies: e.compareHits,
+	}
+	searcher := ivf.AcquireSearcher()
+	defer searcher.Release()
+	vectors := column.Cast[float32](search.GetVectors())
+	e.response.HitCounts = slices.Grow(e.response.HitCounts, len(vectors)/dimension)[:len(vectors)/dimension]
+	for index := range e.response.HitCounts {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		e.query.Vector = vectors[index*dimension : (index+1)*dimension]
+		if len(search.GetProbes()) > 0 {
+			e.query.Probes = search.GetProbes()[index]
+		}
+		hits := searcher.Search(&e.query, e.vectorSources)
+		e.views[0].replica.addSearchStatistics(searcher.GetStatistics())
+		e.response.HitCounts[index] = uint32(len(hits))
+		if e.hits = append(e.hits, hits...); len(e.hits) > maxResultRows {
+			return newTooLargeError(len(e.hits))
+		}
+	}
+	e.response.Distances = slices.Grow(e.response.Distances, len(e.hits))[:len(e.hits)]
+	for index, hit := range e.hits {
+		e.response.Distances[index] = hit.Distance
+	}
+	return nil
+}

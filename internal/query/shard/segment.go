@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/segment"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/search/ivf"
+	"github.com/segue-db/segue/internal/search/keyindex"
+)
+
+// openSegment is a decoded segment. It aliases its files. Its key index omits the rows that were
+// already dead when it was opened.
+type openSegment struct {
+	rowSet
+	metadata *seguepb.Segment
+	reader   segment.Reader
+}
+
+// hasSameFiles reports whether the segment was opened from the files of metadata.
+func (s *openSegment) hasSameFiles(metadata *seguepb.Segment) bool {
+	return s.metadata.GetRowCount() == metadata.GetRowCount() &&
+		slices.EqualFunc(s.metadata.GetFiles(), metadata.GetFiles(), equalMessages) &&
+		slices.EqualFunc(s.metadata.GetIndexes(), metadata.GetIndexes(), equalMessages)
+}
+
+func equalMessages[Message proto.Message](left, right Message) bool { return proto.Equal(left, right) }
+
+// decodeSegment reads the columns and the vector indexes. It does not build the key index.
+func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) {
+	segmentCodec, err := l.config.Codecs.Segments.Find(metadata.GetFiles()[0].GetVersion())
+	if err != nil {
+		return nil, err
+	}
+	var files [][]byte
+	for _, reference := range metadata.GetFiles() {
+		files = append(files, l.next.files.getData(reference))
+	}
+	reader, err := segmentCodec.Open(l.config.Schema, files)
+	if err != nil {
+		return nil, err
+	}
+	if uint64(reader.RowCount()) != metadata.GetRowCount() || reader.RowCount() >= math.MaxInt32 {
+		return nil, format.NewCorruptError(format.KindSegment, "the files have %d rows, the manifest states %d", reader.RowCount(), metadata.GetRowCount())
+	}
+	columns := schema.NewBatch(l.config.Schema)
+	result := &openSegment{metadata: metadata, reader: reader}
+	result.table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}}
+	result.vectors = make([]ivf.Source, len(columns))
+	for index, layout := range columns {
+		if schema.IsVector(schema.FindField(l.config.Schema, layout.FieldID)) {
+			result.vectors[index].Vectors, err = reader.ReadVectors(layout.FieldID)
+		} else {
+			columns[index], err = result.readColumn(layout)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, reference := range metadata.GetIndexes() {
+		if err := l.decodeIndex(result, reference); err != nil {
+			return nil, fmt.Errorf("index %s: %w", reference.GetFile().GetKey(), err)
+		}
+	}
+	return result, nil
+}
+
+// readColumn returns the stored column that has the field ID and the width of layout.
+func (s *openSegment) readColumn(layout column.Column) (column.Column, error) {
+	values, err := s.reader.ReadColumn(layout.FieldID)
+	if err == nil && (values.Width != layout.Width || values.Len() != s.reader.RowCount()) {
+		err = format.NewCorruptError(format.KindSegment, "field %d has %d rows of width %d, expected %d rows of width %d",
+			layout.FieldID, values.Len(), values.Width, s.reader.RowCount(), layout.Width)
+	}
+	return values, err
+}
+
+func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexReference) error {
+	indexCodec, err := l.config.Codecs.Indexes.Find(reference.GetFile().GetVersion())
+	if err != nil {
+		return err
+	}
+	index, err := indexCodec.Open(l.next.files.getData(reference.GetFile()), l.codebooks[reference.GetCodebookId()])
+	if err != nil {
+		return err
+	}
+	if index.RowCount() != target.reader.RowCount() {
+		return format.NewCorruptError(format.KindIndex, "the file has %d rows, its segment has %d", index.RowCount(), target.reader.RowCount())
+	}
+	target.vectors[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())].Index = index
+	return nil
+}
+
+// forEachCoveredRow visits the rows that tombstones cover. Positions are read for this pass only.
+func (s *openSegment) forEachCoveredRow(tombstones *keyindex.Tombstones, visit func(row uint32)) error {
+	positions, err := s.readColumn(column.Column{FieldID: schema.PositionFieldID, Width: 8})
+	if err != nil {
+		return err
+	}
+	keys := s.getKeys()
+	for row := range keys.Len() {
+		if tombstones.CoversRow(keys.Bytes(row), schema.Position(positions.Int64(row))) {
+			visit(uint32(row))
+		}
+	}
+	return nil
+}
+
+// indexKeys deletes the rows outside hashRange and indexes the remaining live rows.
+func (s liveSegment) indexKeys(hashRange *seguepb.HashRange) error {
+	keys := s.getKeys()
+	if stored := s.metadata.GetRange(); stored == nil || !schema.ContainsRange(hashRange, stored) {
+		for row := range keys.Len() {
+			if !schema.ContainsHash(hashRange, schema.HashKey(keys.Bytes(row))) {
+				s.deletes.markDeleted(uint32(row))
+			}
+		}
+	}
+	s.keyIndex = keyindex.New(keys.Len())
+	for row := range keys.Len() {
+		if s.deletes.isMarked(uint32(row)) {
+			continue
+		}
+		if other := s.keyIndex.Insert(keys, row, keyindex.HashKey(keys.Bytes(row))); other >= 0 {
+			return format.NewCorruptError(format.KindSegment, "live rows %d and %d have the same primary key", other, row)
+		}
+	}
+	return nil
+}

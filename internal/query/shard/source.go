@@ -1,0 +1,169 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/search/ivf"
+)
+
+// source is the live rows of one part, or of one merged index, that match one request.
+type source struct {
+	// Either part is set, or merged, its origins and the parts of its view.
+	part                   *part
+	merged                 *boundIndex
+	origins                *ivf.Origins
+	parts                  []part
+	rowCount, liveRowCount int
+
+	selection filter.Selection
+	// rows caches the matching rows if hasRows is set. They are in ascending order if hasKeys is set.
+	rows    []uint32
+	hasRows bool
+	// hasKeys is set if the request lists its keys. Then rows is the only complete form of the filter.
+	hasKeys bool
+	// estimate caches EstimateCount, or is -1.
+	estimate int
+}
+
+var (
+	_ ivf.ScanningFilter = (*source)(nil)
+	_ ivf.IndexedFilter  = (*source)(nil)
+)
+
+// maxPooledRows bounds the scratch memory that a pooled executor keeps per source.
+const maxPooledRows = 1 << 14
+
+// maxPrefetchedRows keeps prefetched lines in the cache until they are read.
+const maxPrefetchedRows = 4096
+
+func (s *source) reset() {
+	s.selection.Reset()
+	if cap(s.rows) > maxPooledRows {
+		s.rows = nil
+	}
+	*s = source{selection: s.selection, rows: s.rows[:0]}
+}
+
+// locateRow returns the part that stores row, and the row in it. The part is nil if the row's
+// segment has left the manifest.
+func (s *source) locateRow(row uint32) (*part, uint32) {
+	if s.part != nil {
+		return s.part, row
+	}
+	member, memberRow := s.origins.Locate(row)
+	if index := s.merged.partIndexes[member]; index >= 0 {
+		return &s.parts[index], memberRow
+	}
+	return nil, 0
+}
+
+func (s *source) getVectors(columnIndex int) *ivf.Source {
+	if s.merged != nil {
+		return &s.merged.source
+	}
+	return &s.part.vectors[columnIndex]
+}
+
+func (s *source) isLive(row uint32) bool {
+	part, partRow := s.locateRow(row)
+	return part != nil && !part.deletes.isDeleted(partRow)
+}
+
+// Matches reports whether row is live and matches the filter.
+func (s *source) Matches(row uint32) bool {
+	if s.hasKeys {
+		_, found := slices.BinarySearch(s.rows, row)
+		return found
+	}
+	return int(row) < s.rowCount && s.isLive(row) && s.selection.Matches(row)
+}
+
+// PrefetchRow implements ivf.IndexedFilter.
+func (s *source) PrefetchRow(row uint32) {
+	s.prefetchDelete(row)
+	s.selection.PrefetchRow(row)
+}
+
+func (s *source) prefetchDelete(row uint32) {
+	if part, partRow := s.locateRow(row); part != nil {
+		simd.PrefetchValue(&part.deletes.bitmap[partRow/64])
+	}
+}
+
+// EstimateCount assumes that deletes are independent of the filter.
+func (s *source) EstimateCount() int {
+	if s.hasRows {
+		return len(s.rows)
+	}
+	if s.estimate < 0 {
+		s.estimate = (s.selection.EstimateCount()*s.liveRowCount + s.rowCount - 1) / s.rowCount
+	}
+	return s.estimate
+}
+
+// EstimateScannedRows returns the number of rows that AppendRows evaluates the filter on.
+func (s *source) EstimateScannedRows() int {
+	if s.hasRows {
+		return 0
+	}
+	return s.selection.EstimateScannedRows()
+}
+
+// EstimateCandidateCount implements ivf.IndexedFilter.
+func (s *source) EstimateCandidateCount() int {
+	if s.hasKeys {
+		return len(s.rows)
+	}
+	return s.selection.EstimateCandidateCount()
+}
+
+// AppendCandidates implements ivf.IndexedFilter. The candidates include deleted rows.
+func (s *source) AppendCandidates(rows []uint32) []uint32 {
+	if s.hasKeys {
+		return append(rows, s.rows...)
+	}
+	return s.selection.AppendCandidates(rows)
+}
+
+// GetSketch implements ivf.IndexedFilter.
+func (s *source) GetSketch() (sketch ivf.Sketch) {
+	if !s.hasKeys {
+		sketch.Values, sketch.Low, sketch.High = s.selection.GetSketch()
+	}
+	return sketch
+}
+
+// AppendRows appends the matching rows.
+func (s *source) AppendRows(rows []uint32) []uint32 { return append(rows, s.findRows()...) }
+
+func (s *source) findRows() []uint32 {
+	if !s.hasRows {
+		s.rows, s.hasRows = s.appendLiveRows(s.rows), true
+	}
+	return s.rows
+}
+
+// appendLiveRows evaluates the filter into buffer, which is empty.
+func (s *source) appendLiveRows(buffer []uint32) []uint32 {
+	rows, liveCount := s.selection.AppendRows(buffer), 0
+	if s.liveRowCount == s.rowCount {
+		return rows
+	}
+	if s.merged != nil && len(rows) <= maxPrefetchedRows {
+		// The loop below would wait for each of these in turn.
+		for _, row := range rows {
+			s.origins.Prefetch(row)
+		}
+		for _, row := range rows {
+			s.prefetchDelete(row)
+		}
+	}
+	for _, row := range rows {
+		if rows[liveCount] = row; s.isLive(row) {
+			liveCount++
+		}
+	}
+	return rows[:liveCount]
+}

@@ -1,0 +1,148 @@
+package shard
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/search/ivf"
+	"github.com/segue-db/segue/internal/search/keyindex"
+)
+
+const (
+	// vectorPageBytes bounds a page of unflushed vectors, unless one vector is larger.
+	vectorPageBytes = 128 << 10
+	minTailCapacity = 64
+)
+
+// tail holds the unflushed rows. Everything in it is append-only, so a copy of the slice headers is
+// a snapshot. When a structure grows, earlier snapshots keep its old storage.
+type tail struct {
+	rowSet
+	deletes  *deleteSet
+	rowCount int
+	// capacity is the row capacity of keyIndex and deletes.
+	capacity int
+	history  history
+	// snapshot is the last copy of rowSet, or nil if a row was appended since.
+	snapshot *rowSet
+}
+
+// history lists a tail's operations in log order, so that a load can replay them on new segments.
+type history struct {
+	// steps has one entry per key.
+	steps       []historyStep
+	deletedKeys column.Column
+}
+
+type historyStep struct {
+	sequence uint64
+	// row is a row of deletedKeys if isDelete is set, and otherwise a row of the tail.
+	row      uint32
+	isDelete bool
+}
+
+// newTail returns an empty tail. codebooks holds the active codebook, or nil, by column index.
+func newTail(collection *seguepb.Schema, codebooks []*ivf.Codebook) *tail {
+	columns := schema.NewBatch(collection)
+	t := &tail{deletes: newDeleteSet(0), history: history{deletedKeys: columns[0]}}
+	t.table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}}
+	t.vectors = make([]ivf.Source, len(columns))
+	for index, values := range columns {
+		if field := schema.FindField(collection, values.FieldID); schema.IsVector(field) {
+			pageShift := bits.Len(uint(max(vectorPageBytes/values.Width, 1))) - 1
+			t.vectors[index].Vectors = column.Vectors{Dimension: int(field.GetDimension()), PageShift: uint(pageShift)}
+		}
+		if codebooks[index] != nil {
+			t.vectors[index].Buffer = ivf.NewBuffer(codebooks[index])
+		}
+	}
+	return t
+}
+
+func (t *tail) deleteKey(sequence uint64, key []byte, hash keyindex.Hash) {
+	if row := t.keyIndex.Find(t.getKeys(), key, hash); row >= 0 {
+		t.deletes.markDeleted(uint32(row))
+	}
+	t.history.steps = append(t.history.steps, historyStep{sequence, uint32(t.history.deletedKeys.Len()), true})
+	t.history.deletedKeys.Append(key)
+}
+
+// putRow copies row of source, and deletes the tail's older row of the same key.
+func (t *tail) putRow(sequence uint64, source column.Batch, row int, hash keyindex.Hash) {
+	if t.rowCount == t.capacity {
+		t.grow()
+	}
+	for index := range source {
+		vectors := &t.vectors[index].Vectors
+		if vectors.Dimension == 0 {
+			t.table.Columns[index].AppendRow(&source[index], row)
+			continue
+		}
+		if t.rowCount>>vectors.PageShift == len(vectors.Pages) {
+			vectors.Pages = append(vectors.Pages, make([]float32, vectors.Dimension<<vectors.PageShift))
+		}
+		copy(column.Cast[byte](vectors.Row(t.rowCount)), source[index].Bytes(row))
+	}
+	if older := t.keyIndex.Insert(t.getKeys(), t.rowCount, hash); older >= 0 {
+		t.deletes.markDeleted(uint32(older))
+	}
+	t.history.steps = append(t.history.steps, historyStep{sequence, uint32(t.rowCount), false})
+	t.rowCount++
+	t.snapshot = nil
+}
+
+func (t *tail) grow() {
+	t.capacity = max(2*t.capacity, minTailCapacity)
+	t.deletes = t.deletes.clone(t.capacity)
+	t.keyIndex = keyindex.NewVersioned(t.capacity)
+	for row := range t.rowCount {
+		t.keyIndex.Insert(t.getKeys(), row, keyindex.HashKey(t.getKeys().Bytes(row)))
+	}
+}
+
+// takeSnapshot indexes the new vectors and returns the current rows.
+func (t *tail) takeSnapshot() part {
+	if t.snapshot == nil {
+		for _, source := range t.vectors {
+			if source.Buffer != nil && source.Buffer.RowCount() < t.rowCount {
+				source.Buffer.Append(source.Vectors, t.rowCount)
+			}
+		}
+		table := filter.Table{Columns: slices.Clone(t.table.Columns), Indexes: t.table.Indexes}
+		t.snapshot = &rowSet{table: table, vectors: slices.Clone(t.vectors), keyIndex: t.keyIndex}
+	}
+	return part{t.snapshot, t.rowCount, *t.deletes}
+}
+
+// maxReplayRows bounds the copy that readMutation makes.
+const maxReplayRows = 1024
+
+// readMutation returns a leading run of steps as one mutation. If keysOnly is set, it returns puts
+// as deletes, which have the same effect on segments.
+func (v *View) readMutation(steps []historyStep, keysOnly bool) record.Mutation {
+	first, count := steps[0], 1
+	for count < min(len(steps), maxReplayRows) && steps[count].sequence == first.sequence && steps[count].isDelete == first.isDelete {
+		count++
+	}
+	mutation := record.Mutation{Operation: record.Upsert, Rows: schema.NewBatch(v.replica.config.Schema)}
+	if first.isDelete || keysOnly {
+		mutation = record.Mutation{Operation: record.Delete, Rows: mutation.Rows[:1]}
+	}
+	for index := range mutation.Rows {
+		values := &mutation.Rows[index]
+		values.Data = make([]byte, 0, count*values.Width)
+		for _, step := range steps[:count] {
+			if step.isDelete {
+				values.AppendRow(&v.history.deletedKeys, int(step.row))
+			} else {
+				v.getUnflushedPart().copyValue(values, index, int(step.row))
+			}
+		}
+	}
+	return mutation
+}

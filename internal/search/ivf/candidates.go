@@ -1,0 +1,209 @@
+package ivf
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/segue-db/segue/internal/base/simd"
+)
+
+const (
+	// The best candidates are reranked before the scan ends when this many have been added.
+	candidatesPerRound = 192
+	// A candidate's row is located, tested and scored in stages, each after a prefetch. These are the
+	// distances between the stages.
+	locationPrefetchRows = 16
+	filterPrefetchRows   = 16
+	rerankPrefetchRows   = 8
+	sortBuckets          = 32
+)
+
+// candidate is a row whose code passed the threshold. Its position is that of a code block's row.
+type candidate struct {
+	// bound is a probable lower bound of the metric's distance.
+	bound                  float32
+	source, list, position uint32
+}
+
+// addCandidates moves the scanned rows whose bound passes cutoff and the threshold to the candidates.
+func (s *Searcher) addCandidates(p *plan, cutoff float32) {
+	if threshold := p.intercept + p.slope*s.threshold; threshold < cutoff {
+		cutoff = threshold
+	}
+	if s.maskBounds(min(cutoff, math.MaxFloat32)) == 0 {
+		return
+	}
+	inverseSlope := 1 / p.slope
+	for word, mask := range s.boundMasks[:(s.blockCount*simd.BlockRows+63)/64] {
+		for ; mask != 0; mask &= mask - 1 {
+			row := uint32(64*word + bits.TrailingZeros64(mask))
+			block := &s.blocks[row/simd.BlockRows]
+			bound, position := (s.bounds[row]-p.intercept)*inverseSlope, block.Position+row%simd.BlockRows
+			if s.bounds[row] == -math.MaxFloat32 {
+				// The estimate has overflowed.
+				bound = -infinity
+			}
+			if s.bounds[row] = infinity; p.testsSketches && !s.states[block.Source].positionSketch.mayMatch(position) {
+				s.rejectedBounds = append(s.rejectedBounds, bound)
+			} else {
+				s.candidates = append(s.candidates, candidate{bound, block.Source, block.List, position})
+			}
+		}
+	}
+}
+
+// sortCandidates removes the candidates, and returns those within the threshold roughly ordered by bound.
+func (s *Searcher) sortCandidates() []candidate {
+	low, high, count := infinity, -infinity, 0
+	for _, entry := range s.candidates {
+		if s.candidates[count] = entry; !(entry.bound > s.threshold) {
+			count++
+		}
+	}
+	remaining := s.candidates[:count]
+	for _, entry := range remaining {
+		if entry.bound < low {
+			low = entry.bound
+		}
+		if entry.bound > high {
+			high = entry.bound
+		}
+	}
+	scale := (sortBuckets - 0.5) / (high - low)
+	// The modulus keeps a bound that is not finite in range.
+	findBucket := func(bound float32) uint32 { return uint32(int32((bound-low)*scale)) % sortBuckets }
+	var starts [sortBuckets]uint32
+	for _, entry := range remaining {
+		starts[findBucket(entry.bound)]++
+	}
+	total := uint32(0)
+	for bucket, count := range starts {
+		starts[bucket], total = total, total+count
+	}
+	s.reordered, s.candidates = resize(s.reordered, count), s.candidates[:0]
+	for _, entry := range remaining {
+		bucket := findBucket(entry.bound)
+		s.reordered[starts[bucket]] = entry
+		starts[bucket]++
+	}
+	return s.reordered
+}
+
+// findRowEntry returns the row of a candidate in a row map, or nil if its position is its row.
+func (s *Source) findRowEntry(entry *candidate) *uint32 {
+	if s.Buffer != nil {
+		return &s.Buffer.lists[entry.list].Load().getRows()[entry.position]
+	}
+	if rows := s.Index.layout.Rows; len(rows) > 0 {
+		return &rows[entry.position]
+	}
+	return nil
+}
+
+func (s *Source) getCandidateRow(entry *candidate) uint32 {
+	if row := s.findRowEntry(entry); row != nil {
+		return *row
+	}
+	return entry.position
+}
+
+func (s *Searcher) prefetchLocation(entry *candidate) {
+	source := &s.sources[entry.source]
+	if row := source.findRowEntry(entry); row != nil {
+		simd.PrefetchValue(row)
+	} else {
+		source.prefetchOrigin(entry.position)
+	}
+}
+
+func (s *Searcher) prefetchFilter(entry *candidate) {
+	if source, filter := &s.sources[entry.source], s.states[entry.source].filter; filter != nil {
+		if row := source.getCandidateRow(entry); int(row) < source.RowCount {
+			filter.PrefetchRow(row)
+		}
+	}
+}
+
+// acceptCandidate tests a candidate against its source's filter, and records the outcome.
+func (s *Searcher) acceptCandidate(p *plan, hit hitEntry, list uint32) bool {
+	source, state := &s.sources[hit.Source], &s.states[hit.Source]
+	if int(hit.Row) >= source.RowCount || s.isLosingDuplicate(hit) {
+		return false
+	}
+	if source.Filter != nil && !source.Filter.Matches(hit.Row) {
+		if state.isObserved {
+			s.rejectedBounds = append(s.rejectedBounds, hit.codeBound)
+		}
+		return false
+	}
+	if state.isObserved {
+		s.acceptedBounds = append(s.acceptedBounds, hit.codeBound)
+	}
+	p.accepted = append(p.accepted, acceptedRow{hit.codeBound, list})
+	return true
+}
+
+// pendingRow is a matching row whose vector is being prefetched.
+type pendingRow struct {
+	hitEntry
+	list uint32
+	// refiner is nil if the float32 vector is read. position addresses the row in it.
+	refiner  Refiner
+	position uint32
+}
+
+// rerankCandidates scores the candidates that can be results, best first. Once there is a threshold,
+// it stops after rowLimit rows and keeps the others, most of which a lower threshold will discard.
+func (s *Searcher) rerankCandidates(p *plan, rowLimit int) {
+	var queue [rerankPrefetchRows]pendingRow
+	var head, tail, locatedCount, prefetchedCount int
+	sorted := s.sortCandidates()
+	for index := range sorted {
+		if tail >= rowLimit && s.foundCount >= s.query.K {
+			s.candidates = append(s.candidates, sorted[index:]...)
+			break
+		}
+		for ; locatedCount < min(index+locationPrefetchRows+filterPrefetchRows, len(sorted)); locatedCount++ {
+			if next := &sorted[locatedCount]; next.bound <= s.threshold {
+				s.prefetchLocation(next)
+			}
+		}
+		for ; prefetchedCount < min(index+filterPrefetchRows, len(sorted)); prefetchedCount++ {
+			if next := &sorted[prefetchedCount]; next.bound <= s.threshold {
+				s.prefetchFilter(next)
+			}
+		}
+		entry := &sorted[index]
+		if entry.bound > s.threshold {
+			continue
+		}
+		source := &s.sources[entry.source]
+		hit := hitEntry{Hit{Source: entry.source, Row: source.getCandidateRow(entry)}, entry.bound}
+		if !s.acceptCandidate(p, hit, entry.list) {
+			continue
+		}
+		if tail-head == rerankPrefetchRows {
+			s.rerankRow(p, &queue[head%rerankPrefetchRows])
+			head++
+		}
+		pending := &queue[tail%rerankPrefetchRows]
+		tail++
+		pending.hitEntry, pending.list = hit, entry.list
+		pending.refiner, pending.position = source.findRefiner(entry.position)
+		s.prefetchRow(p, pending)
+	}
+	for ; head < tail; head++ {
+		s.rerankRow(p, &queue[head%rerankPrefetchRows])
+	}
+	s.keptCount = len(s.candidates)
+}
+
+// prefetchRow starts loading what rerankRow reads.
+func (s *Searcher) prefetchRow(p *plan, row *pendingRow) {
+	if row.refiner == nil {
+		prefetchVector(s.sources[row.Source].getVector(row.Row))
+		return
+	}
+	row.refiner.Prefetch(row.position)
+	p.prefetchListDistance(row.list)
+}

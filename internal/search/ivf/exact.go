@@ -1,0 +1,81 @@
+package ivf
+
+import "github.com/segue-db/segue/internal/base/simd"
+
+// exactRowsPerBatch bounds the rows that are queued for an exact scan.
+const exactRowsPerBatch = 4096
+
+// scanExactSources scores every matching row of exactSources.
+func (s *Searcher) scanExactSources() {
+	for _, sourceIndex := range s.exactSources {
+		source := &s.sources[sourceIndex]
+		if source.Filter != nil {
+			s.rows = source.Filter.AppendRows(s.rows[:0])
+			s.queueRows(sourceIndex)
+			continue
+		}
+		for start := 0; start < source.RowCount; start += exactRowsPerBatch {
+			s.rows = resize(s.rows, min(exactRowsPerBatch, source.RowCount-start))
+			for index := range s.rows {
+				s.rows[index] = uint32(start + index)
+			}
+			s.queueRows(sourceIndex)
+		}
+	}
+	s.scoreQueuedRows()
+}
+
+// queuedRow is a matching row. It has a plan if its compact row is to be read instead of float32,
+// so that a selective filter does not page float32 in.
+type queuedRow struct {
+	plan        *plan
+	source, row uint32
+}
+
+// queueRows queues s.rows of one source. One queue serves all sources, so that the prefetch runs across them.
+func (s *Searcher) queueRows(sourceIndex uint32) {
+	source, rows := &s.sources[sourceIndex], s.rows
+	// The pages of a search iterator must partition the rows, so they rely on no probabilistic bound.
+	isExactRange := s.query.Exact && s.query.MinDistance != nil
+	p := s.findPlan(source)
+	if p != nil && source.isRefinable() && len(rows) > 0 && !isExactRange {
+		s.preparePlan(p)
+	} else {
+		p = nil
+	}
+	for _, row := range rows {
+		if int(row) >= source.RowCount {
+			continue
+		}
+		if s.queue = append(s.queue, queuedRow{p, sourceIndex, row}); len(s.queue) == exactRowsPerBatch {
+			s.scoreQueuedRows()
+		}
+	}
+}
+
+func (s *Searcher) scoreQueuedRows() {
+	const prefetchRows = 2 * rerankPrefetchRows
+	var pending [prefetchRows]pendingRow
+	for index := -2 * prefetchRows; index < len(s.queue); index++ {
+		if next := index + 2*prefetchRows; next < len(s.queue) {
+			queued, source := &s.queue[next], &s.sources[s.queue[next].source]
+			if source.prefetchOrigin(queued.row); queued.plan != nil {
+				simd.PrefetchValue(&source.Index.groups[queued.row/32])
+			}
+		}
+		if index >= 0 {
+			s.rerankRow(s.queue[index].plan, &pending[index%prefetchRows])
+		}
+		if next := index + prefetchRows; next >= 0 && next < len(s.queue) {
+			queued, row := &s.queue[next], &pending[next%prefetchRows]
+			row.hitEntry, row.refiner = hitEntry{Hit{Source: queued.source, Row: queued.row}, noCodeBound}, nil
+			if source := &s.sources[queued.source]; queued.plan != nil {
+				row.refiner, row.position = source.findRefiner(queued.row)
+				row.list = source.Index.findList(queued.row)
+			}
+			s.prefetchRow(queued.plan, row)
+		}
+	}
+	clear(s.queue)
+	s.queue = s.queue[:0]
+}

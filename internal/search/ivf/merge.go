@@ -1,0 +1,153 @@
+package ivf
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/segue-db/segue/internal/base/paging"
+	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/model/column"
+)
+
+// Origins maps each row of a merged index to the member index and the row that it is a copy of.
+type Origins struct {
+	// An entry is member << shift | row.
+	entries []uint32
+	shift   uint32
+}
+
+// Locate returns the origin of a row of the merged index.
+func (o *Origins) Locate(row uint32) (member, memberRow uint32) {
+	entry := o.entries[row]
+	return entry >> (o.shift % 32), entry & (1<<(o.shift%32) - 1)
+}
+
+// Prefetch starts loading what Locate reads.
+func (o *Origins) Prefetch(row uint32) { simd.PrefetchValue(&o.entries[row]) }
+
+// Origins returns the origins of an index that MergeIndexes has built.
+func (x *Index) Origins() *Origins { return &x.origins }
+
+// MergeInput is one member of a merged index.
+type MergeInput struct {
+	Index *Index
+	// IsDeleted is false for exactly LiveRowCount rows.
+	IsDeleted    func(row uint32) bool
+	LiveRowCount int
+}
+
+// CountMergeable returns how many of the first inputs fit into one merged index.
+func CountMergeable(inputs []MergeInput) int {
+	shift := 0
+	for count, input := range inputs {
+		if shift = max(shift, bits.Len(uint(input.Index.RowCount()))); bits.Len(uint(count))+shift > 31 {
+			return count
+		}
+	}
+	return len(inputs)
+}
+
+// getListRange returns the positions of a list, which may be outside the layout's range.
+func (l *Layout) getListRange(list uint32) (start, end uint32) {
+	if index := list - l.FirstList; int(index) < len(l.Offsets)-1 {
+		return l.Offsets[index], l.Offsets[index+1]
+	}
+	return 0, 0
+}
+
+// MergeIndexes copies the codes of the live rows of inputs into one index, in which each list is
+// contiguous. The inputs share a codebook and pass CountMergeable. The result aliases none of them.
+func MergeIndexes(inputs []MergeInput) *Index {
+	codebook, rowCount, shift := inputs[0].Index.codebook, 0, 0
+	for _, input := range inputs {
+		rowCount, shift = rowCount+input.LiveRowCount, max(shift, bits.Len(uint(input.Index.RowCount())))
+	}
+	layout := Layout{Offsets: make([]uint32, codebook.ListCount()+1), Codes: paging.Allocate[byte](GetCodesSize(rowCount, codebook.Dimension()))}
+	origins := Origins{paging.Allocate[uint32](rowCount)[:0], uint32(shift)}
+	words, rowWords := column.Cast[uint32](layout.Codes), GetCodeRowSize(codebook.Dimension())/4
+	for list := range uint32(codebook.ListCount()) {
+		for member, input := range inputs {
+			source := &input.Index.layout
+			start, end := source.getListRange(list)
+			for position := start; position < end; position++ {
+				row := source.getRow(position)
+				if input.IsDeleted(row) {
+					continue
+				}
+				to, from := words[simd.GetRowOffset(uint32(len(origins.entries)), rowWords):], column.Cast[uint32](source.Codes)[simd.GetRowOffset(position, rowWords):]
+				for word := 0; word < rowWords*simd.GroupRows; word += simd.GroupRows {
+					to[word] = from[word]
+				}
+				origins.entries = append(origins.entries, uint32(member)<<shift|row)
+			}
+		}
+		layout.Offsets[list+1] = uint32(len(origins.entries))
+	}
+	merged := newIndex(codebook, layout, nil)
+	merged.origins = origins
+	return merged
+}
+
+// Member is what a search reads of the source that a merged index has copied.
+type Member struct {
+	vectors column.Vectors
+	// refiner is nil unless it can be addressed by row.
+	refiner Refiner
+}
+
+// NewMember describes a source with an Index.
+func NewMember(source *Source) Member {
+	if source.isRefinable() {
+		return Member{source.Vectors, source.Index.refiner}
+	}
+	return Member{vectors: source.Vectors}
+}
+
+// maxPrefetchedMembers bounds the work of prefetchMembers.
+const maxPrefetchedMembers = 64
+
+// prefetchMembers overlaps the cache misses that the first use of each member would have.
+func (s *Source) prefetchMembers() {
+	for index := range s.Members[:min(len(s.Members), maxPrefetchedMembers)] {
+		if member := &s.Members[index]; member.refiner != nil {
+			member.refiner.Prefetch(0)
+		} else if len(member.vectors.Pages) > 0 {
+			simd.PrefetchValue(&member.vectors.Pages[0])
+		}
+	}
+}
+
+func (s *Source) prefetchOrigin(row uint32) {
+	if s.Members != nil {
+		s.Index.origins.Prefetch(row)
+	}
+}
+
+func (s *Source) getVector(row uint32) []float32 {
+	if s.Members == nil {
+		return s.Vectors.Row(int(row))
+	}
+	member, memberRow := s.Index.origins.Locate(row)
+	return s.Members[member].vectors.Row(int(memberRow))
+}
+
+// findRefiner returns the refiner of a position, which may be nil, and the position in it.
+func (s *Source) findRefiner(position uint32) (Refiner, uint32) {
+	switch {
+	case s.Members != nil:
+		member, memberRow := s.Index.origins.Locate(position)
+		return s.Members[member].refiner, memberRow
+	case s.Index != nil:
+		return s.Index.refiner, position
+	default:
+		return nil, 0
+	}
+}
+
+// isRefinable reports whether findRefiner can be called with a row, and finds a refiner for some.
+func (s *Source) isRefinable() bool {
+	if s.Members != nil {
+		return slices.ContainsFunc(s.Members, func(member Member) bool { return member.refiner != nil })
+	}
+	return s.Index != nil && s.Index.refiner != nil && len(s.Index.layout.Rows) == 0
+}

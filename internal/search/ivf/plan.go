@@ -1,0 +1,498 @@
+package ivf
+
+import (
+	"slices"
+
+	"github.com/segue-db/segue/internal/base/simd"
+)
+
+const (
+	// A search of at most this many matching rows is exact.
+	alwaysExactRows = 256
+	// wideningTolerance is the factor by which the observed neighbor depth may exceed the planned
+	// one. The calibration's margin covers it.
+	wideningTolerance = 1.5
+	// boundaryDepthFactor corrects for results that all lie at the far end of the observed depth,
+	// whereas the calibration averages over all neighbors up to a depth.
+	boundaryDepthFactor = 2
+	// maxWideningFactor limits the growth of the probe count in one round.
+	maxWideningFactor = 4
+	// rankingTolerance is the factor by which the received probes may fall short before the node
+	// ranks the centroids itself.
+	rankingTolerance = 1.15
+	// A search is widened if the worse half of its lists has given this share of the candidates, plus
+	// lateDeviations times the square root of their count.
+	maxLateShare   = 0.35
+	lateDeviations = 0.6
+	// From this difficulty on, the calibration is less reliable and the share is lower.
+	highDifficulty        = 3
+	maxDifficultLateShare = 0.23
+	// Lists that hold staleGrowth times their rows at training time may have taken in clusters that training has
+	// not seen, whose rows spread over many lists. From staleDifficulty on, the share is then lower still.
+	staleGrowth       = 1.5
+	staleDifficulty   = 2
+	maxStaleLateShare = 0.18
+	// candidatesPerResult is about how many matching rows pass the bound for each result.
+	candidatesPerResult = 12
+)
+
+// Costs in nanoseconds, measured on memory that is not in the cache. Only their ratios matter.
+const (
+	exactRowCost, exactDimensionCost     = 50, 0.3
+	refinedRowCost, refinedDimensionCost = 50, 0.1
+	codeRowCost, codeDimensionCost       = 0.2, 0.007
+	sliceCost                            = 50
+	filterCallCost                       = 15
+	// listedRowCost finds the list of a row, and sketchRowCost tests its sketch.
+	listedRowCost, sketchRowCost = 6, 0.1
+	blockCost                    = 25
+)
+
+// plan is the part of a search that uses one codebook.
+type plan struct {
+	ranker
+	isPrepared bool
+	table      simd.CodeTable
+	// roundingError bounds the float32 error of an estimate-space distance.
+	roundingError float32
+	// sources are probed.
+	sources []probedSource
+	// depthScale converts a neighbor count into that of the collection at training time.
+	depthScale float32
+	// depth is the number of unfiltered neighbors that targetCount lists cover.
+	depth                    float32
+	targetCount, probedCount int
+	probedLists              []uint64
+	// The next round starts at probes[nextProbe], and for scanListed at nextLevel.
+	nextProbe, nextLevel int
+	// The first sortedCount probes are in rank order.
+	sortedCount               int
+	tableVariance, deviations float32
+	// candidateShare is the share of the rows that a sparse search sees, and otherwise 1.
+	candidateShare float32
+	// testsSketches is set if the scan of whole slices applies the filters' sketches.
+	testsSketches bool
+	// accepted holds the matching candidates that were reranked.
+	accepted []acceptedRow
+	// listDistances is valid for the lists in measuredLists.
+	listDistances []float32
+	measuredLists []uint64
+}
+
+// sourceState is what the handling of a candidate reads about its source.
+type sourceState struct {
+	// positionSketch is the filter's sketch if a position equals its row.
+	positionSketch Sketch
+	filter         IndexedFilter
+	// isObserved is set if the source's rejected rows count towards the observed depth.
+	isObserved bool
+}
+
+func (p *plan) hasMethod(method scanMethod) bool {
+	for index := range p.sources {
+		if p.sources[index].method == method {
+			return true
+		}
+	}
+	return false
+}
+
+// probedSource copies what the loop over lists reads, which saves it a pointer chase.
+type probedSource struct {
+	source               uint32
+	firstList, listCount uint32
+	layout               *Layout
+	buffer               *Buffer
+	rowCount, matchCount float32
+	// exactCost prices the matching rows, and appendCost the search for them.
+	exactCost, appendCost float32
+
+	method scanMethod
+	// filter is nil unless the source can be scanned sparsely.
+	filter         IndexedFilter
+	sketch         Sketch
+	candidateCount float32
+	// A scanListed source has listedRows[listedStart:listedEnd].
+	listedStart, listedEnd int
+}
+
+func (s *Source) getCodebook() *Codebook {
+	switch {
+	case s.Index != nil:
+		return s.Index.codebook
+	case s.Buffer != nil:
+		return s.Buffer.codebook
+	default:
+		return nil
+	}
+}
+
+// findPlan returns the plan of the codebook that source can use, or nil.
+func (s *Searcher) findPlan(source *Source) *plan {
+	codebook := source.getCodebook()
+	if codebook == nil || s.query.Exact || codebook.Metric() != s.query.Metric {
+		return nil
+	}
+	for index := range s.plans {
+		// Two decoded copies of one codebook share a plan.
+		if other := s.plans[index].codebook; other == codebook || other.fingerprint == codebook.fingerprint && other.ListCount() == codebook.ListCount() {
+			return &s.plans[index]
+		}
+	}
+	if len(s.plans) == cap(s.plans) {
+		s.plans = append(s.plans, plan{})
+	} else {
+		s.plans = s.plans[:len(s.plans)+1]
+	}
+	p := &s.plans[len(s.plans)-1]
+	p.codebook, p.isPrepared, p.sources, p.difficulty, p.targetCount, p.probedCount = codebook, false, p.sources[:0], 1, 0, 0
+	p.nextProbe, p.nextLevel, p.candidateShare, p.testsSketches, p.accepted = 0, 0, 1, false, p.accepted[:0]
+	return p
+}
+
+func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSource {
+	source, dimension := &s.sources[sourceIndex], float32(len(s.query.Vector))
+	probed := probedSource{source: uint32(sourceIndex), buffer: source.Buffer, listCount: uint32(codebook.ListCount())}
+	probed.rowCount, probed.matchCount = float32(source.RowCount), float32(source.RowCount)
+	if source.Filter != nil {
+		probed.matchCount = float32(min(max(source.Filter.EstimateCount(), 0), source.RowCount))
+	}
+	if filter, isScanning := source.Filter.(ScanningFilter); isScanning {
+		probed.appendCost = filterCallCost * float32(filter.EstimateScannedRows())
+	}
+	if source.Index != nil {
+		probed.layout = &source.Index.layout
+		probed.firstList, probed.listCount = probed.layout.FirstList, uint32(len(probed.layout.Offsets)-1)
+	}
+	probed.candidateCount, s.states[sourceIndex] = probed.rowCount, sourceState{isObserved: true}
+	filter, isIndexed := source.Filter.(IndexedFilter)
+	if s.states[sourceIndex].filter = filter; isIndexed && filter.EstimateCandidateCount() >= 0 {
+		probed.sketch = filter.GetSketch()
+		if probed.layout != nil && len(probed.layout.Rows) == 0 {
+			s.states[sourceIndex].positionSketch = probed.sketch
+		}
+		if probed.layout == nil || len(probed.layout.Rows) == 0 {
+			probed.filter, probed.candidateCount = filter, float32(filter.EstimateCandidateCount())
+		}
+	}
+	probed.exactCost = probed.matchCount * (exactRowCost + exactDimensionCost*dimension)
+	if source.isRefinable() {
+		probed.exactCost = probed.matchCount * min(refinedRowCost+refinedDimensionCost*dimension, exactRowCost+exactDimensionCost*dimension)
+	}
+	return probed
+}
+
+// planSearch chooses between probing and an exact scan for each source, and reports whether any
+// source is probed.
+func (s *Searcher) planSearch() (isProbing bool) {
+	s.plans, s.exactSources = s.plans[:0], s.exactSources[:0]
+	s.states = resize(s.states, len(s.sources))
+	for index := range s.sources {
+		if source := &s.sources[index]; source.Index != nil && source.RowCount > 0 {
+			simd.PrefetchValue(source.Index)
+			if source.prefetchMembers(); source.Members == nil {
+				simd.PrefetchValue(&source.Vectors.Pages[0])
+			}
+		}
+	}
+	var rowCount, matchCount float32
+	for index := range s.sources {
+		source := &s.sources[index]
+		if source.RowCount == 0 {
+			continue
+		}
+		p := s.findPlan(source)
+		if p == nil {
+			s.exactSources = append(s.exactSources, uint32(index))
+			continue
+		}
+		probed := s.describeSource(index, p.codebook)
+		p.sources = append(p.sources, probed)
+		rowCount, matchCount = rowCount+probed.rowCount, matchCount+probed.matchCount
+	}
+	for index := range s.plans {
+		p := &s.plans[index]
+		// In a collection that has shrunk, the neighbors are farther away than at training time.
+		p.depthScale = max(1, float32(p.codebook.parameters.Calibration.RowCount)*s.query.HashFraction/rowCount)
+		p.depth = float32(s.query.K) * rowCount / max(matchCount, 1)
+		if len(p.sources) == 0 {
+			continue
+		}
+		if matchCount <= alwaysExactRows {
+			s.moveToExact(p)
+			continue
+		}
+		s.preparePlan(p)
+		hasProbes := p.decodeProbes(s.query.Probes)
+		if s.selectMethods(p, rowCount, true); len(p.sources) == 0 {
+			continue
+		}
+		if !hasProbes {
+			p.rankLists(min(s.getProbeCount(p), maxEncodedProbes), s.query.ProbeCount <= 0)
+		}
+		p.targetCount = p.limitCount(s.getProbeCount(p))
+		p.deviations = getCodeDeviations(s.query.K, s.query.HashFraction, p.difficulty)
+		if p.candidateShare < 1 {
+			s.startSparse(p, rowCount)
+		}
+		if len(p.probes) < p.targetCount && float32(p.targetCount) <= rankingTolerance*float32(len(p.probes)) && s.query.ProbeCount <= 0 {
+			p.targetCount = len(p.probes)
+		}
+		p.sortedCount = len(p.probes)
+		for _, probe := range p.probes {
+			p.setListDistance(probe.list, probe.distance)
+		}
+		p.table.Build(p.query)
+		p.tableVariance, p.probedLists = p.table.GetErrorVariance(), resetBitmap(p.probedLists, p.codebook.ListCount())
+		isProbing = isProbing || len(p.sources) > 0
+	}
+	return isProbing
+}
+
+func (s *Searcher) moveToExact(p *plan) {
+	for index := range p.sources {
+		s.exactSources = append(s.exactSources, p.sources[index].source)
+	}
+	p.sources = p.sources[:0]
+}
+
+// selectMethods gives each source of p its cheapest method, or moves it to exactSources.
+func (s *Searcher) selectMethods(p *plan, totalRowCount float32, allowsSparse bool) {
+	// The sources that cannot be scanned sparsely must be a minority, because nothing measures their depth.
+	var rowCount, indexedCount, candidateCount float32
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if rowCount += probed.rowCount; probed.filter != nil {
+			indexedCount, candidateCount = indexedCount+probed.rowCount, candidateCount+probed.candidateCount
+		}
+	}
+	isSparse := allowsSparse && indexedCount > rowCount/2 && candidateCount <= maxSparseShare*indexedCount
+	if p.candidateShare, p.testsSketches = 1, !isSparse && indexedCount > 0; isSparse {
+		p.candidateShare = max(candidateCount, 1) / indexedCount
+	}
+	probeCount, remaining := s.getProbeCount(p), 0
+	for index := range p.sources {
+		probed := &p.sources[index]
+		cost := s.estimateProbeCost(p, probed, probeCount, totalRowCount)
+		if probed.method = scanSlices; isSparse && probed.filter != nil {
+			probed.method, cost = p.selectSparseMethod(probed, probeCount, cost)
+		}
+		s.states[probed.source].isObserved = isSparse == (probed.method != scanSlices)
+		if probed.exactCost+probed.appendCost <= cost {
+			s.exactSources = append(s.exactSources, probed.source)
+			continue
+		}
+		if remaining != index {
+			p.sources[remaining] = *probed
+		}
+		remaining++
+	}
+	p.sources = p.sources[:remaining]
+}
+
+// selectSparseMethod returns the cheapest method for a source, given the cost of scanSlices.
+func (p *plan) selectSparseMethod(probed *probedSource, probeCount, slicesCost float32) (method scanMethod, cost float32) {
+	listShare := min(probeCount/float32(p.codebook.ListCount()), 1)
+	rowCost := blockCost + simd.GroupRows*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension))
+	if probed.layout == nil {
+		rowCost = exactRowCost + exactDimensionCost*float32(p.codebook.codeDimension)
+	}
+	method, cost = scanListed, probed.candidateCount*(listedRowCost+listShare*rowCost)
+	if probed.layout != nil && len(probed.sketch.Values) > 0 {
+		if sketchCost := listShare * (float32(probed.listCount)*sliceCost + probed.rowCount*(sketchRowCost+probed.sketch.getShare()*rowCost)); sketchCost < cost {
+			method, cost = scanSketch, sketchCost
+		}
+	}
+	if probed.layout == nil && slicesCost < cost {
+		return scanSlices, slicesCost
+	}
+	return method, cost
+}
+
+// startSparse lists the candidates. For a correlated filter, it selects the methods that measure the
+// depth of the results, or probes every list if that costs about as much.
+func (s *Searcher) startSparse(p *plan, totalRowCount float32) {
+	if s.listCandidates(p); !s.isCorrelated(p) {
+		return
+	}
+	p.widenBound()
+	if p.candidateShare*float32(p.codebook.ListCount()) <= float32(p.targetCount) {
+		p.targetCount = p.codebook.ListCount()
+		return
+	}
+	s.selectMethods(p, totalRowCount, false)
+}
+
+// widenBound undoes the reduction of getCodeDeviations. Results that are deeper than planned are
+// closer to each other than the error of their codes, so a share's threshold leaves them no margin.
+func (p *plan) widenBound() { p.deviations = max(p.deviations, codeDeviations) }
+
+func (s *Searcher) preparePlan(p *plan) {
+	if !p.isPrepared {
+		p.isPrepared = true
+		p.setQuery(p.codebook, s.query.Vector)
+		p.roundingError = 4e-6 * (p.squaredNorm + p.intercept)
+		p.listDistances, p.measuredLists = resize(p.listDistances, p.codebook.ListCount()), resetBitmap(p.measuredLists, p.codebook.ListCount())
+	}
+}
+
+// getProbeCount returns the lists that cover p.depth neighbors. Query.ProbeCount replaces the count
+// for K neighbors, and filters widen it in the same proportion as the default.
+func (s *Searcher) getProbeCount(p *plan) float32 {
+	if s.query.ProbeCount > 0 {
+		return float32(s.query.ProbeCount) * (p.codebook.getProbeCount(p.depth) / p.codebook.getProbeCount(float32(s.query.K)))
+	}
+	return p.difficulty * p.codebook.getDefaultProbeCount(p.depth*p.depthScale)
+}
+
+// estimateProbeCost prices probeCount lists of one source, in a search of totalRowCount rows.
+func (s *Searcher) estimateProbeCost(p *plan, probed *probedSource, probeCount, totalRowCount float32) float32 {
+	listShare := min(probeCount/float32(p.codebook.ListCount()), 1)
+	scannedRows := listShare * probed.rowCount
+	testedRows := min(scannedRows, candidatesPerResult*p.depth*s.query.HashFraction*probed.rowCount/totalRowCount)
+	return scannedRows*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension)) + listShare*float32(probed.listCount)*sliceCost +
+		testedRows*(filterCallCost+probed.exactCost/probed.rowCount)
+}
+
+// observeDepth returns how many unfiltered neighbors are as near as the results. It measures the
+// selectivity near the query, so it also holds for a filter that is correlated with the vectors.
+func (s *Searcher) observeDepth() float32 {
+	k, pruneCount := float32(s.query.K), s.upperBounds.capacity
+	if len(s.rejectedBounds) == 0 {
+		return k
+	}
+	s.acceptedBounds, s.rejectedBounds = keepAtMost(s.acceptedBounds, s.threshold), keepAtMost(s.rejectedBounds, s.threshold)
+	depth := k * (1 + float32(len(s.rejectedBounds))/float32(max(len(s.acceptedBounds), pruneCount)))
+	if len(s.acceptedBounds) <= pruneCount || len(s.rejectedBounds) < len(s.acceptedBounds)/4 {
+		return depth
+	}
+	// A correlated filter rejects the nearest rows in particular, so count those that rank before
+	// the results. That count is noisy: use it only if it clearly exceeds the average.
+	slices.Sort(s.acceptedBounds)
+	nearerCount := 0
+	for _, bound := range s.rejectedBounds {
+		if bound < s.acceptedBounds[pruneCount-1] {
+			nearerCount++
+		}
+	}
+	if nearDepth := k * (1 + float32(nearerCount)/float32(pruneCount)); nearDepth > wideningTolerance*depth {
+		return boundaryDepthFactor * nearDepth
+	}
+	return depth
+}
+
+func keepAtMost(values []float32, limit float32) []float32 {
+	count := 0
+	for _, value := range values {
+		if values[count] = value; value <= limit {
+			count++
+		}
+	}
+	return values[:count]
+}
+
+type acceptedRow struct {
+	bound float32
+	list  uint32
+}
+
+// getLateShare returns the share of late candidates from which a search is widened.
+func (s *Searcher) getLateShare(p *plan) float32 {
+	trainedListSize := s.query.HashFraction * float32(p.codebook.parameters.Calibration.RowCount) / float32(p.codebook.ListCount())
+	// K / depth is the share of the scanned rows that are live and match.
+	listSize := float32(s.query.K) / p.depth * float32(s.statistics.ScannedCodes) / float32(s.statistics.ProbedLists)
+	switch {
+	case p.difficulty >= staleDifficulty && listSize >= staleGrowth*trainedListSize:
+		return maxStaleLateShare
+	case p.difficulty >= highDifficulty:
+		return maxDifficultLateShare
+	default:
+		return maxLateShare
+	}
+}
+
+// hasLateCandidates reports whether the worse half of the probed lists has given so many candidates
+// that the next lists probably hold results. It detects the queries that the calibration misjudges.
+func (p *plan) hasLateCandidates(threshold, share float32) bool {
+	if earlyCount := (p.probedCount + 1) / 2; earlyCount <= p.sortedCount {
+		p.masks = resetBitmap(p.masks, p.codebook.ListCount())
+		for _, probe := range p.probes[:earlyCount] {
+			setBit(p.masks, probe.list)
+		}
+	} else {
+		p.findLevel(earlyCount)
+	}
+	var count, lateCount float32
+	for _, row := range p.accepted {
+		if row.bound <= threshold {
+			if count++; !testBit(p.masks, row.list) {
+				lateCount++
+			}
+		}
+	}
+	return lateCount > share*count+lateDeviations*computeSqrt(count)
+}
+
+// widenPlans raises the target counts that the results so far show to be too low, and reports
+// whether it raised any.
+func (s *Searcher) widenPlans() (isWidened bool) {
+	// With too few results, the other lists hold more unless MaxDistance has excluded a row.
+	isShort := s.foundCount < s.query.K && !s.isRangeExceeded
+	// The results also lie behind the rows that MinDistance has excluded.
+	depth := s.observeDepth() * (1 + boundaryDepthFactor*float32(s.belowRangeCount)/(s.query.HashFraction*float32(s.query.K)))
+	for index := range s.plans {
+		p := &s.plans[index]
+		if len(p.sources) == 0 {
+			continue
+		}
+		if !isShort && depth/p.candidateShare <= wideningTolerance*p.depth {
+			if s.query.ProbeCount <= 0 && p.probedCount < p.codebook.ListCount() && p.hasLateCandidates(s.threshold, s.getLateShare(p)) {
+				p.targetCount, isWidened = p.limitCount(2*float32(p.probedCount)), true
+			}
+			continue
+		}
+		p.widenBound()
+		count := float32(maxWideningFactor * p.probedCount)
+		if !isShort {
+			previousDepth := p.depth
+			p.depth = depth / p.candidateShare
+			if required := s.getProbeCount(p); required <= count {
+				count = required
+			} else {
+				p.depth = previousDepth
+			}
+		}
+		if p.targetCount = p.limitCount(count); p.targetCount > p.probedCount {
+			isWidened = true
+		}
+	}
+	return isWidened
+}
+
+// abandonProbing moves every source to exactSources if that costs less than the next round.
+func (s *Searcher) abandonProbing() bool {
+	var exactCost, probeCost float32
+	// The next round tests about the same share of its rows as the earlier rounds did.
+	testedShare := float32(len(s.rejectedBounds)) / float32(max(s.statistics.ScannedCodes, 1))
+	for index := range s.plans {
+		p := &s.plans[index]
+		listShare := float32(p.targetCount) / float32(p.codebook.ListCount())
+		for _, probed := range p.sources {
+			exactCost += probed.exactCost + probed.appendCost
+			if probed.method != scanSlices {
+				_, cost := p.selectSparseMethod(&probed, float32(p.targetCount), infinity)
+				probeCost += cost
+				continue
+			}
+			probeCost += listShare * (float32(probed.listCount)*sliceCost +
+				probed.rowCount*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension)+testedShare*filterCallCost))
+		}
+	}
+	if exactCost > probeCost {
+		return false
+	}
+	for index := range s.plans {
+		s.moveToExact(&s.plans[index])
+	}
+	return true
+}

@@ -1,0 +1,231 @@
+package ivf
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/segue-db/segue/internal/base/simd"
+)
+
+const (
+	// A row is a candidate if its estimate, less this many standard deviations, passes the threshold.
+	codeDeviations = 2
+	// These shape getCodeDeviations.
+	minCodeDeviations, maxCodeDeviations = 1, 2.4
+	shareDeviations                      = 0.7
+	difficultyDeviations                 = 0.4
+	// codeErrorVariance is the variance of RaBitQ's error in <signs, query - centroid> for a unit
+	// query - centroid: 1 - 2/pi.
+	codeErrorVariance = 1 - 2/math.Pi
+	// listsPerBatch bounds the lists whose locations are prefetched at once.
+	listsPerBatch = 64
+	// blocksPerBatch keeps the blocks and bounds of one scan in the first-level cache.
+	blocksPerBatch = 256
+)
+
+// blockBatch holds the code blocks that await a scan. In a Buffer, a position is a row's offset in its list.
+type blockBatch struct {
+	blocks     [blocksPerBatch]simd.CodeBlock
+	blockCount int
+	bounds     [blocksPerBatch * simd.BlockRows]float32
+	boundMasks [blocksPerBatch * simd.BlockRows / 64]uint64
+}
+
+// probeLists scans each plan's lists up to its target count, and reports whether any plan has
+// sources to probe.
+func (s *Searcher) probeLists() (isProbing bool) {
+	for index := range s.plans {
+		p := &s.plans[index]
+		if len(p.sources) == 0 {
+			continue
+		}
+		isProbing = true
+		if p.probedCount >= p.targetCount {
+			continue
+		}
+		if p.hasMethod(scanSlices) || p.hasMethod(scanSketch) {
+			s.scanProbes(p)
+		}
+		if p.hasMethod(scanListed) {
+			if level := int(p.findLevel(p.targetCount)); level >= p.nextLevel {
+				s.scanListedRows(p, level)
+				p.nextLevel = level + 1
+			}
+		}
+		s.scanBlocks(p)
+		s.rerankCandidates(p, math.MaxInt)
+		s.statistics.ProbedLists += p.targetCount - p.probedCount
+		p.probedCount = p.targetCount
+	}
+	return isProbing
+}
+
+func (s *Searcher) scanProbes(p *plan) {
+	end := p.targetCount
+	if len(p.probes) < end {
+		p.extendProbes(end)
+		end = len(p.probes)
+	}
+	for ; p.nextProbe < end; p.nextProbe = min(p.nextProbe+listsPerBatch, end) {
+		s.collectSlices(p, p.probes[p.nextProbe:min(p.nextProbe+listsPerBatch, end)])
+	}
+}
+
+// getCodeDeviations lowers codeDeviations for a share of a collection. The threshold of a share is
+// that of more than k global neighbors, so the results have a margin already. It raises them
+// for a difficult query, whose results are all about as near as the threshold.
+func getCodeDeviations(k int, hashFraction, difficulty float32) float32 {
+	depthRatio := float64(getPruneCount(k, hashFraction)) / (float64(k) * float64(hashFraction))
+	return min(max(codeDeviations-shareDeviations*float32(math.Log(depthRatio)), minCodeDeviations)+difficultyDeviations*float32(math.Log(float64(max(difficulty/highDifficulty, 1)))), maxCodeDeviations)
+}
+
+func (p *plan) getListError(distance float32) float32 {
+	return p.deviations * computeSqrt(codeErrorVariance*distance+p.tableVariance)
+}
+
+// prefetchLookups overlaps the cache misses of collectSlices, whose branches would serialize them.
+func (p *plan) prefetchLookups(probes []probe) {
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if probed.method == scanListed {
+			continue
+		}
+		for _, probe := range probes {
+			if list := probe.list - probed.firstList; probed.layout == nil {
+				simd.PrefetchValue(&probed.buffer.lists[list])
+			} else if list < probed.listCount {
+				simd.PrefetchValue(&probed.layout.Offsets[list])
+			}
+		}
+	}
+	for index := range p.sources {
+		switch probed := &p.sources[index]; {
+		case probed.method == scanListed:
+		case probed.buffer != nil:
+			for _, probe := range probes {
+				if list := probed.buffer.lists[probe.list].Load(); list != nil {
+					simd.PrefetchValue(list)
+				}
+			}
+		case len(probed.sketch.Values) > 0:
+			for _, probe := range probes {
+				if list := probe.list - probed.firstList; list < probed.listCount {
+					probed.sketch.prefetchRows(probed.layout.Offsets[list], probed.layout.Offsets[list+1])
+				}
+			}
+		}
+	}
+}
+
+// listSlice is the positions [start, end) of codes, which are the part of one list in one source.
+type listSlice struct {
+	codes                    []byte
+	rowSize                  int
+	source, list, start, end uint32
+	// base and margin are those of its blocks.
+	base, margin float32
+}
+
+func (p *plan) startSlice(slice *listSlice, list uint32, distance float32) {
+	slice.rowSize = GetCodeRowSize(p.codebook.codeDimension)
+	slice.list, slice.base, slice.margin = list, distance-p.roundingError, p.getListError(distance)
+}
+
+// locateSlice sets the positions of slice to those of its list in the source.
+func (r *probedSource) locateSlice(slice *listSlice) {
+	slice.source, slice.start, slice.end = r.source, 0, 0
+	if r.buffer == nil {
+		slice.codes = r.layout.Codes
+		slice.start, slice.end = r.layout.getListRange(slice.list)
+	} else if buffered := r.buffer.lists[slice.list].Load(); buffered != nil {
+		slice.codes, slice.end = buffered.getCodes(), buffered.rowCount.Load()
+	}
+}
+
+func (s *Searcher) collectSlices(p *plan, probes []probe) {
+	p.prefetchLookups(probes)
+	var slice listSlice
+	for _, probe := range probes {
+		// Received probes could repeat a list.
+		if testBit(p.probedLists, probe.list) {
+			continue
+		}
+		setBit(p.probedLists, probe.list)
+		p.startSlice(&slice, probe.list, probe.distance)
+		for index := range p.sources {
+			probed := &p.sources[index]
+			if probed.method == scanListed {
+				continue
+			}
+			if probed.locateSlice(&slice); probed.method == scanSketch {
+				s.collectSketchedBlocks(p, &slice, &probed.sketch)
+				continue
+			}
+			s.statistics.ScannedCodes += int(slice.end - slice.start)
+			for start := slice.start; start < slice.end; {
+				position := start &^ (simd.GroupRows - 1)
+				end := min(position+simd.BlockRows, slice.end)
+				s.addBlock(p, &slice, position, uint16(1<<((end-position)%32)-uint32(1)<<(start%simd.GroupRows)))
+				start = end
+			}
+		}
+	}
+}
+
+// addBlock queues rows of slice from position on, which is the start of a group.
+func (s *Searcher) addBlock(p *plan, slice *listSlice, position uint32, rows uint16) {
+	if s.blockCount == blocksPerBatch {
+		s.scanBlocks(p)
+	}
+	block := &s.blocks[s.blockCount]
+	s.blockCount++
+	block.SetRows(slice.codes, slice.rowSize, position, rows)
+	block.Base, block.Margin, block.Source, block.List = slice.base, slice.margin, slice.source, slice.list
+}
+
+// scanBlocks turns the queued blocks into candidates.
+func (s *Searcher) scanBlocks(p *plan) {
+	if s.blockCount == 0 {
+		return
+	}
+	minimum := p.table.Scan(s.blocks[:s.blockCount], s.bounds[:])
+	for row := s.blockCount * simd.BlockRows; row%64 != 0; row++ {
+		s.bounds[row] = infinity
+	}
+	roundSize := 2*s.upperBounds.capacity + s.query.K
+	if s.foundCount < s.query.K {
+		// The best rows give a threshold that keeps most of the others from becoming candidates.
+		s.addCandidates(p, s.findCutoff(minimum, float32(roundSize)*p.depth*p.candidateShare/float32(s.query.K)))
+		s.rerankCandidates(p, roundSize)
+	}
+	if s.addCandidates(p, infinity); len(s.candidates) >= s.keptCount+max(s.keptCount, candidatesPerRound, 4*roundSize) {
+		s.rerankCandidates(p, roundSize)
+	}
+	s.isRangeExceeded = s.isRangeExceeded || s.hasMaxDistance && s.maskBounds(math.MaxFloat32) > 0
+	clear(s.blocks[:s.blockCount])
+	s.blockCount = 0
+}
+
+// maskBounds sets boundMasks to the scanned rows whose bound is at most cutoff, and returns their count.
+func (b *blockBatch) maskBounds(cutoff float32) int {
+	maskCount := (b.blockCount*simd.BlockRows + 63) / 64
+	return simd.MaskAtMost(b.bounds[:64*maskCount], b.boundMasks[:maskCount], cutoff)
+}
+
+// findCutoff returns a bound that about rowCount to twice as many of the scanned rows do not exceed.
+func (b *blockBatch) findCutoff(minimum, rowCount float32) float32 {
+	const sampleCount, maxPasses = 16, 10
+	low, high := minimum, minimum
+	for index := 0; index < b.blockCount; index += b.blockCount/sampleCount + 1 {
+		high = max(high, b.bounds[index*simd.BlockRows+bits.TrailingZeros16(b.blocks[index].Rows)])
+	}
+	for range maxPasses {
+		middle := low/2 + high/2
+		if count := float32(b.maskBounds(middle)); count < rowCount {
+			low = middle
+		} else if high = middle; count <= 2*rowCount {
+			break
+		}
+	}
+	return high
+}

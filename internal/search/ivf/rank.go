@@ -1,0 +1,222 @@
+package ivf
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/simd"
+)
+
+// Encoded probes are little-endian: the codebook's fingerprint (uint32), the query's difficulty
+// (float32) and the probe count (uint32). Then a list (uint32) and its squared centroid distance
+// (float32) per probe, best first; then the encoded levels, if any.
+const (
+	probesHeaderSize = 12
+	probeSize        = 8
+	// maxEncodedProbes bounds a request; a node that needs more ranks by itself.
+	maxEncodedProbes = 1024
+	// Rank sends this multiple of the default probe count, for deleted rows.
+	spareFactor = 1.1
+)
+
+type probe struct {
+	list     uint32
+	distance float32
+}
+
+// ranker holds one query in the estimate space of one codebook, and ranks the lists for it.
+type ranker struct {
+	codebook    *Codebook
+	query       []float32
+	squaredNorm float32
+	// An estimate-space distance is intercept + slope * (the metric's distance).
+	intercept, slope float32
+	// difficulty multiplies the calibrated probe count.
+	difficulty float32
+	probes     []probe
+
+	listScorer
+	levelTable
+	codes     []int8
+	keys      []uint64
+	rowLevels []byte
+}
+
+func (r *ranker) resetRanker(c *Codebook) {
+	r.codebook, r.query, r.probes, r.intercept, r.slope, r.difficulty = c, resize(r.query, c.codeDimension), r.probes[:0], 0, 1, 1
+	r.resetScorer(&c.groupTable, &c.ranking)
+	r.levelTable = levelTable{levelBuffer: r.levelBuffer, coveredLevels: r.coveredLevels[:0]}
+}
+
+func (r *ranker) setQuery(c *Codebook, query []float32) {
+	r.resetRanker(c)
+	scale := 1.0
+	if c.Metric() != seguepb.Metric_METRIC_L2 {
+		// Scaling the query to the rows' norm keeps the order and minimizes the estimate's error.
+		r.slope = 2
+		if inverseNorm := computeInverseNorm(query); inverseNorm != 0 {
+			scale, r.intercept = inverseNorm*float64(c.parameters.QueryNorm), c.parameters.QueryNorm*c.parameters.QueryNorm
+		}
+		if c.Metric() == seguepb.Metric_METRIC_INNER_PRODUCT {
+			r.slope = float32(2 * scale)
+		}
+	}
+	c.transformVector(query, scale, r.query)
+	r.squaredNorm = simd.Dot(r.query, r.query)
+}
+
+func (r *ranker) computeListDistance(list uint32) float32 {
+	c := r.codebook
+	return max(r.squaredNorm+c.squaredNorms[list]-2*c.parameters.CentroidScales[list]*simd.DotInt8(r.query, c.getCentroidCodes(list)), 0)
+}
+
+// scoreLists covers groupCount groups, and more if they do not hold clearly more than listCount lists.
+func (r *ranker) scoreLists(groupCount, listCount int) {
+	for groupCount > r.coveredGroupCount || r.coveredListCount < min(listCount+listCount/2, r.codebook.ListCount()) {
+		if len(r.centerScores) == 0 {
+			r.codes = resize(r.codes, len(r.query))
+			r.setCodes(r.codes, QuantizeVector(r.query, r.codes))
+			for tile := range r.biases.centerTiles {
+				r.scoreCenterTile(tile)
+			}
+		}
+		r.scoreGroups(groupCount)
+		if r.coveredListCount < min(listCount+listCount/2, r.codebook.ListCount()) {
+			groupCount = min(groupCount+groupCount/2+1, r.codebook.getGroupCount())
+		}
+	}
+}
+
+// sortLists sets keys to at least the count best lists of groupCount groups, in order; a key's low 32 bits are its list.
+func (r *ranker) sortLists(groupCount, count int) {
+	r.scoreLists(groupCount, count)
+	r.selectLowest(r.scores, r.minScore, count)
+	r.keys = r.keys[:0]
+	for index := range iterateBits(r.masks) {
+		if list, isList := r.getList(index); isList {
+			scoreBits := math.Float32bits(r.scores[index])
+			r.keys = append(r.keys, uint64(scoreBits^(uint32(int32(scoreBits)>>31)|1<<31))<<32|uint64(list))
+		}
+	}
+	slices.Sort(r.keys)
+}
+
+// The contrast of a query compares the lists of these ranks in its best groups.
+const (
+	contrastGroupCount = 20
+	contrastNearRank   = 3
+	contrastFarRank    = 31
+)
+
+// queryShape predicts over how many lists a query's neighbors are spread.
+type queryShape struct {
+	// contrast is how much nearer the best lists are than the next ones, relative to distance.
+	contrast float32
+	// distance is the squared distance to a near centroid.
+	distance float32
+}
+
+// measureShape must be the first to score lists. It returns zeros for a codebook with few lists.
+func (r *ranker) measureShape() queryShape {
+	r.sortLists(min(contrastGroupCount, r.codebook.getGroupCount()), contrastFarRank+1)
+	if len(r.keys) <= contrastFarRank {
+		return queryShape{}
+	}
+	near, far := r.keys[contrastNearRank], r.keys[contrastFarRank]
+	distance := r.computeListDistance(uint32(near))
+	return queryShape{(getKeyScore(far) - getKeyScore(near)) / distance, distance}
+}
+
+func getKeyScore(key uint64) float32 {
+	orderedBits := uint32(key >> 32)
+	return math.Float32frombits(orderedBits ^ (uint32(int32(^orderedBits)>>31) | 1<<31))
+}
+
+// rankLists sets difficulty, and sets probes to the best lists: count of them, times the
+// difficulty if isAdaptive.
+func (r *ranker) rankLists(count float32, isAdaptive bool) {
+	r.difficulty = r.codebook.parameters.Calibration.getDifficulty(r.measureShape())
+	if isAdaptive {
+		count *= r.difficulty
+	}
+	probeCount := r.limitCount(count)
+	if groupCount := r.codebook.getScoredGroupCount(probeCount); groupCount > r.coveredGroupCount || probeCount > len(r.keys) {
+		r.sortLists(groupCount, probeCount)
+	}
+	keys := r.keys[:min(probeCount, len(r.keys))]
+	r.probes = r.probes[:0]
+	for _, key := range keys {
+		list := uint32(key)
+		r.codebook.prefetchCentroid(list)
+		r.probes = append(r.probes, probe{list: list})
+	}
+	for index := range r.probes {
+		r.probes[index].distance = r.computeListDistance(r.probes[index].list)
+	}
+}
+
+// limitCount rounds count up, into [1, list count].
+func (r *ranker) limitCount(count float32) int {
+	return max(int(math.Ceil(float64(min(count, float32(r.codebook.ListCount()))))), 1)
+}
+
+// Rank appends the encoded best lists for query to probes, for use as Query.Probes.
+func (c *Codebook) Rank(probes []byte, query []float32, options RankOptions) []byte {
+	searcher := AcquireSearcher()
+	defer searcher.Release()
+	r := &searcher.ranker
+	r.setQuery(c, query)
+	count := float32(options.ProbeCount)
+	if options.ProbeCount <= 0 {
+		count = c.getDefaultProbeCount(float32(options.K))
+	}
+	r.rankLists(min(count*spareFactor, maxEncodedProbes), options.ProbeCount <= 0)
+	ranked := r.probes[:min(len(r.probes), maxEncodedProbes)]
+	size := probesHeaderSize + probeSize*len(ranked)
+	if options.Filtered {
+		size += r.prepareLevels()
+	}
+	probes = slices.Grow(probes, size)
+	for _, word := range []uint32{c.fingerprint, math.Float32bits(r.difficulty), uint32(len(ranked))} {
+		probes = binary.LittleEndian.AppendUint32(probes, word)
+	}
+	for _, probe := range ranked {
+		probes = binary.LittleEndian.AppendUint64(probes, uint64(probe.list)|uint64(math.Float32bits(probe.distance))<<32)
+	}
+	if options.Filtered {
+		probes = r.appendLevels(probes)
+	}
+	r.releaseRanker()
+	return probes
+}
+
+// releaseRanker keeps a pooled ranker from retaining a codebook or a request.
+func (r *ranker) releaseRanker() {
+	r.codebook, r.table, r.biases, r.encodedLevels = nil, nil, nil, nil
+}
+
+func readFloat(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
+
+// decodeProbes adopts the result of Rank, if it is well formed and of this codebook. It retains encoded.
+func (r *ranker) decodeProbes(encoded []byte) bool {
+	if len(encoded) <= probesHeaderSize || binary.LittleEndian.Uint32(encoded) != r.codebook.fingerprint {
+		return false
+	}
+	difficulty, probeCount, body := readFloat(encoded[4:]), int(binary.LittleEndian.Uint32(encoded[8:])), encoded[probesHeaderSize:]
+	levelsSize := len(body) - probeSize*probeCount
+	if !(difficulty >= minDifficulty && difficulty <= maxDifficulty) || probeCount == 0 || levelsSize < 0 {
+		return false
+	}
+	for ; len(body) > levelsSize; body = body[probeSize:] {
+		decoded := probe{binary.LittleEndian.Uint32(body), readFloat(body[4:])}
+		if int(decoded.list) >= r.codebook.ListCount() || !(decoded.distance >= 0) {
+			r.probes = r.probes[:0]
+			return false
+		}
+		r.probes = append(r.probes, decoded)
+	}
+	r.difficulty, r.encodedLevels = difficulty, body
+	return true
+}

@@ -1,0 +1,160 @@
+package ivf
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/model/column"
+)
+
+const (
+	// refinedDeviations gives the bounds of a refined estimate. Each fails once in 30,000 rows, and
+	// that matters only for a row that close to the k-th distance.
+	refinedDeviations = 4
+	// The hardware prefetcher loads the rest of a longer vector.
+	maxPrefetchElements = 256
+)
+
+// noCodeBound marks a row that was not found through its code.
+var noCodeBound = float32(math.NaN())
+
+// collector is the one top-k of a search.
+type collector struct {
+	hits hitHeap
+	// upperBounds holds the best exact distances and refined upper bounds, one per row.
+	upperBounds hitHeap
+	// finalists are refined rows that await an exact distance; Distance is their lower bound.
+	finalists []hitEntry
+	// foundCount counts the rows that are certain to match, up to at least k.
+	foundCount int
+	// No row that is farther than threshold is needed.
+	threshold                float32
+	minDistance, maxDistance float32
+	hasMaxDistance           bool
+	// isRangeExceeded is set once MaxDistance has excluded a probed row.
+	isRangeExceeded bool
+	// belowRangeCount counts the probed rows that MinDistance has excluded.
+	belowRangeCount int
+	// duplicateBound is a code bound that two rows of equal distance have shared.
+	duplicateBound float32
+}
+
+// resetCollector prepares for query.K hits. Once it has that many, it prunes at the pruneCount-th.
+func (c *collector) resetCollector(query *Query, pruneCount int) {
+	c.hits.reset(query.K, query.CompareTies)
+	c.upperBounds.reset(pruneCount, nil)
+	c.finalists, c.foundCount, c.isRangeExceeded, c.duplicateBound = c.finalists[:0], 0, false, noCodeBound
+	c.minDistance, c.maxDistance, c.hasMaxDistance = -infinity, infinity, query.MaxDistance != nil
+	if query.MinDistance != nil {
+		c.minDistance = *query.MinDistance
+	}
+	if c.hasMaxDistance {
+		c.maxDistance = *query.MaxDistance
+	}
+	c.threshold, c.belowRangeCount = c.maxDistance, 0
+}
+
+func (c *collector) addUpperBound(distance float32) {
+	c.upperBounds.offerEntry(hitEntry{Hit: Hit{Distance: distance}})
+	if c.foundCount++; c.foundCount >= c.hits.capacity {
+		c.threshold = min(c.threshold, c.upperBounds.entries[0].Distance)
+	}
+}
+
+func (c *collector) addHit(entry hitEntry) {
+	if c.hits.isFull() && entry.Distance == c.hits.entries[0].Distance && entry.codeBound == c.hits.entries[0].codeBound {
+		c.duplicateBound = entry.codeBound
+	}
+	c.hits.offerEntry(entry)
+}
+
+// isLosingDuplicate reports whether entry repeats the vector of the worst hit and loses the tie.
+// Identical vectors have bit-identical bounds, so their copies cost no vector load.
+func (c *collector) isLosingDuplicate(entry hitEntry) bool {
+	if entry.codeBound != c.duplicateBound || entry.codeBound != c.hits.entries[0].codeBound {
+		return false
+	}
+	entry.Distance = c.hits.entries[0].Distance
+	return c.hits.compareHits(entry.Hit, c.hits.entries[0].Hit) > 0
+}
+
+func prefetchVector(vector []float32) {
+	simd.Prefetch(column.Cast[byte](vector[:min(len(vector), maxPrefetchElements)]))
+}
+
+func (s *Searcher) computeDistance(hit Hit) float32 {
+	s.statistics.ExactRows++
+	return s.scorer.computeDistance(s.sources[hit.Source].getVector(hit.Row))
+}
+
+// scoreRow offers a matching row with its exact distance.
+func (s *Searcher) scoreRow(entry hitEntry) {
+	switch entry.Distance = s.computeDistance(entry.Hit); {
+	case entry.Distance < s.minDistance:
+		s.rejectBelowRange(entry)
+	case s.hasMaxDistance && entry.Distance >= s.maxDistance:
+		s.isRangeExceeded = s.isRangeExceeded || !math.IsNaN(float64(entry.codeBound))
+	case entry.Distance <= s.threshold:
+		s.addUpperBound(entry.Distance)
+		s.addHit(entry)
+	}
+}
+
+// rejectBelowRange counts a row below MinDistance if it was probed.
+func (s *Searcher) rejectBelowRange(entry hitEntry) {
+	if !math.IsNaN(float64(entry.codeBound)) {
+		s.belowRangeCount++
+	}
+}
+
+func (s *Searcher) rerankRow(p *plan, row *pendingRow) {
+	if row.codeBound > s.threshold {
+		return
+	}
+	if row.refiner == nil {
+		s.scoreRow(row.hitEntry)
+		return
+	}
+	s.statistics.RefinedRows++
+	term, deviation := row.refiner.EstimateDistance(p.query, row.position)
+	listDistance := p.getListDistance(row.list)
+	estimate := (listDistance + term - p.intercept) / p.slope
+	margin := (refinedDeviations*deviation*computeSqrt(listDistance) + p.roundingError + 4e-6*(listDistance+simd.Abs(term))) / p.slope
+	switch lower, upper := estimate-margin, estimate+margin; {
+	case !isFinite(upper - lower):
+		s.scoreRow(row.hitEntry)
+	case lower > s.threshold:
+		s.isRangeExceeded = s.isRangeExceeded || s.hasMaxDistance && !math.IsNaN(float64(row.codeBound))
+	case upper < s.minDistance:
+		s.rejectBelowRange(row.hitEntry)
+	case s.query.MinDistance != nil || s.hasMaxDistance:
+		// Only the exact distance shows that the row is in the range.
+		s.scoreRow(row.hitEntry)
+	default:
+		s.addUpperBound(upper)
+		row.Distance = lower
+		if s.finalists = append(s.finalists, row.hitEntry); len(s.finalists) >= 8*s.query.K+64 {
+			s.scoreFinalists()
+		}
+	}
+}
+
+// scoreFinalists computes the exact distances of the refined rows that can still be results.
+func (s *Searcher) scoreFinalists() {
+	slices.SortFunc(s.finalists, func(left, right hitEntry) int { return cmp.Compare(left.Distance, right.Distance) })
+	prefetchedCount := 0
+	for index, entry := range s.finalists {
+		if s.hits.isFull() && entry.Distance > min(s.threshold, s.hits.entries[0].Distance) {
+			break
+		}
+		for ; prefetchedCount < min(index+rerankPrefetchRows, len(s.finalists)); prefetchedCount++ {
+			next := s.finalists[prefetchedCount]
+			prefetchVector(s.sources[next.Source].getVector(next.Row))
+		}
+		entry.Distance = s.computeDistance(entry.Hit)
+		s.addHit(entry)
+	}
+	s.finalists = s.finalists[:0]
+}

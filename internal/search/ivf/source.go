@@ -1,0 +1,110 @@
+// Package ivf is the vector index: an inverted file with one codebook per collection and 1-bit
+// RaBitQ residual codes. docs/index.md describes the method.
+//
+// A distance is the squared L2 distance, the negated inner product or the negated cosine, so lower
+// is nearer for every metric. Stored vectors need not be normalized.
+package ivf
+
+import (
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/column"
+)
+
+// Filter selects rows of one Source. It must exclude deleted rows. Matches and AppendRows must
+// agree, except that rows at or above Source.RowCount are ignored.
+type Filter interface {
+	// Matches is called only for candidates that pass the distance bound.
+	Matches(row uint32) bool
+	// EstimateCount approximates the number of matching rows. It affects cost only.
+	EstimateCount() int
+	// AppendRows appends every matching row once, in any order.
+	AppendRows(rows []uint32) []uint32
+}
+
+// ScanningFilter is a Filter whose AppendRows may evaluate more rows than it returns.
+type ScanningFilter interface {
+	Filter
+	// EstimateScannedRows returns how many rows AppendRows evaluates; 0 if an index answers it.
+	EstimateScannedRows() int
+}
+
+// IndexedFilter is a Filter that scalar indexes narrow to its candidates: a superset of the matching rows.
+type IndexedFilter interface {
+	Filter
+	// EstimateCandidateCount approximates the number of candidates, or returns -1 if no index applies.
+	EstimateCandidateCount() int
+	// AppendCandidates appends every candidate once, in any order. They are below Source.RowCount.
+	AppendCandidates(rows []uint32) []uint32
+	// PrefetchRow starts loading what Matches reads. row is below Source.RowCount.
+	PrefetchRow(row uint32)
+	// GetSketch may return the zero Sketch.
+	GetSketch() Sketch
+}
+
+// Sketch excludes the rows whose value is outside [Low, High]. Values may omit the last rows, and
+// each of the 256 values is about equally frequent.
+type Sketch struct {
+	Values    []byte
+	Low, High byte
+}
+
+// Source is one set of rows to search. At most one of Index and Buffer is set. A source with
+// neither, or whose codebook has another metric than the query, is scanned exactly.
+type Source struct {
+	Index  *Index
+	Buffer *Buffer
+	// Vectors holds rows [0, RowCount), unless Members is set.
+	Vectors column.Vectors
+	// Members has an entry for each input of a merged Index. An entry may be zero if Filter excludes its rows.
+	Members []Member
+	// RowCount is the number of visible rows. A Buffer holds at least that many.
+	RowCount int
+	// Filter is nil if every row matches.
+	Filter Filter
+}
+
+// Hit is one search result.
+type Hit struct {
+	// Source is an index into the sources of the search.
+	Source   uint32
+	Row      uint32
+	Distance float32
+}
+
+// Query is a search for one vector.
+type Query struct {
+	// Vector has the dimension of the sources.
+	Vector []float32
+	Metric seguepb.Metric
+	K      int
+	// Probes is the result of Codebook.Rank, or empty. It identifies its codebook; the searcher
+	// ignores it if it is malformed, and ranks any other codebook itself.
+	Probes []byte
+	// ProbeCount overrides the calibrated number of lists if it is positive.
+	ProbeCount int
+	// Exact scans every matching row.
+	Exact bool
+	// Only rows with MinDistance <= distance < MaxDistance match. Nil means no bound.
+	MinDistance, MaxDistance *float32
+	// HashFraction is the share of a hash-sharded collection that the sources hold; 0 means 1.
+	HashFraction float32
+	// CompareTies orders hits of equal distance. Nil orders them by (Source, Row). Filter may reject left.
+	CompareTies func(left, right Hit) int
+}
+
+// RankOptions describes the search that Codebook.Rank prepares.
+type RankOptions struct {
+	K int
+	// ProbeCount is Query.ProbeCount.
+	ProbeCount int
+	// Filtered adds the levels of the nearer lists, so that a node can widen the search without ranking.
+	Filtered bool
+}
+
+// BuildInput is the rows of one vector field of one segment.
+type BuildInput struct {
+	Codebook *Codebook
+	Vectors  column.Vectors
+	// Lists holds the list of each row. If it is not ascending, the index stores a row map.
+	Lists []uint32
+}

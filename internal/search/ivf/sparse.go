@@ -1,0 +1,225 @@
+package ivf
+
+import (
+	"math/bits"
+
+	"github.com/segue-db/segue/internal/base/simd"
+)
+
+// A sparse search reads only the code blocks that hold a candidate of the filter. It finds them by
+// one of two methods per source; see journal/filtered-search.md.
+type scanMethod uint8
+
+const (
+	// scanSlices reads every code of the probed lists.
+	scanSlices scanMethod = iota
+	// scanSketch reads the filter's sketch for the probed lists.
+	scanSketch
+	// scanListed looks up the list of each candidate of the filter.
+	scanListed
+)
+
+const (
+	// maxSparseShare is the share of candidates above which a sparse scan saves too little to give up
+	// the measured depth of scanSlices.
+	maxSparseShare = 0.07
+	// The correlation test uses as many of the best lists as hold this many candidates on average.
+	correlationTestRows = 96
+	minNearLists        = 12
+	// It fails below this share of that number, by chance once in 3,000 searches.
+	minNearShare = 0.65
+)
+
+// maskRows returns a bit for each of rows [first, end) that may match. Those are 1 to 64 rows.
+func (k *Sketch) maskRows(first, end uint32) uint64 {
+	var mask [1]uint64
+	if end >= 64 && int(end) <= len(k.Values) {
+		// The bytes before first are more likely in the cache than those after end.
+		simd.MaskRange(k.Values[end-64:end], mask[:], k.Low, k.High)
+		return mask[0] >> ((64 - (end - first)) % 64)
+	}
+	for row := first; row < end; row++ {
+		if k.mayMatch(row) {
+			mask[0] |= 1 << (row - first)
+		}
+	}
+	return mask[0]
+}
+
+func (k *Sketch) mayMatch(row uint32) bool {
+	return int(row) >= len(k.Values) || k.Values[row]-k.Low <= k.High-k.Low
+}
+
+// prefetchRows starts loading what maskRows reads.
+func (k *Sketch) prefetchRows(first, end uint32) {
+	if int(end) <= len(k.Values) && first < end {
+		simd.Prefetch(k.Values[min(first&^(simd.GroupRows-1), max(end, 64)-64):end])
+	}
+}
+
+// getShare returns the share of the rows that the sketch passes.
+func (k *Sketch) getShare() float32 { return (float32(k.High-k.Low) + 1) / 256 }
+
+// collectSketchedBlocks queues the blocks of slice that hold a row that sketch passes.
+func (s *Searcher) collectSketchedBlocks(p *plan, slice *listSlice, sketch *Sketch) {
+	for start := slice.start; start < slice.end; {
+		first := start &^ (simd.GroupRows - 1)
+		end := min(first+64, slice.end)
+		mask := sketch.maskRows(first, end) & (^uint64(0) << (start - first))
+		s.statistics.ScannedCodes += bits.OnesCount64(mask)
+		for mask != 0 {
+			shift := uint32(bits.TrailingZeros64(mask)) &^ (simd.GroupRows - 1)
+			rows := uint16(mask >> shift)
+			mask &^= uint64(rows) << shift
+			s.addBlock(p, slice, first+shift, rows)
+		}
+		start = end
+	}
+}
+
+// listCandidates fills listed with the filter's candidates in each scanListed source of p.
+func (s *Searcher) listCandidates(p *plan) {
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if probed.method != scanListed {
+			continue
+		}
+		probed.listedStart = len(s.listedRows)
+		s.listedRows = probed.filter.AppendCandidates(s.listedRows)
+		probed.listedEnd = len(s.listedRows)
+		if probed.layout != nil {
+			s.sources[probed.source].Index.prefetchLists(s.listedRows[probed.listedStart:])
+		}
+	}
+	s.listedLists = append(s.listedLists, s.listedRows[len(s.listedLists):]...)
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if probed.method != scanListed {
+			continue
+		}
+		if lists := s.listedLists[probed.listedStart:probed.listedEnd]; probed.buffer != nil {
+			probed.buffer.convertToLists(lists)
+		} else {
+			s.sources[probed.source].Index.convertToLists(lists)
+		}
+	}
+}
+
+// isCorrelated reports whether the best lists hold clearly fewer candidates than their share. The
+// results are then farther away than the filter's selectivity implies.
+func (s *Searcher) isCorrelated(p *plan) bool {
+	var listedCount, sketchedCount float32
+	for index := range p.sources {
+		switch probed := &p.sources[index]; probed.method {
+		case scanListed:
+			listedCount += float32(probed.listedEnd - probed.listedStart)
+		case scanSketch:
+			sketchedCount += probed.sketch.getShare() * probed.rowCount
+		case scanSlices:
+		}
+	}
+	listCount := float32(p.codebook.ListCount())
+	nearCount := max(correlationTestRows*listCount/(listedCount+sketchedCount), minNearLists)
+	level := p.findLevel(p.limitCount(nearCount))
+	var expected float32
+	var observed int
+	s.nearRanges = s.nearRanges[:0]
+	for index := range p.sources {
+		switch probed := &p.sources[index]; {
+		case probed.method == scanSketch:
+			expected += probed.sketch.getShare() * float32(s.collectNearRows(p, probed))
+		case probed.method == scanListed && probed.layout != nil:
+			// The lists are many enough to have about the mean size.
+			expected += float32(probed.listedEnd-probed.listedStart) * min(nearCount/listCount, 1)
+			for _, list := range s.listedLists[probed.listedStart:probed.listedEnd] {
+				if p.levels[list] <= level {
+					observed++
+				}
+			}
+		}
+	}
+	for _, near := range s.nearRanges {
+		for first := near.start; first < near.end; first += 64 {
+			observed += bits.OnesCount64(s.states[near.source].positionSketch.maskRows(first, min(first+64, near.end)))
+		}
+	}
+	return float32(observed) < minNearShare*expected
+}
+
+// positionRange is the positions [start, end) of one source.
+type positionRange struct{ source, start, end uint32 }
+
+// collectNearRows counts the rows of a source in the lists of p.masks, and appends their
+// positions to nearRanges.
+func (s *Searcher) collectNearRows(p *plan, probed *probedSource) (rowCount uint32) {
+	offsets := probed.layout.Offsets
+	for word := probed.firstList / 64; word < (probed.firstList+probed.listCount+63)/64; word++ {
+		for mask := p.masks[word]; mask != 0; mask &= mask - 1 {
+			list := 64*word + uint32(bits.TrailingZeros64(mask)) - probed.firstList
+			if list >= probed.listCount {
+				continue
+			}
+			start, end := offsets[list], offsets[list+1]
+			probed.sketch.prefetchRows(start, end)
+			rowCount, s.nearRanges = rowCount+end-start, append(s.nearRanges, positionRange{probed.source, start, end})
+		}
+	}
+	return rowCount
+}
+
+// scanListedRows scans the listed candidates whose lists have a level in [p.nextLevel, level].
+func (s *Searcher) scanListedRows(p *plan, level int) {
+	levels, low, width := p.levels, p.nextLevel, uint(level-p.nextLevel)
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if probed.method != scanListed {
+			continue
+		}
+		lists, count := s.listedLists[probed.listedStart:probed.listedEnd], 0
+		s.rows = resize(s.rows, len(lists))
+		selected := s.rows
+		for offset, list := range lists {
+			// The increment compiles without a branch.
+			selected[count] = uint32(offset)
+			if uint(int(levels[list])-low) <= width {
+				count++
+			}
+		}
+		if rows := s.listedRows[probed.listedStart:]; probed.buffer != nil {
+			s.scanBufferedRows(probed.source, rows, selected[:count])
+		} else {
+			s.collectBlocks(p, probed, rows, lists, selected[:count])
+		}
+	}
+	s.scanBlocks(p)
+	s.scoreQueuedRows()
+}
+
+// scanBufferedRows scores the selected unflushed rows exactly, because a row does not locate its code.
+func (s *Searcher) scanBufferedRows(sourceIndex uint32, rows, selected []uint32) {
+	source := &s.sources[sourceIndex]
+	for _, offset := range selected {
+		s.states[sourceIndex].filter.PrefetchRow(rows[offset])
+	}
+	s.rows = selected[:0]
+	for _, offset := range selected {
+		if row := rows[offset]; source.Filter.Matches(row) {
+			s.rows = append(s.rows, row)
+		}
+	}
+	s.queueRows(sourceIndex)
+}
+
+// collectBlocks queues the block of each selected row.
+func (s *Searcher) collectBlocks(p *plan, probed *probedSource, rows, lists, selected []uint32) {
+	for _, offset := range selected {
+		p.prefetchEstimate(lists[offset])
+	}
+	s.statistics.ScannedCodes += len(selected)
+	slice := listSlice{codes: probed.layout.Codes, source: probed.source}
+	for _, offset := range selected {
+		row, list := rows[offset], lists[offset]
+		p.startSlice(&slice, list, p.estimateListDistance(list))
+		s.addBlock(p, &slice, row&^(simd.GroupRows-1), 1<<(row%simd.GroupRows))
+	}
+}

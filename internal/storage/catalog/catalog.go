@@ -1,0 +1,132 @@
+// Package catalog stores the mutable records of a cluster in the bucket, and names every object.
+//
+// Reads and updates retry until their context ends. An update passes a private copy of the record to
+// a mutation function; the copy of an absent record is empty and has no header. After a conflict the
+// function runs again on the newer record, which may already hold its change, so it must be idempotent.
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+// Catalog reads and updates records without caching them.
+type Catalog struct {
+	store objstore.Store
+}
+
+// New returns the catalog in store.
+func New(store objstore.Store) *Catalog { return &Catalog{store} }
+
+var (
+	clusterLocation   = location{ClusterKey, format.KindCluster}
+	directoryLocation = location{DirectoryKey, format.KindDirectory}
+)
+
+func locateCollection(collectionID uint64) location {
+	return location{FormatCollectionKey(collectionID), format.KindCollection}
+}
+
+func locateManifest(collectionID uint64, shardID uint32) location {
+	return location{FormatManifestKey(collectionID, shardID), format.KindManifest}
+}
+
+func readExisting[R Record](ctx context.Context, c *Catalog, at location) (record R, err error) {
+	stored, err := c.load(ctx, at)
+	if err != nil {
+		return record, err
+	}
+	if stored.etag == "" {
+		return record, fmt.Errorf("%s: %w", at.key, objstore.ErrNotFound)
+	}
+	return stored.record.(R), nil
+}
+
+func update[R Record](ctx context.Context, c *Catalog, at location, mutate func(R) error) (record R, err error) {
+	stored, err := c.load(ctx, at)
+	if err != nil {
+		return record, err
+	}
+	if stored, err = c.swap(ctx, at, stored, 0, func(next Record) error { return mutate(next.(R)) }); err != nil {
+		return record, err
+	}
+	return stored.record.(R), nil
+}
+
+// ReadCluster returns the cluster record, or objstore.ErrNotFound.
+func (c *Catalog) ReadCluster(ctx context.Context) (*seguepb.ClusterRecord, error) {
+	return readExisting[*seguepb.ClusterRecord](ctx, c, clusterLocation)
+}
+
+// UpdateCluster changes the cluster record and returns the result.
+func (c *Catalog) UpdateCluster(ctx context.Context, mutate func(*seguepb.ClusterRecord) error) (*seguepb.ClusterRecord, error) {
+	return update(ctx, c, clusterLocation, mutate)
+}
+
+// AcquireEpoch raises the coordinator epoch. The result's header holds an epoch that only the caller has.
+func (c *Catalog) AcquireEpoch(ctx context.Context) (*seguepb.ClusterRecord, error) {
+	return c.UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error {
+		if cluster.GetHeader() == nil {
+			return fmt.Errorf("%s: %w", ClusterKey, objstore.ErrNotFound)
+		}
+		cluster.Header.Epoch++
+		return nil
+	})
+}
+
+// ReadDirectory returns the directory, which is empty in a new cluster.
+func (c *Catalog) ReadDirectory(ctx context.Context) (*seguepb.Directory, error) {
+	stored, err := c.load(ctx, directoryLocation)
+	directory, _ := stored.record.(*seguepb.Directory)
+	return directory, err
+}
+
+// ReadCollection returns a collection's record, or objstore.ErrNotFound.
+func (c *Catalog) ReadCollection(ctx context.Context, collectionID uint64) (*seguepb.CollectionRecord, error) {
+	return readExisting[*seguepb.CollectionRecord](ctx, c, locateCollection(collectionID))
+}
+
+// ReadManifest returns a shard's manifest, or objstore.ErrNotFound.
+func (c *Catalog) ReadManifest(ctx context.Context, collectionID uint64, shardID uint32) (*seguepb.Manifest, error) {
+	return readExisting[*seguepb.Manifest](ctx, c, locateManifest(collectionID, shardID))
+}
+
+// ReadTrimPoint returns the first untrimmed sequence of a log, which is at least 1.
+func (c *Catalog) ReadTrimPoint(ctx context.Context, log uint32) (uint64, error) {
+	stored, err := c.load(ctx, location{FormatTrimKey(log), format.KindCounter})
+	counter, _ := stored.record.(*seguepb.CounterRecord)
+	return max(counter.GetValue(), 1), err
+}
+
+// RaiseTrimPoint stores sequence as a log's trim point unless that is already as high, and returns
+// the stored value.
+func (c *Catalog) RaiseTrimPoint(ctx context.Context, log uint32, sequence uint64) (uint64, error) {
+	counter, err := update(ctx, c, location{FormatTrimKey(log), format.KindCounter}, func(counter *seguepb.CounterRecord) error {
+		if counter.GetValue() >= sequence {
+			return ErrUnchanged
+		}
+		counter.Value = sequence
+		return nil
+	})
+	return max(counter.GetValue(), 1), err
+}
+
+// AllocateIDs reserves the positive IDs [first, first+count) for automatic primary keys. Each call
+// costs a swap, so callers reserve large blocks.
+func (c *Catalog) AllocateIDs(ctx context.Context, count int64) (first int64, err error) {
+	counter, err := update(ctx, c, location{AutoIDKey, format.KindCounter}, func(counter *seguepb.CounterRecord) error {
+		if counter.Value == 0 {
+			// Clusters start 2^18 IDs apart for each millisecond between their first calls, so a cluster
+			// does not allocate the IDs of rows that were imported from another.
+			counter.Value = uint64(time.Now().UnixMilli()) << 18
+		}
+		counter.Value += uint64(count)
+		return nil
+	})
+	return int64(counter.GetValue()) - count + 1, err
+}

@@ -1,0 +1,185 @@
+// Package filecache keeps verified copies of immutable objects on local disk and maps them into memory.
+// The disk is only a cache: a missing or damaged file is downloaded again, and a file that the disk
+// cannot hold is kept in anonymous memory.
+package filecache
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+const fileSuffix = ".segue"
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	directory string
+	store     objstore.Store
+	logger    *slog.Logger
+	created   time.Time
+	buffers   bufferPool
+	// downloadBytes bounds the bytes of the parts that are being downloaded.
+	downloadBytes atomic.Pointer[semaphore.Weighted]
+
+	memoryLimitBytes uint64
+	// storedBytes is the last measured size of the directory, and openBytes that of the entries.
+	storedBytes, openBytes atomic.Int64
+
+	mutex sync.Mutex
+	// entries holds the files that are open or being opened, by path.
+	entries map[string]*entry
+}
+
+type entry struct {
+	// loadSlot serializes loading, and guards data until it is set.
+	loadSlot chan struct{}
+	data     []byte
+	// sizeBytes is the entry's part of Cache.openBytes.
+	sizeBytes int64
+	// referenceCount and removeOnClose are guarded by Cache.mutex.
+	referenceCount int
+	removeOnClose  bool
+}
+
+// File is an open, verified object.
+type File struct {
+	// Data is read-only, and valid until Close.
+	Data    []byte
+	release func()
+}
+
+// Close releases the mapping. Later calls do nothing.
+func (f *File) Close() { f.release() }
+
+// New returns a cache in directory, which it creates.
+func New(directory string, store objstore.Store, logger *slog.Logger) (*Cache, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create the cache directory: %w", err)
+	}
+	c := &Cache{directory: directory, store: store, logger: logger, created: time.Now(), memoryLimitBytes: readMemoryLimit(), entries: map[string]*entry{}}
+	c.LimitDownloads(math.MaxInt32)
+	c.measureStoredBytes()
+	return c, nil
+}
+
+// LimitDownloads bounds the concurrent downloads of all files to the bytes of partCount full parts, and
+// at least one. Several small files share the bytes of one part.
+func (c *Cache) LimitDownloads(partCount int) {
+	c.downloadBytes.Store(semaphore.NewWeighted(int64(max(partCount, 1)) * partBytes))
+}
+
+func (c *Cache) getPath(reference *seguepb.FileReference) string {
+	keyHash := sha256.Sum256([]byte(reference.GetKey()))
+	return filepath.Join(c.directory, fmt.Sprintf("%x-%08x%s", keyHash[:16], reference.GetChecksum(), fileSuffix))
+}
+
+// Open maps the object, downloading it first if needed, and verifies its size and checksum. pacer may
+// be nil. It returns objstore.ErrNotFound or format.ErrCorrupt if the bucket's copy is absent or damaged.
+func (c *Cache) Open(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) (*File, error) {
+	path := c.getPath(reference)
+	c.mutex.Lock()
+	opened := c.entries[path]
+	if opened == nil {
+		opened = &entry{loadSlot: make(chan struct{}, 1), sizeBytes: int64(min(reference.GetSizeBytes(), maxFileBytes))}
+		c.entries[path] = opened
+		c.openBytes.Add(opened.sizeBytes)
+	}
+	opened.referenceCount++
+	opened.removeOnClose = false
+	c.mutex.Unlock()
+	release := sync.OnceFunc(func() { c.release(path, opened) })
+
+	select {
+	case opened.loadSlot <- struct{}{}:
+		defer func() { <-opened.loadSlot }()
+	case <-ctx.Done():
+		release()
+		return nil, ctx.Err()
+	}
+	if opened.data == nil {
+		data, err := c.load(ctx, path, reference, pacer)
+		if err != nil {
+			release()
+			return nil, fmt.Errorf("open %s: %w", reference.GetKey(), err)
+		}
+		opened.data = data
+	}
+	return &File{Data: opened.data, release: release}, nil
+}
+
+// Fetch puts the object on disk, where it stays until Remove or RemoveUnused.
+func (c *Cache) Fetch(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) error {
+	file, err := c.Open(ctx, reference, pacer)
+	if err == nil {
+		file.Close()
+	}
+	return err
+}
+
+// Remove deletes the object's copy now, or after the last Close if it is open.
+func (c *Cache) Remove(reference *seguepb.FileReference) {
+	path := c.getPath(reference)
+	c.mutex.Lock()
+	opened := c.entries[path]
+	if opened != nil {
+		opened.removeOnClose = true
+	}
+	c.mutex.Unlock()
+	if opened == nil {
+		_ = os.Remove(path) // The file may be absent.
+	}
+}
+
+func (c *Cache) release(path string, opened *entry) {
+	c.mutex.Lock()
+	opened.referenceCount--
+	isLast := opened.referenceCount == 0
+	if isLast {
+		delete(c.entries, path)
+		c.openBytes.Add(-opened.sizeBytes)
+	}
+	c.mutex.Unlock()
+	if !isLast || opened.data == nil {
+		return
+	}
+	unmapPages(opened.data)
+	// Errors are ignored: the file is absent if it was held in anonymous memory.
+	if opened.removeOnClose {
+		_ = os.Remove(path)
+	} else {
+		_ = os.Chtimes(path, time.Time{}, time.Now())
+	}
+}
+
+// RemoveUnused deletes the files that have not been open for maxAge. It deletes nothing in the first
+// maxAge of the process, so that a restarted node finds the files of its shards.
+func (c *Cache) RemoveUnused(maxAge time.Duration) error {
+	defer c.measureStoredBytes()
+	if time.Since(c.created) < maxAge {
+		return nil
+	}
+	files, err := os.ReadDir(c.directory)
+	for _, file := range files {
+		name, _, isCacheFile := strings.Cut(file.Name(), fileSuffix)
+		c.mutex.Lock()
+		isOpen := c.entries[filepath.Join(c.directory, name+fileSuffix)] != nil
+		c.mutex.Unlock()
+		if info, err := file.Info(); err == nil && isCacheFile && !isOpen && time.Since(info.ModTime()) >= maxAge {
+			_ = os.Remove(filepath.Join(c.directory, file.Name()))
+		}
+	}
+	return err
+}

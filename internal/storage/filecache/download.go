@@ -1,0 +1,172 @@
+package filecache
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+const (
+	// Writes of this size let the kernel back the file with huge pages.
+	partBytes           = 4 << 20
+	downloadConcurrency = 4
+	maxFileBytes        = 1 << 40
+)
+
+// load returns a verified mapping of the object.
+func (c *Cache) load(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
+	if size := reference.GetSizeBytes(); size == 0 || size > maxFileBytes {
+		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "the reference states %d bytes", size)
+	}
+	data, err := c.mapFile(path, reference)
+	if err == nil {
+		return data, nil
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		c.logger.Warn("replacing a damaged cache file", "key", reference.GetKey(), "error", err)
+	}
+	data, err = c.downloadToDisk(ctx, path, reference, pacer)
+	if _, isDiskError := errors.AsType[*fs.PathError](err); !isDiskError {
+		return data, err
+	}
+	c.logger.Warn("the cache disk cannot hold a file; keeping it in memory", "key", reference.GetKey(), "error", err)
+	return c.downloadToMemory(ctx, reference, pacer)
+}
+
+func getMappingArguments(file *os.File) (descriptor, protection, flags int) {
+	if file == nil {
+		return -1, unix.PROT_READ | unix.PROT_WRITE, unix.MAP_ANON | unix.MAP_PRIVATE
+	}
+	return int(file.Fd()), unix.PROT_READ, unix.MAP_SHARED
+}
+
+func (c *Cache) mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if uint64(info.Size()) != reference.GetSizeBytes() {
+		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "size is %d, expected %d", info.Size(), reference.GetSizeBytes())
+	}
+	data, err := mapPages(file, int(info.Size()))
+	if err != nil {
+		return nil, err
+	}
+	if data, err = verifyMapping(data, reference); err == nil && c.shouldEvictAfterCheck(reference) {
+		evictPages(file, data)
+	}
+	return data, err
+}
+
+// verifyMapping unmaps data if its checksum is wrong. Reading it also fills the page tables, so that
+// the first searches take no page faults.
+func verifyMapping(data []byte, reference *seguepb.FileReference) ([]byte, error) {
+	if checksum := format.Checksum(data); checksum != reference.GetChecksum() {
+		unmapPages(data)
+		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "checksum is %08x, expected %08x", checksum, reference.GetChecksum())
+	}
+	return data, nil
+}
+
+// downloadToDisk needs no fsync, because every load verifies the checksum.
+func (c *Cache) downloadToDisk(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
+	file, err := os.OpenFile(path+".partial", os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(file.Name())
+	err = c.download(ctx, reference, pacer, func(part []byte, offset int64) error {
+		_, err := file.WriteAt(part, offset)
+		return err
+	})
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	data, err := c.mapFile(file.Name(), reference)
+	if err == nil {
+		_ = os.Rename(file.Name(), path) // If this fails, the mapping outlives the removed file.
+	}
+	return data, err
+}
+
+func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
+	data, err := mapPages(nil, int(reference.GetSizeBytes()))
+	if err != nil {
+		return nil, err
+	}
+	err = c.download(ctx, reference, pacer, func(part []byte, offset int64) error {
+		copy(data[offset:], part)
+		return nil
+	})
+	if err != nil {
+		unmapPages(data)
+		return nil, err
+	}
+	return verifyMapping(data, reference)
+}
+
+// download passes the object to write in concurrent parts.
+func (c *Cache) download(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer, write func(part []byte, offset int64) error) error {
+	size := int64(reference.GetSizeBytes())
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(downloadConcurrency)
+	for offset := int64(0); offset < size && groupContext.Err() == nil; offset += partBytes {
+		group.Go(func() error {
+			length := int(min(partBytes, size-offset))
+			if pacer != nil {
+				if err := pacer(groupContext, length); err != nil {
+					return err
+				}
+			}
+			return c.downloadPart(groupContext, reference, offset, length, write)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// downloadPart holds its share of downloadBytes only during an attempt. An object that keeps failing would
+// otherwise block the downloads of all others.
+func (c *Cache) downloadPart(ctx context.Context, reference *seguepb.FileReference, offset int64, length int, write func(part []byte, offset int64) error) error {
+	downloadBytes := c.downloadBytes.Load()
+	// finalError is the result of the steps that are not retried.
+	var finalError error
+	err := objstore.Retry(ctx, func(ctx context.Context) error {
+		if finalError = downloadBytes.Acquire(ctx, int64(length)); finalError != nil {
+			return nil
+		}
+		defer downloadBytes.Release(int64(length))
+		var buffer []byte
+		if buffer, finalError = c.buffers.takeBuffer(); finalError != nil {
+			return nil
+		}
+		defer c.buffers.returnBuffer(buffer)
+		byteCount, err := c.store.GetRange(ctx, reference.GetKey(), offset, buffer[:length])
+		if err != nil {
+			return err
+		}
+		if byteCount == length {
+			finalError = write(buffer[:length], offset)
+		} else {
+			finalError = format.NewCorruptError(format.Kind(reference.GetKind()), "the object ends before byte %d of %d", offset+int64(length), reference.GetSizeBytes())
+		}
+		return nil
+	})
+	return cmp.Or(err, finalError)
+}

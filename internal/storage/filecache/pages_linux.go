@@ -1,0 +1,36 @@
+package filecache
+
+import (
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/segue-db/segue/internal/base/paging"
+)
+
+// mapPages maps size bytes of file, or anonymous writable memory if file is nil. The address is a
+// multiple of the huge page size, which the kernel does not ensure on every file system.
+func mapPages(file *os.File, size int) ([]byte, error) {
+	length := (size + os.Getpagesize() - 1) &^ (os.Getpagesize() - 1)
+	reserved, err := unix.MmapPtr(-1, 0, nil, uintptr(length+paging.HugePageBytes), unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, err
+	}
+	region := unsafe.Slice((*byte)(reserved), length+paging.HugePageBytes)
+	start := int(-uintptr(reserved) % paging.HugePageBytes)
+	descriptor, protection, flags := getMappingArguments(file)
+	if _, err := unix.MmapPtr(descriptor, 0, unsafe.Pointer(&region[start]), uintptr(length), protection, flags|unix.MAP_FIXED); err != nil {
+		unmapPages(region)
+		return nil, err
+	}
+	unmapPages(region[:start])
+	unmapPages(region[start+length:])
+	return region[start : start+size : start+size], nil
+}
+
+func unmapPages(data []byte) {
+	if len(data) > 0 {
+		_ = unix.MunmapPtr(unsafe.Pointer(&data[0]), uintptr(len(data)))
+	}
+}

@@ -1,0 +1,130 @@
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"time"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
+)
+
+const (
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+)
+
+// Retry calls attempt, with jittered exponential backoff, until it succeeds, ctx ends, or it returns
+// ErrNotFound, ErrPreconditionFailed or ErrRejected.
+func Retry(ctx context.Context, attempt func(context.Context) error) error {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := attempt(ctx)
+		if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrRejected) {
+			return err
+		}
+		if !syncutil.Sleep(ctx, delay/2+mathrand.N(delay/2)) {
+			return fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
+		}
+	}
+}
+
+// Read is Store.Get with retries.
+func Read(ctx context.Context, store Store, key string) (data []byte, etag string, err error) {
+	err = Retry(ctx, func(ctx context.Context) error {
+		data, etag, err = store.Get(ctx, key)
+		return err
+	})
+	return data, etag, err
+}
+
+// ReadRange is Store.GetRange with retries.
+func ReadRange(ctx context.Context, store Store, key string, offset int64, buffer []byte) (byteCount int, err error) {
+	err = Retry(ctx, func(ctx context.Context) error {
+		byteCount, err = store.GetRange(ctx, key, offset, buffer)
+		return err
+	})
+	return byteCount, err
+}
+
+// List is Store.List with retries.
+func List(ctx context.Context, store Store, prefix, startAfter string, limit int) (objects []ObjectInfo, err error) {
+	err = Retry(ctx, func(ctx context.Context) error {
+		objects, err = store.List(ctx, prefix, startAfter, limit)
+		return err
+	})
+	return objects, err
+}
+
+// Delete is Store.Delete with retries.
+func Delete(ctx context.Context, store Store, key string) error {
+	return Retry(ctx, func(ctx context.Context) error { return store.Delete(ctx, key) })
+}
+
+// Write retries a conditional PUT with identical bytes. After a rejection it reads the object back,
+// because an earlier attempt may have been applied. It returns ErrPreconditionFailed only if the object
+// does not hold data now; no attempt can then be applied while the object keeps existing. Any other
+// error leaves the outcome unknown.
+func Write(ctx context.Context, store Store, key string, data []byte, options PutOptions) (etag string, err error) {
+	attemptCount := 0
+	err = Retry(ctx, func(ctx context.Context) error {
+		attemptCount++
+		etag, err = store.Put(ctx, key, data, options)
+		return err
+	})
+	if !errors.Is(err, ErrPreconditionFailed) || attemptCount == 1 {
+		return etag, err
+	}
+	stored, etag, readErr := Read(ctx, store, key)
+	switch {
+	case readErr == nil && bytes.Equal(stored, data):
+		return etag, nil
+	case readErr == nil || errors.Is(readErr, ErrNotFound):
+		return "", err
+	default:
+		return "", readErr
+	}
+}
+
+// Create writes an immutable object under a key that must be absent. pacer may be nil.
+func Create(ctx context.Context, store Store, key string, data []byte, pacer Pacer) error {
+	_, err := Write(ctx, store, key, data, PutOptions{Pacer: pacer})
+	return err
+}
+
+// ErrConditionIgnored reports a store that applies a PUT whose condition does not hold.
+var ErrConditionIgnored = errors.New("the object store does not enforce conditional writes")
+
+// ProbePrefix holds the short-lived objects of CheckConditionalWrites.
+const ProbePrefix = "probes/"
+
+// CheckConditionalWrites returns ErrConditionIgnored unless the store enforces If-None-Match and
+// If-Match. Every safety property depends on both. It returns the first error of a request, without
+// retries, so that the caller can report it.
+func CheckConditionalWrites(ctx context.Context, store Store) error {
+	key := ProbePrefix + rand.Text()
+	defer func() { _ = store.Delete(ctx, key) }() // Garbage collection removes a leftover probe.
+	etag, err := store.Put(ctx, key, []byte("first"), PutOptions{})
+	if err != nil {
+		return err
+	}
+	expectRejection := func(condition string, options PutOptions) error {
+		_, err := store.Put(ctx, key, []byte("rejected"), options)
+		if err == nil {
+			return fmt.Errorf("%w: it accepted a PUT with %s", ErrConditionIgnored, condition)
+		}
+		if errors.Is(err, ErrPreconditionFailed) {
+			return nil
+		}
+		return err
+	}
+	if err := expectRejection("If-None-Match: * on an existing key", PutOptions{}); err != nil {
+		return err
+	}
+	if _, err := store.Put(ctx, key, []byte("second"), PutOptions{IfMatch: etag}); err != nil {
+		return fmt.Errorf("PUT with If-Match and the current ETag: %w", err)
+	}
+	return expectRejection("If-Match and an outdated ETag", PutOptions{IfMatch: etag})
+}

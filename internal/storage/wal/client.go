@@ -1,0 +1,183 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+const (
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 200 * time.Millisecond
+	// routeGracePeriod lets a releasing owner answer the calls that it has accepted.
+	routeGracePeriod = 400 * time.Millisecond
+	// controlTimeout bounds one call that transfers no records.
+	controlTimeout = 3 * time.Second
+)
+
+var errUnassigned = errors.New("the log is not assigned")
+
+// ClientConfig holds the dependencies of a Client.
+type ClientConfig struct {
+	Store   objstore.Store
+	Catalog *catalog.Catalog
+	// Connect returns the shared connection to a node, without blocking.
+	Connect func(address string) (grpc.ClientConnInterface, error)
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Clock defaults to the boot-time clock.
+	Clock Clock
+}
+
+// Client accesses every log of a cluster. A process has one. It is safe for concurrent use.
+type Client struct {
+	config ClientConfig
+	ctx    context.Context
+	cancel context.CancelFunc
+	// logs maps a log number to its *logClient.
+	logs sync.Map
+	// assignmentMutex serializes SetAssignments.
+	assignmentMutex sync.Mutex
+	localServer     atomic.Pointer[Server]
+}
+
+// NewClient returns a client without assignments. It sends no request.
+func NewClient(config ClientConfig) *Client {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	if config.Clock == nil {
+		config.Clock = readBootClock
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{config: config, ctx: ctx, cancel: cancel}
+}
+
+// Close cancels the client's background requests.
+func (c *Client) Close() { c.cancel() }
+
+// SetLocalServer makes range reads share the records of the logs that server owns, instead of copying
+// them through a connection to this process.
+func (c *Client) SetLocalServer(server *Server) { c.localServer.Store(server) }
+
+// SetAssignments sets the owners of the listed logs. Calls to a previous owner are cancelled after
+// a grace period.
+func (c *Client) SetAssignments(assignments []*seguepb.LogAssignment) {
+	c.assignmentMutex.Lock()
+	defer c.assignmentMutex.Unlock()
+	for _, assignment := range assignments {
+		log := c.getLog(assignment.GetLog())
+		if previous := log.route.Load(); previous.address != assignment.GetOwnerAddress() {
+			log.route.Store(newRoute(c.ctx, assignment.GetOwnerAddress()))
+			close(previous.replaced)
+			time.AfterFunc(routeGracePeriod, previous.cancel)
+		}
+	}
+}
+
+// RefreshDirectory returns when the log refuses appends to every collection that was removed from
+// the directory before the call. It retries until ctx ends.
+func (c *Client) RefreshDirectory(ctx context.Context, log uint32) error {
+	state := c.getLog(log)
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		route := state.route.Load()
+		_, err := callOwner(ctx, state, route, controlTimeout, seguepb.LogClient.RefreshDirectory, &seguepb.LogRequest{Log: log})
+		if err == nil {
+			return nil
+		}
+		if !syncutil.SleepOrWake(ctx, delay, route.replaced) {
+			return fmt.Errorf("refresh the directory of log %d: %w", log, errors.Join(ctx.Err(), err))
+		}
+	}
+}
+
+// route is one assignment of a log.
+type route struct {
+	address string
+	// replaced is closed when the assignment changes; ctx ends routeGracePeriod later.
+	replaced chan struct{}
+	ctx      context.Context
+	cancel   context.CancelFunc
+	// unresponsive is set while the bucket answers read indexes before the owner does.
+	unresponsive atomic.Bool
+	// status is the owner's latest answer, or nil.
+	status atomic.Pointer[appendStatus]
+}
+
+func newRoute(ctx context.Context, address string) *route {
+	ctx, cancel := context.WithCancel(ctx)
+	return &route{address: address, replaced: make(chan struct{}), ctx: ctx, cancel: cancel}
+}
+
+// logClient is a Client's state for one log.
+type logClient struct {
+	*Client
+	bucket bucketLog
+	route  atomic.Pointer[route]
+
+	statusRequests    batcher[*appendStatus]
+	readIndexRequests batcher[uint64]
+	// readIndexSamples is immutable, in request order, and written only by readIndexRequests.
+	readIndexSamples atomic.Pointer[[]readIndexSample]
+
+	// waitingReadCount counts the running ReadIndex calls.
+	waitingReadCount atomic.Int64
+	readArrived      chan struct{}
+	// backlogRetryTime is the clock value from which a long read waits for the owner again.
+	backlogRetryTime atomic.Int64
+
+	feed    feed
+	trimmer trimmer
+}
+
+func (c *Client) getLog(log uint32) *logClient {
+	state, exists := c.logs.Load(log)
+	if !exists {
+		created := &logClient{Client: c, bucket: bucketLog{c.config.Store, c.config.Catalog, log}, readArrived: make(chan struct{}, 1)}
+		created.route.Store(newRoute(c.ctx, ""))
+		created.readIndexSamples.Store(new([]readIndexSample))
+		created.statusRequests.execute = created.fetchStatus
+		created.readIndexRequests.execute = created.fetchReadIndex
+		created.feed.log = created
+		state, _ = c.logs.LoadOrStore(log, created)
+	}
+	return state.(*logClient)
+}
+
+func (l *logClient) connectOwner(route *route) (seguepb.LogClient, error) {
+	if route.address == "" {
+		return nil, errUnassigned
+	}
+	connection, err := l.config.Connect(route.address)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", route.address, err)
+	}
+	return seguepb.NewLogClient(connection), nil
+}
+
+// callOwner makes one unary call, which ends with ctx, the timeout or the route.
+func callOwner[Request, Response any](
+	ctx context.Context, log *logClient, route *route, timeout time.Duration,
+	method func(seguepb.LogClient, context.Context, Request, ...grpc.CallOption) (Response, error),
+	request Request, options ...grpc.CallOption,
+) (response Response, err error) {
+	owner, err := log.connectOwner(route)
+	if err != nil {
+		return response, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer context.AfterFunc(route.ctx, cancel)()
+	return method(owner, ctx, request, append(options, grpc.MaxCallRecvMsgSize(MaxMessageBytes))...)
+}

@@ -1,0 +1,228 @@
+package wal
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/model/schema"
+)
+
+const (
+	// A request that has passed CheckAppend is refused only at this multiple of a limit, in percent.
+	hardLimitPercent = 150
+	// stallTimeout is the duration of one chunk's PUT at which backpressure starts.
+	stallTimeout = 3 * time.Second
+	// smallChunkBytes is the queued volume below which a commit waits for Limits.CommitInterval.
+	smallChunkBytes = 1 << 20
+	// maxChunkRequestCount bounds the request IDs in a chunk's index.
+	maxChunkRequestCount = 1 << 13
+)
+
+// pendingAppend is an admitted request. Its attempts wait for done, and then read the result.
+type pendingAppend struct {
+	id        chunk.RequestID
+	records   []*seguepb.LogRecord
+	byteCount int
+
+	done     chan struct{}
+	outcome  seguepb.AppendOutcome
+	sequence uint64
+	// err is set if the request may be logged.
+	err error
+}
+
+// appendRecords runs one attempt of a validated request. An error leaves its outcome unknown.
+func (t *term) appendRecords(ctx context.Context, request *seguepb.AppendRequest, byteCount int) (*seguepb.AppendResponse, error) {
+	if request.Retry {
+		select {
+		case <-t.recovered:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	exists, err := t.server.directory.hasCollections(ctx, request.Records)
+	if err != nil {
+		// The bucket is unavailable.
+		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE}, nil
+	}
+	admitted, response := t.admitRequest(request, byteCount, exists)
+	if admitted == nil {
+		return response, nil
+	}
+	select {
+	case <-admitted.done:
+		return &seguepb.AppendResponse{Outcome: admitted.outcome, Sequence: admitted.sequence}, admitted.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// admitRequest returns either the pending append to wait for, or the response.
+func (t *term) admitRequest(request *seguepb.AppendRequest, byteCount int, collectionsExist bool) (*pendingAppend, *seguepb.AppendResponse) {
+	id := chunk.RequestID(request.RequestId)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if earlier := t.pending[id]; earlier != nil {
+		return earlier, nil
+	}
+	response := &seguepb.AppendResponse{Sequence: t.requests.sequences[id]}
+	switch {
+	case response.Sequence != 0:
+		response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED
+	case !t.isAdmittingLocked():
+		response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER
+	case request.SeenSequence < t.requests.start:
+		// This applies to a first attempt too, which can arrive after its own retry.
+		response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED
+	case !collectionsExist:
+		response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_COLLECTION_DROPPED
+	case t.checkBackpressureLocked(hardLimitPercent):
+		response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE
+	default:
+		admitted := &pendingAppend{id: id, records: request.Records, byteCount: byteCount, done: make(chan struct{})}
+		t.queue = append(t.queue, admitted)
+		t.pending[id] = admitted
+		t.pendingBytes += byteCount
+		syncutil.Notify(t.queued)
+		return admitted, nil
+	}
+	return nil, response
+}
+
+func (t *term) isAdmittingLocked() bool {
+	return !t.closed && t.owned.ctx.Err() == nil && t.ctx.Err() == nil
+}
+
+// checkBackpressureLocked reports whether a limit, scaled to percent, is reached.
+func (t *term) checkBackpressureLocked(percent int) bool {
+	if t.usage.totalBytes*100 >= t.config.Limits.UnflushedBytes*percent {
+		t.refusedForUnflushed = true
+		return true
+	}
+	return t.pendingBytes*100 >= t.config.Limits.QueueBytes*percent ||
+		t.writing && (t.config.Clock()-t.writingSince)*100 >= stallTimeout*time.Duration(percent)
+}
+
+// getStatus returns nil if the term admits no more requests.
+func (t *term) getStatus() *seguepb.AppendStatus {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.isAdmittingLocked() {
+		return nil
+	}
+	// Without a coordinator, the end of the refusal would never be announced.
+	refuse := t.owned.assignment.Load().GetRefuseWrites() && t.config.IsAssignmentFresh()
+	return &seguepb.AppendStatus{EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100) || refuse}
+}
+
+// closeAdmission stops stating the end, and refuses the requests that no PUT has included.
+func (t *term) closeAdmission() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.closed = true
+	t.finishAppendsLocked(t.queue, seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER, 0, nil)
+	t.queue = nil
+}
+
+func (t *term) finishAppendsLocked(appends []*pendingAppend, outcome seguepb.AppendOutcome, sequence uint64, err error) {
+	for _, finished := range appends {
+		finished.outcome, finished.sequence, finished.err = outcome, sequence, err
+		delete(t.pending, finished.id)
+		t.pendingBytes -= finished.byteCount
+		close(finished.done)
+	}
+}
+
+// commitAppends writes one chunk at a time. It returns nil when the log is reassigned.
+func (t *term) commitAppends() error {
+	var previousStart time.Time
+	for {
+		select {
+		case <-t.queued:
+		case <-t.owned.ctx.Done():
+		case <-t.ctx.Done():
+		}
+		t.mutex.Lock()
+		isSmall := t.pendingBytes < smallChunkBytes
+		t.mutex.Unlock()
+		if delay := t.config.Limits.CommitInterval - time.Since(previousStart); isSmall && delay > 0 {
+			syncutil.Sleep(t.owned.ctx, delay)
+		}
+		if t.ctx.Err() != nil || t.owned.ctx.Err() != nil {
+			return t.ctx.Err()
+		}
+		if appends, sequence, startedAt := t.takeAppends(); len(appends) > 0 {
+			previousStart = time.Now()
+			if err := t.commitChunk(appends, sequence, startedAt); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// takeAppends removes the next chunk's requests from the queue.
+func (t *term) takeAppends() (appends []*pendingAppend, sequence uint64, startedAt time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	count, byteCount, rowCount := 0, 0, 0
+	for ; count < min(len(t.queue), maxChunkRequestCount); count++ {
+		byteCount += t.queue[count].byteCount
+		for _, record := range t.queue[count].records {
+			rowCount += int(record.RowCount)
+		}
+		if count > 0 && (byteCount > t.config.Limits.ChunkBytes || rowCount > schema.MaxChunkRows) {
+			break
+		}
+	}
+	appends = slices.Clone(t.queue[:count])
+	if t.queue = slices.Delete(t.queue, 0, count); len(t.queue) > 0 {
+		syncutil.Notify(t.queued)
+	}
+	t.writing, t.writingSince = count > 0, t.config.Clock()
+	return appends, t.tail.getEnd(), t.writingSince
+}
+
+// commitChunk writes appends as one chunk. Only then does it acknowledge and publish them.
+func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt time.Duration) error {
+	requestIDs := make([]chunk.RequestID, len(appends))
+	var records []*seguepb.LogRecord
+	for i, pending := range appends {
+		requestIDs[i] = pending.id
+		records = append(records, pending.records...)
+	}
+	object, index := chunk.EncodeData(t.makeIdentity(sequence), requestIDs, records)
+	slices.SortFunc(records, func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) })
+	err := t.bucket.createChunk(t.ctx, sequence, object)
+	duration := t.config.Clock() - startedAt
+	if err == nil && t.config.ObserveCommit != nil {
+		t.config.ObserveCommit(t.bucket.log, len(object), duration)
+	}
+	if duration >= stallTimeout {
+		t.logger.Warn("a PUT exceeded the backpressure threshold", "threshold", stallTimeout, "sequence", sequence, "size_bytes", len(object), "duration", duration)
+	}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err != nil {
+		t.closed = true
+		t.finishAppendsLocked(appends, seguepb.AppendOutcome_APPEND_OUTCOME_UNSPECIFIED, 0, fmt.Errorf("chunk %d may be logged: %w", sequence, err))
+		return err
+	}
+	t.writing = false
+	t.extendLeaseLocked(startedAt)
+	t.advanceEndLocked(records)
+	t.requests.addChunk(index, t.config.Limits.RequestCount)
+	t.usage.addChunk(index)
+	// The throttle compares these durations over time, and those of large chunks measure their size.
+	if len(object) < smallChunkBytes && len(t.putLatencies) < maxLatencyCount {
+		t.putLatencies = append(t.putLatencies, uint32(min(duration, time.Hour).Microseconds()))
+	}
+	t.finishAppendsLocked(appends, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, sequence, nil)
+	return nil
+}

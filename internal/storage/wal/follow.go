@@ -1,0 +1,244 @@
+package wal
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+)
+
+const (
+	// maxSubscriberBytes bounds the pushed records that wait for one consumer.
+	maxSubscriberBytes = 32 << 20
+	// pushTimeout is how long a consumer waits for the push of a chunk that is known to exist.
+	pushTimeout = 100 * time.Millisecond
+	// maxStreamDelay bounds the backoff of a stream, and so the cost of an unreachable owner.
+	maxStreamDelay = time.Second
+	// minStreamInterval batches the stream restarts of consumers that start together.
+	minStreamInterval = 20 * time.Millisecond
+)
+
+// Follow calls deliver with the selected records from sequence from on, in order and each once,
+// until ctx ends or deliver fails. It also calls deliver when only the end advances. deliver runs
+// on the caller's goroutine and delays no other consumer. Follow outlasts failures of the owner and
+// the bucket, and returns a *TrimmedError if the next chunk is no longer available.
+func (c *Client) Follow(ctx context.Context, selector Selector, from uint64, deliver func(Batch) error) error {
+	feed := &c.getLog(selector.Log).feed
+	consumer := feed.addSubscriber(&seguepb.LogSelector{CollectionId: selector.CollectionID, Range: selector.Range})
+	defer feed.removeSubscriber(consumer)
+
+	next := max(from, firstSequence)
+	// overdueEnd is a known end whose push has timed out.
+	var overdueEnd uint64
+	var pushDeadline <-chan time.Time
+	var awaitedEnd uint64
+	for ctx.Err() == nil {
+		pushed, knownEnd, streaming := feed.takeBatch(consumer)
+		readEnd := max(pushed.from, overdueEnd)
+		if pushed.EndSequence == 0 && (!streaming || feed.log.route.Load().unresponsive.Load()) {
+			readEnd = knownEnd
+		}
+		if next < readEnd {
+			if err := c.ReadRange(ctx, selector, next, readEnd, deliver); err != nil {
+				return err
+			}
+			next = readEnd
+		}
+		if next < pushed.EndSequence {
+			pushed.Entries = slices.DeleteFunc(pushed.Entries, func(entry Entry) bool { return entry.Position.Sequence() < next })
+			if err := deliver(pushed.Batch); err != nil {
+				return err
+			}
+			next = pushed.EndSequence
+		}
+
+		if next >= awaitedEnd {
+			pushDeadline = nil
+			if next < knownEnd {
+				pushDeadline, awaitedEnd = time.After(pushTimeout), knownEnd
+			}
+		}
+		select {
+		case <-consumer.signal:
+		case <-pushDeadline:
+			overdueEnd = awaitedEnd
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// pushedBatch has the selected records of [from, EndSequence).
+type pushedBatch struct {
+	Batch
+	from      uint64
+	byteCount int
+}
+
+// subscriber is one Follow call. The feed's mutex guards pending and streaming.
+type subscriber struct {
+	selector *seguepb.LogSelector
+	signal   chan struct{}
+	pending  pushedBatch
+	// streaming is set while an open stream includes the selector.
+	streaming bool
+}
+
+// feed multiplexes one stream from the owner to the log's subscribers. The stream may skip chunks:
+// each subscriber reads its own gaps.
+type feed struct {
+	log *logClient
+
+	mutex       sync.Mutex
+	subscribers []*subscriber
+	// knownEnd is the highest end that a push or a read index has stated.
+	knownEnd uint64
+	// stop ends the feed's goroutines, and restartStream makes the stream reopen with new selectors.
+	stop, restartStream context.CancelFunc
+}
+
+func (f *feed) addSubscriber(selector *seguepb.LogSelector) *subscriber {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	added := &subscriber{selector: selector, signal: make(chan struct{}, 1)}
+	f.subscribers = append(f.subscribers, added)
+	if len(f.subscribers) == 1 {
+		var ctx context.Context
+		ctx, f.stop = context.WithCancel(f.log.ctx)
+		go f.runStreams(ctx)
+		go f.log.pollReadIndex(ctx)
+	} else if f.restartStream != nil {
+		f.restartStream()
+	}
+	return added
+}
+
+func (f *feed) removeSubscriber(removed *subscriber) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.subscribers = slices.DeleteFunc(f.subscribers, func(other *subscriber) bool { return other == removed })
+	if len(f.subscribers) == 0 {
+		f.stop()
+	} else if f.restartStream != nil {
+		f.restartStream()
+	}
+}
+
+func (f *feed) takeBatch(consumer *subscriber) (batch pushedBatch, knownEnd uint64, streaming bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	batch, consumer.pending = consumer.pending, pushedBatch{}
+	return batch, f.knownEnd, consumer.streaming
+}
+
+func (f *feed) getKnownEnd() uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.knownEnd
+}
+
+// announceEnd tells the subscribers that every chunk below end exists.
+func (f *feed) announceEnd(end uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if end > f.knownEnd {
+		f.knownEnd = end
+		for _, consumer := range f.subscribers {
+			syncutil.Notify(consumer.signal)
+		}
+	}
+}
+
+func (f *feed) runStreams(ctx context.Context) {
+	var from uint64
+	for delay := minStreamInterval; ; {
+		f.mutex.Lock()
+		if ctx.Err() != nil {
+			f.mutex.Unlock()
+			return
+		}
+		streamCtx, cancel := context.WithCancel(ctx)
+		f.restartStream = cancel
+		consumers := slices.Clone(f.subscribers)
+		if from != 0 {
+			// Without a stream, the subscribers read up to the known end themselves.
+			from = f.knownEnd
+		}
+		f.mutex.Unlock()
+
+		route := f.log.route.Load()
+		startedAt := time.Now()
+		if end, err := f.receiveBatches(streamCtx, route, consumers, from); end != 0 {
+			from, delay = end, minStreamInterval
+		} else if streamCtx.Err() == nil {
+			f.log.config.Logger.Debug("log stream failed", "log", f.log.bucket.log, "owner", route.address, "error", err)
+			syncutil.SleepOrWake(streamCtx, delay, route.replaced)
+			if delay = min(2*delay, maxStreamDelay); syncutil.IsClosed(route.replaced) {
+				delay = minStreamInterval
+			}
+		}
+		cancel()
+		syncutil.Sleep(ctx, minStreamInterval-time.Since(startedAt))
+	}
+}
+
+// receiveBatches runs one stream, and returns the end of its last batch, or 0 if it had none.
+func (f *feed) receiveBatches(ctx context.Context, route *route, consumers []*subscriber, from uint64) (end uint64, err error) {
+	owner, err := f.log.connectOwner(route)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(route.ctx, cancel)()
+	request := &seguepb.FollowRequest{Log: f.log.bucket.log, FromSequence: from}
+	for _, consumer := range consumers {
+		request.Selectors = append(request.Selectors, consumer.selector)
+	}
+	stream, err := owner.Follow(ctx, request, grpc.MaxCallRecvMsgSize(MaxMessageBytes))
+	if err != nil {
+		return 0, err
+	}
+	defer f.markStreamClosed(consumers)
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return end, err
+		}
+		end = batch.EndSequence
+		f.distributeBatch(consumers, batch)
+	}
+}
+
+func (f *feed) distributeBatch(consumers []*subscriber, batch *seguepb.LogBatch) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.knownEnd = max(f.knownEnd, batch.EndSequence)
+	for _, consumer := range consumers {
+		pending := &consumer.pending
+		if pending.EndSequence != batch.FromSequence || pending.byteCount > maxSubscriberBytes {
+			*pending = pushedBatch{from: batch.FromSequence}
+		}
+		for _, entry := range selectEntries(batch.Records, consumer.selector) {
+			pending.Entries = append(pending.Entries, entry)
+			pending.byteCount += recordOverheadBytes + len(entry.Data)
+		}
+		pending.EndSequence = batch.EndSequence
+		consumer.streaming = true
+		syncutil.Notify(consumer.signal)
+	}
+}
+
+func (f *feed) markStreamClosed(consumers []*subscriber) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, consumer := range consumers {
+		consumer.streaming = false
+		syncutil.Notify(consumer.signal)
+	}
+}

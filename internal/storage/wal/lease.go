@@ -1,0 +1,170 @@
+package wal
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
+)
+
+const (
+	// leaseDuration is how long an owner may state the end, from the first attempt of a request that
+	// confirmed its ownership. A successor waits leaseMargin longer, for differences in clock rate.
+	// Every generation must use the same duration.
+	leaseDuration = time.Second
+	leaseMargin   = 100 * time.Millisecond
+	// renewalLead is the remaining lease at which a renewal starts.
+	renewalLead = 500 * time.Millisecond
+	// keyHedgeDelay is how long a renewal waits for the bucket before it also reads the ownership key.
+	keyHedgeDelay = 150 * time.Millisecond
+)
+
+var errTermClosed = errors.New("the owner's term has ended")
+
+func formatKeyName(log uint32) string { return fmt.Sprintf("logs/%d", log) }
+
+// parseKeyAddress returns the address in an ownership key's value, or "".
+func parseKeyAddress(value []byte) string {
+	_, address, _ := bytes.Cut(value, []byte(" "))
+	return string(address)
+}
+
+// writeKey stores a value that is new in each attempt, so the key never returns to an earlier value.
+func (t *term) writeKey(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, leaseDuration)
+	defer cancel()
+	return t.config.Keys.PutValue(ctx, formatKeyName(t.bucket.log), []byte(rand.Text()+" "+t.config.Address))
+}
+
+// confirmKey reads the ownership key and then probes the bucket. A successor changes the key after
+// its fence, so until the key changes, no successor acknowledges a write. An absent key proves
+// nothing, because etcd can lose a successor's value.
+func (t *term) confirmKey(mustWrite bool) error {
+	ctx, cancel := context.WithTimeout(t.ctx, leaseDuration)
+	defer cancel()
+	for ; ; mustWrite = true {
+		if mustWrite {
+			if err := t.writeKey(ctx); err != nil {
+				return err
+			}
+		}
+		value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log))
+		if err != nil || t.isConfirmedKey(value) {
+			return err
+		}
+		if len(value) == 0 {
+			continue
+		}
+		if err := t.probeBucket(ctx); err != nil {
+			return err
+		}
+		t.mutex.Lock()
+		t.confirmedKey = value
+		t.mutex.Unlock()
+		return nil
+	}
+}
+
+func (t *term) isConfirmedKey(value []byte) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(value) > 0 && bytes.Equal(value, t.confirmedKey)
+}
+
+// probeBucket returns nil if the log had no later fence at the call, and then extends the lease.
+// Fences are never deleted, so the result does not depend on the trim point. A successor's fence is
+// at this term's end, or one later if the chunk being written has arrived.
+func (t *term) probeBucket(ctx context.Context) error {
+	startedAt := t.config.Clock()
+	t.mutex.Lock()
+	end, probeCount := t.tail.getEnd(), 1
+	if t.writing {
+		probeCount = 2
+	}
+	closed := t.closed
+	t.mutex.Unlock()
+	if closed {
+		return errTermClosed
+	}
+	err := runParallel(ctx, probeCount, func(ctx context.Context, i int) error {
+		_, isFence, err := t.bucket.probeChunk(ctx, end+uint64(i))
+		if isFence {
+			t.cancel(errFenced)
+			return errFenced
+		}
+		return err
+	})
+	if err == nil {
+		t.extendLease(startedAt)
+	}
+	return err
+}
+
+// probeKey extends the lease if the ownership key is unchanged since it was confirmed.
+func (t *term) probeKey(ctx context.Context) error {
+	startedAt := t.config.Clock()
+	value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log))
+	if err != nil {
+		return err
+	}
+	if !t.isConfirmedKey(value) {
+		return errors.New("the ownership key has not been confirmed by a bucket probe")
+	}
+	t.extendLease(startedAt)
+	return nil
+}
+
+func (t *term) confirmOwnership() error {
+	ctx, cancel := context.WithTimeout(t.ctx, leaseDuration)
+	defer cancel()
+	_, err := runHedged(ctx, keyHedgeDelay,
+		func(ctx context.Context) (struct{}, error) { return struct{}{}, t.probeBucket(ctx) },
+		func(ctx context.Context) (struct{}, error) { return struct{}{}, t.probeKey(ctx) })
+	return err
+}
+
+func (t *term) extendLease(firstAttemptAt time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.extendLeaseLocked(firstAttemptAt)
+}
+
+func (t *term) extendLeaseLocked(firstAttemptAt time.Duration) {
+	t.leaseEnd = max(t.leaseEnd, firstAttemptAt+leaseDuration)
+}
+
+// renewLease keeps the lease valid until the term ends, so that a read index waits for no request.
+func (t *term) renewLease() {
+	for delay := time.Duration(0); syncutil.Sleep(t.ctx, max(delay, minRetryDelay)); {
+		t.mutex.Lock()
+		delay = t.leaseEnd - renewalLead - t.config.Clock()
+		t.mutex.Unlock()
+		if delay <= 0 {
+			if _, err := t.confirmations.getResult(t.ctx); err != nil {
+				delay = maxRetryDelay
+			}
+		}
+	}
+}
+
+// getReadIndex returns the end under a valid lease.
+func (t *term) getReadIndex(ctx context.Context) (uint64, error) {
+	for {
+		t.mutex.Lock()
+		end, closed, valid := t.tail.getEnd(), t.closed, t.config.Clock() < t.leaseEnd
+		t.mutex.Unlock()
+		if closed || t.ctx.Err() != nil {
+			return 0, errTermClosed
+		}
+		if valid {
+			return end, nil
+		}
+		if _, err := t.confirmations.getResult(ctx); err != nil {
+			return 0, fmt.Errorf("renew the lease: %w", err)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package wal
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+)
+
+const (
+	// ownerHedgeDelay is how long a read index waits for the owner alone.
+	ownerHedgeDelay = 50 * time.Millisecond
+	// backgroundHedgeDelay applies instead while no read waits. Otherwise a busy owner would send all of its
+	// followers to the bucket at once.
+	backgroundHedgeDelay = 700 * time.Millisecond
+	// readIndexTimeout bounds one round; it is short, because the next round waits for it.
+	readIndexTimeout = 2 * time.Second
+	// pollInterval is the period at which a followed log requests a read index.
+	pollInterval = time.Second
+	// sampleInterval is the least distance between retained samples.
+	sampleInterval = 200 * time.Millisecond
+	// maxLag is the age of an unapplied read index at which a replica asks for backpressure.
+	maxLag = time.Second
+)
+
+// readIndexSample states that every write acknowledged before requestedAt is below end.
+type readIndexSample struct {
+	requestedAt time.Duration
+	end         uint64
+	receivedAt  time.Duration
+}
+
+// ReadIndex returns a sequence that is above every write acknowledged before the call. Concurrent
+// callers share one request to the owner; if it is slow or fails, the bucket answers.
+func (c *Client) ReadIndex(ctx context.Context, log uint32) (end uint64, err error) {
+	state := c.getLog(log)
+	state.waitingReadCount.Add(1)
+	defer state.waitingReadCount.Add(-1)
+	syncutil.Notify(state.readArrived)
+	return state.readIndexRequests.getResult(ctx)
+}
+
+// IsFresh reports whether a replica that has applied the log up to appliedEnd has applied a read
+// index that was requested less than MaxStaleness ago. It does not block. Read indexes are
+// requested in the background while a Follow of the log runs.
+func (c *Client) IsFresh(log uint32, appliedEnd uint64) bool {
+	samples := *c.getLog(log).readIndexSamples.Load()
+	for i := len(samples) - 1; i >= 0; i-- {
+		if samples[i].end <= appliedEnd {
+			return c.config.Clock()-samples[i].requestedAt < MaxStaleness
+		}
+	}
+	return false
+}
+
+// IsLagging reports whether a replica that has applied the log up to appliedEnd has not applied a read
+// index that arrived at least a second ago. It is false while no read index arrives. It does not block.
+func (c *Client) IsLagging(log uint32, appliedEnd uint64) bool {
+	now := c.config.Clock()
+	return slices.ContainsFunc(*c.getLog(log).readIndexSamples.Load(), func(sample readIndexSample) bool {
+		return sample.end > appliedEnd && now-sample.receivedAt >= maxLag && now-sample.requestedAt < MaxStaleness
+	})
+}
+
+func (l *logClient) fetchReadIndex() (uint64, error) {
+	requestedAt := l.config.Clock()
+	ctx, cancel := context.WithTimeout(l.ctx, readIndexTimeout)
+	defer cancel()
+	type answer struct {
+		end        uint64
+		fromBucket bool
+	}
+	route := l.route.Load()
+	askOwner := func(ctx context.Context) (answer, error) {
+		response, err := callOwner(ctx, l, l.route.Load(), readIndexTimeout, seguepb.LogClient.GetReadIndex, &seguepb.LogRequest{Log: l.bucket.log})
+		return answer{end: response.GetEndSequence()}, err
+	}
+	askBucket := func(ctx context.Context) (answer, error) {
+		// Without a known end the bucket must be listed, and the caller is loading, not answering a read.
+		for (l.waitingReadCount.Load() == 0 || l.feed.getKnownEnd() == 0) && l.config.Clock()-requestedAt < backgroundHedgeDelay {
+			if !syncutil.SleepOrWake(ctx, requestedAt+backgroundHedgeDelay-l.config.Clock(), l.readArrived) {
+				return answer{}, ctx.Err()
+			}
+		}
+		end, err := l.bucket.findEnd(ctx, l.feed.getKnownEnd())
+		return answer{end: end, fromBucket: true}, err
+	}
+	// The owner is asked again while the bucket is pending, because the bucket may be down.
+	askOwnerOrBucket := func(ctx context.Context) (answer, error) {
+		return runHedged(ctx, maxRetryDelay, askBucket, func(ctx context.Context) (answer, error) {
+			for {
+				if result, err := askOwner(ctx); err == nil || !syncutil.Sleep(ctx, maxRetryDelay) {
+					return result, err
+				}
+			}
+		})
+	}
+	delay := ownerHedgeDelay
+	if route.unresponsive.Load() {
+		delay = minRetryDelay
+	}
+	result, err := runHedged(ctx, delay, askOwner, askOwnerOrBucket)
+	if err != nil {
+		return 0, fmt.Errorf("get the read index of log %d: %w", l.bucket.log, err)
+	}
+	route.unresponsive.Store(result.fromBucket)
+	l.recordSample(readIndexSample{requestedAt, result.end, l.config.Clock()})
+	l.feed.announceEnd(result.end)
+	return result.end, nil
+}
+
+func (l *logClient) recordSample(sample readIndexSample) {
+	previous := *l.readIndexSamples.Load()
+	if count := len(previous); count >= 2 && previous[count-1].requestedAt-previous[count-2].requestedAt < sampleInterval {
+		previous = previous[:count-1]
+	}
+	for len(previous) > 0 && sample.requestedAt-previous[0].requestedAt >= MaxStaleness {
+		previous = previous[1:]
+	}
+	samples := append(previous[:len(previous):len(previous)], sample)
+	l.readIndexSamples.Store(&samples)
+}
+
+// pollReadIndex requests a read index at each pollInterval, unless a read has just requested one, until
+// ctx ends. While the log is not written, it skips every second request.
+func (l *logClient) pollReadIndex(ctx context.Context) {
+	failing := false
+	for delay := time.Duration(0); syncutil.Sleep(ctx, delay); {
+		if samples := *l.readIndexSamples.Load(); len(samples) > 0 {
+			last, minAge := samples[len(samples)-1], pollInterval/4
+			if len(samples) > 1 && samples[0].end == l.feed.getKnownEnd() && !l.route.Load().unresponsive.Load() {
+				minAge += pollInterval
+			}
+			if delay = syncutil.GetTickDelay(pollInterval); l.config.Clock()-last.requestedAt < minAge {
+				continue
+			}
+		}
+		_, err := l.readIndexRequests.getResult(ctx)
+		if err != nil && !failing && ctx.Err() == nil {
+			l.config.Logger.Warn("neither the log owner nor the bucket returned a read index", "log", l.bucket.log, "error", err)
+		}
+		failing, delay = err != nil, 0
+		if failing {
+			delay = maxRetryDelay
+		}
+	}
+}

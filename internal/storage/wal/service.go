@@ -1,0 +1,161 @@
+package wal
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+)
+
+func newUnavailableError(log uint32, cause any) error {
+	return status.Errorf(codes.Unavailable, "log %d: %v", log, cause)
+}
+
+const notOwnerMessage = "this node is not the owner"
+
+// findTerm returns the log's current term, or nil.
+func (s *Server) findTerm(log uint32) *term {
+	if owned := s.getOwnership(log); owned != nil {
+		return owned.term.Load()
+	}
+	return nil
+}
+
+// waitForTerm returns the log's current term when it has reached a stage.
+func (s *Server) waitForTerm(ctx context.Context, log uint32, getStage func(*term) <-chan struct{}) (*term, error) {
+	if term := s.findTerm(log); term != nil {
+		select {
+		case <-getStage(term):
+			return term, nil
+		case <-term.ended:
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	return nil, newUnavailableError(log, notOwnerMessage)
+}
+
+func getEstablishedStage(t *term) <-chan struct{} { return t.established }
+func getActiveStage(t *term) <-chan struct{}      { return t.active }
+
+// Append implements seguepb.LogServer.
+func (s *Server) Append(ctx context.Context, request *seguepb.AppendRequest) (*seguepb.AppendResponse, error) {
+	byteCount, err := validateRequest(request)
+	if err != nil {
+		s.config.Logger.Warn("refused an invalid append", "log", request.GetLog(), "error", err)
+		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_INVALID}, nil
+	}
+	term := s.findTerm(request.GetLog())
+	if term == nil || !syncutil.IsClosed(term.active) {
+		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER}, nil
+	}
+	response, err := term.appendRecords(ctx, request, byteCount)
+	if err != nil {
+		return nil, newUnavailableError(request.GetLog(), err)
+	}
+	response.Status = term.getStatus()
+	return response, nil
+}
+
+// GetAppendStatus implements seguepb.LogServer.
+func (s *Server) GetAppendStatus(ctx context.Context, request *seguepb.LogRequest) (*seguepb.AppendStatus, error) {
+	term, err := s.waitForTerm(ctx, request.GetLog(), getActiveStage)
+	if err != nil {
+		return nil, err
+	}
+	if response := term.getStatus(); response != nil {
+		return response, nil
+	}
+	return nil, newUnavailableError(request.GetLog(), notOwnerMessage)
+}
+
+// GetReadIndex implements seguepb.LogServer.
+func (s *Server) GetReadIndex(ctx context.Context, request *seguepb.LogRequest) (*seguepb.LogEnd, error) {
+	term, err := s.waitForTerm(ctx, request.GetLog(), getEstablishedStage)
+	if err != nil {
+		return nil, err
+	}
+	end, err := term.getReadIndex(ctx)
+	if err != nil {
+		return nil, newUnavailableError(request.GetLog(), err)
+	}
+	return &seguepb.LogEnd{EndSequence: end}, nil
+}
+
+// Follow implements seguepb.LogServer. A slow receiver blocks only its own goroutine.
+func (s *Server) Follow(request *seguepb.FollowRequest, stream grpc.ServerStreamingServer[seguepb.LogBatch]) error {
+	term, err := s.waitForTerm(stream.Context(), request.GetLog(), getEstablishedStage)
+	if err != nil {
+		return err
+	}
+	selectors := groupSelectors(request.GetSelectors()...)
+	next := request.GetFromSequence()
+	if end := term.getEnd(); next == 0 || next > end {
+		next = end
+	}
+	for isFirst := true; ; isFirst = false {
+		ended := syncutil.IsClosed(term.ended)
+		batch, appended := term.readTail(selectors, next, ^uint64(0))
+		if isFirst || batch.EndSequence > next {
+			if err := stream.Send(batch); err != nil {
+				return err
+			}
+			next = batch.EndSequence
+			continue
+		}
+		if ended {
+			return newUnavailableError(request.GetLog(), notOwnerMessage)
+		}
+		select {
+		case <-appended:
+		case <-term.ended:
+		case <-stream.Context().Done():
+			return status.FromContextError(stream.Context().Err()).Err()
+		}
+	}
+}
+
+// ReadTail implements seguepb.LogServer.
+func (s *Server) ReadTail(ctx context.Context, request *seguepb.ReadTailRequest) (*seguepb.LogBatch, error) {
+	term, err := s.waitForTerm(ctx, request.GetLog(), getEstablishedStage)
+	if err != nil {
+		return nil, err
+	}
+	return term.readSelected(ctx, request.GetSelector(), request.GetFromSequence(), request.GetEndSequence()), nil
+}
+
+// RefreshDirectory implements seguepb.LogServer. The probe shows that every later fence is written
+// after the call, and an owner reads the directory after its fence.
+func (s *Server) RefreshDirectory(ctx context.Context, request *seguepb.LogRequest) (*seguepb.LogEnd, error) {
+	term, err := s.waitForTerm(ctx, request.GetLog(), getEstablishedStage)
+	if err != nil {
+		return nil, err
+	}
+	err = runAll(ctx, s.directory.refresh, term.probeBucket)
+	if err != nil {
+		return nil, newUnavailableError(request.GetLog(), err)
+	}
+	term.pruneMemory()
+	return &seguepb.LogEnd{EndSequence: term.getEnd()}, nil
+}
+
+// WaitForRelease implements seguepb.LogServer.
+func (s *Server) WaitForRelease(ctx context.Context, request *seguepb.LogRequest) (*seguepb.LogEnd, error) {
+	owned := s.getOwnership(request.GetLog())
+	if owned == nil {
+		return &seguepb.LogEnd{}, nil
+	}
+	for syncutil.SleepOrWake(ctx, releaseProgressDelay, owned.done) {
+		if syncutil.IsClosed(owned.done) {
+			return &seguepb.LogEnd{EndSequence: owned.lastEnd}, nil
+		}
+		if term := owned.term.Load(); owned.ctx.Err() != nil && term != nil && term.ctx.Err() == nil {
+			return &seguepb.LogEnd{Releasing: true}, nil
+		}
+	}
+	return nil, status.FromContextError(ctx.Err()).Err()
+}

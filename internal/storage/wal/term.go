@@ -1,0 +1,230 @@
+package wal
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format/chunk"
+)
+
+const (
+	// releaseTimeout bounds the last data PUT and the release PUT after a reassignment.
+	releaseTimeout = 2 * time.Second
+	// housekeepingInterval is the period of the ownership key's check and of memory pruning.
+	housekeepingInterval = 2 * time.Second
+	// maxLatencyCount bounds the PUT durations in a report.
+	maxLatencyCount = 1024
+)
+
+// term is the time from one fence of this node to its release, or to another owner's fence.
+type term struct {
+	server *Server
+	config *ServerConfig
+	owned  *ownership
+	bucket bucketLog
+	logger *slog.Logger
+	nonce  uint64
+
+	// ctx ends with the term; its cause is errFenced if a probe found another owner's fence.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// Each of these is closed at a stage: the fence is validated, so the term may state the end;
+	// it acknowledges writes; it has loaded its predecessor's request IDs; it writes no more.
+	established, active, recovered, ended chan struct{}
+	// queued signals a nonempty queue.
+	queued        chan struct{}
+	confirmations batcher[struct{}]
+	// fenceSequence is set before established is closed.
+	fenceSequence uint64
+	backfillOnce  sync.Once
+	backfilled    chan struct{}
+
+	mutex sync.Mutex
+	// tail.getEnd() is the sequence of the next chunk. It is 0 before the term is established.
+	tail tail
+	// appended is closed and replaced when the end advances.
+	appended chan struct{}
+	// closed stops admission and the stating of the end.
+	closed bool
+	// leaseEnd is the clock value until which the end may be stated.
+	leaseEnd time.Duration
+	// confirmedKey is a value that the ownership key had before a successful probe, or nil.
+	confirmedKey []byte
+	// writing is set from before a chunk's first PUT attempt until the end advances.
+	writing      bool
+	writingSince time.Duration
+
+	queue []*pendingAppend
+	// pending has the requests that are queued or being written, and pendingBytes their size.
+	pending      map[chunk.RequestID]*pendingAppend
+	pendingBytes int
+	requests     requestTable
+	usage        usageTable
+
+	putLatencies        []uint32
+	refusedForUnflushed bool
+}
+
+func newTerm(server *Server, log uint32, owned *ownership) *term {
+	t := &term{
+		server: server, config: &server.config, owned: owned, nonce: rand.Uint64(),
+		bucket: bucketLog{server.config.Store, server.config.Catalog, log}, logger: server.config.Logger.With("log", log),
+		established: make(chan struct{}), active: make(chan struct{}), recovered: make(chan struct{}), ended: make(chan struct{}),
+		backfilled: make(chan struct{}), queued: make(chan struct{}, 1), appended: make(chan struct{}), pending: map[chunk.RequestID]*pendingAppend{},
+	}
+	t.ctx, t.cancel = context.WithCancelCause(server.ctx)
+	t.confirmations.execute = func() (struct{}, error) { return struct{}{}, t.confirmOwnership() }
+	return t
+}
+
+// run acquires the log and commits appends. It returns nil after a release.
+func (t *term) run() (err error) {
+	var background sync.WaitGroup
+	defer func() {
+		if err != nil && t.ctx.Err() != nil {
+			err = context.Cause(t.ctx)
+		}
+		t.closeAdmission()
+		t.cancel(nil)
+		close(t.ended)
+		background.Wait()
+	}()
+	background.Go(func() {
+		select {
+		case <-t.owned.ctx.Done():
+			// A term that is not active has no write to finish, and must not write a release.
+			if syncutil.IsClosed(t.active) {
+				syncutil.Sleep(t.ctx, releaseTimeout)
+			}
+			t.cancel(nil)
+		case <-t.ctx.Done():
+		}
+	})
+	if err := t.owned.ctx.Err(); err != nil {
+		return err
+	}
+
+	startedAt := time.Now()
+	fence, err := t.writeFence()
+	if err != nil {
+		return err
+	}
+	background.Go(t.renewLease)
+	background.Go(func() { t.recoverRecentChunks(fence.sequence) })
+	if !fence.followsRelease {
+		if err := t.waitForPreviousLease(); err != nil {
+			return err
+		}
+	}
+	background.Go(func() { t.runHousekeeping(fence.followsRelease) })
+	close(t.active)
+	t.logger.Info("acquired the log", "fence_sequence", fence.sequence, "follows_release", fence.followsRelease, "duration", time.Since(startedAt))
+	t.config.NotifyChange()
+
+	if err := t.commitAppends(); err != nil {
+		return err
+	}
+	// The successor skips its wait, so this term must stop stating the end first.
+	t.closeAdmission()
+	end := t.getEnd()
+	if err := t.bucket.createChunk(t.ctx, end, chunk.EncodeRelease(t.makeIdentity(end))); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.advanceEndLocked(nil)
+	return nil
+}
+
+func (t *term) makeIdentity(sequence uint64) chunk.Identity {
+	return chunk.Identity{Log: t.bucket.log, Sequence: sequence, OwnerNonce: t.nonce}
+}
+
+func (t *term) getEnd() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.tail.getEnd()
+}
+
+// advanceEndLocked publishes the chunk at the end, after its PUT.
+func (t *term) advanceEndLocked(records []*seguepb.LogRecord) {
+	t.tail.addChunk(records, t.config.Clock(), t.config.Limits.TailBytes)
+	close(t.appended)
+	t.appended = make(chan struct{})
+}
+
+// readTail returns a bounded prefix of [from, end) that starts at the tail's start or later, and a
+// channel that is closed when the log's end advances.
+func (t *term) readTail(selectors selectorSet, from, end uint64) (*seguepb.LogBatch, <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.tail.readRecords(selectors, from, end), t.appended
+}
+
+// readSelected returns a bounded prefix of [from, end), which is empty if chunk from is not in memory.
+func (t *term) readSelected(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) *seguepb.LogBatch {
+	if from < t.fenceSequence && !t.waitForBackfill(ctx) {
+		return &seguepb.LogBatch{FromSequence: t.fenceSequence, EndSequence: t.fenceSequence, Loading: true}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case from >= t.tail.start:
+		return t.tail.readRecords(groupSelectors(selector), from, end)
+	case t.tail.canSkipEvicted(selector.GetCollectionId(), from):
+		return &seguepb.LogBatch{FromSequence: from, EndSequence: min(end, t.tail.start)}
+	}
+	return &seguepb.LogBatch{FromSequence: t.tail.start, EndSequence: t.tail.start}
+}
+
+// runHousekeeping keeps a confirmed ownership key and frees memory, until the term ends.
+func (t *term) runHousekeeping(mustWriteKey bool) {
+	for delay := time.Duration(0); syncutil.Sleep(t.ctx, delay); {
+		delay = housekeepingInterval
+		if err := t.confirmKey(mustWriteKey); err != nil {
+			t.logger.Debug("could not confirm the ownership key", "error", err)
+			delay = housekeepingInterval / 4
+		} else {
+			mustWriteKey = false
+		}
+		if status := t.getStatus(); status.GetBackpressure() {
+			// Nothing flushes a dropped collection, so only the directory frees its bytes.
+			_ = t.server.directory.refresh(t.ctx)
+		}
+		t.pruneMemory()
+	}
+}
+
+// pruneMemory forgets the records that are flushed, or that belong to a dropped collection.
+func (t *term) pruneMemory() {
+	if !syncutil.IsClosed(t.established) {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	firstUnflushed := t.usage.pruneFlushed(t.owned.assignment.Load().GetShards(), t.server.directory.hasCollection)
+	// The usage table does not cover all chunks of earlier terms, and the tail has no gaps.
+	if start := t.getInheritedStart(); start < t.fenceSequence {
+		firstUnflushed = min(firstUnflushed, start)
+	}
+	t.tail.evictFlushed(firstUnflushed, t.config.Clock())
+}
+
+func (t *term) collectReport() *seguepb.LogReport {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	report := &seguepb.LogReport{
+		Log: t.bucket.log, Active: syncutil.IsClosed(t.active) && t.isAdmittingLocked(), EndSequence: t.tail.getEnd(),
+		FirstKnownSequence: t.usage.firstKnown, PutLatenciesUs: t.putLatencies, Backpressure: t.refusedForUnflushed,
+	}
+	t.putLatencies, t.refusedForUnflushed = nil, false
+	for _, shard := range t.owned.assignment.Load().GetShards() {
+		report.Shards = append(report.Shards, t.usage.measureShard(shard))
+	}
+	return report
+}

@@ -1,0 +1,91 @@
+package framed
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/segue-db/segue/internal/transport/rawsocket"
+	"github.com/segue-db/segue/internal/transport/security"
+)
+
+// Handler serves one connection. ctx ends, and the connection is closed, when the handler returns or
+// the listener is closed.
+type Handler func(ctx context.Context, connection *Conn) error
+
+type splitListener struct {
+	net.Listener
+	policy *security.Policy
+	handle Handler
+	logger *slog.Logger
+	ctx    context.Context
+	cancel context.CancelFunc
+	others chan net.Conn
+}
+
+// Serve passes the framed connections of listener to handle, and returns a listener of all its other
+// connections. Closing that closes listener and the framed connections. policy may be nil.
+func Serve(listener net.Listener, policy *security.Policy, logger *slog.Logger, handle Handler) net.Listener {
+	l := &splitListener{Listener: listener, policy: policy, handle: handle, logger: logger, others: make(chan net.Conn)}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	go l.acceptConnections()
+	return l
+}
+
+func (l *splitListener) acceptConnections() {
+	defer l.cancel()
+	rawsocket.AcceptConnections(l.Listener, l.logger, l.routeConnection)
+}
+
+func (l *splitListener) routeConnection(connection net.Conn) {
+	firstByte, err := peekFirstByte(connection)
+	if err == nil && firstByte != preface[0] {
+		select {
+		case l.others <- connection:
+			return
+		case <-l.ctx.Done():
+		}
+	} else if err == nil {
+		l.logger.Debug("a read connection ended", "peer", connection.RemoteAddr(), "error", l.serveConnection(connection))
+	}
+	_ = connection.Close()
+}
+
+func (l *splitListener) serveConnection(connection net.Conn) error {
+	accepted, err := acceptConnection(l.ctx, connection, l.policy)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, accepted.Close)
+	return l.handle(ctx, accepted)
+}
+
+func peekFirstByte(connection net.Conn) (byte, error) {
+	socket, err := rawsocket.New(connection)
+	if err != nil {
+		return 0, err
+	}
+	if err := connection.SetReadDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return 0, err
+	}
+	firstByte, err := socket.PeekByte()
+	return firstByte, errors.Join(err, connection.SetReadDeadline(time.Time{}))
+}
+
+func (l *splitListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.others:
+		return connection, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *splitListener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}
