@@ -33,6 +33,12 @@ const (
 	// The deduplication table starts after seen_sequence: the outcome of an earlier attempt is unknown.
 	AppendOutcome_APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED AppendOutcome = 5
 	AppendOutcome_APPEND_OUTCOME_INVALID               AppendOutcome = 6
+	// AppendIf: a key may have been written since the token. The write needs a new token.
+	AppendOutcome_APPEND_OUTCOME_CONFLICT AppendOutcome = 7
+	// AppendIf: writes that depend on no read have replaced superseded_rows since the token.
+	AppendOutcome_APPEND_OUTCOME_SUPERSEDED AppendOutcome = 8
+	// AppendIf: the collection is dropped, or collection_name is no longer its name or alias.
+	AppendOutcome_APPEND_OUTCOME_STALE_NAME AppendOutcome = 9
 )
 
 // Enum value maps for AppendOutcome.
@@ -45,6 +51,9 @@ var (
 		4: "APPEND_OUTCOME_COLLECTION_DROPPED",
 		5: "APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED",
 		6: "APPEND_OUTCOME_INVALID",
+		7: "APPEND_OUTCOME_CONFLICT",
+		8: "APPEND_OUTCOME_SUPERSEDED",
+		9: "APPEND_OUTCOME_STALE_NAME",
 	}
 	AppendOutcome_value = map[string]int32{
 		"APPEND_OUTCOME_UNSPECIFIED":           0,
@@ -54,6 +63,9 @@ var (
 		"APPEND_OUTCOME_COLLECTION_DROPPED":    4,
 		"APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED": 5,
 		"APPEND_OUTCOME_INVALID":               6,
+		"APPEND_OUTCOME_CONFLICT":              7,
+		"APPEND_OUTCOME_SUPERSEDED":            8,
+		"APPEND_OUTCOME_STALE_NAME":            9,
 	}
 )
 
@@ -269,7 +281,7 @@ func (x *LogRecord) GetPosition() uint64 {
 type AppendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
-	// 16 random bytes, the same in every attempt.
+	// 16 bytes, the same in every attempt.
 	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// No attempt is logged below this sequence.
 	SeenSequence uint64 `protobuf:"varint,3,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
@@ -345,20 +357,187 @@ func (x *AppendRequest) GetRecords() []*LogRecord {
 	return nil
 }
 
+// A point in the admission order of one term.
+type AppendToken struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term's nonce.
+	Term          uint64 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
+	AdmittedCount uint64 `protobuf:"varint,2,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendToken) Reset() {
+	*x = AppendToken{}
+	mi := &file_seguepb_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendToken) ProtoMessage() {}
+
+func (x *AppendToken) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendToken.ProtoReflect.Descriptor instead.
+func (*AppendToken) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AppendToken) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *AppendToken) GetAdmittedCount() uint64 {
+	if x != nil {
+		return x.AdmittedCount
+	}
+	return 0
+}
+
+type AppendIfRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no record if every row is superseded.
+	Append *AppendRequest `protobuf:"bytes,1,opt,name=append,proto3" json:"append,omitempty"`
+	Token  *AppendToken   `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The collection of every record.
+	CollectionId uint64 `protobuf:"varint,3,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// The name or alias that the client used.
+	CollectionName string `protobuf:"bytes,4,opt,name=collection_name,json=collectionName,proto3" json:"collection_name,omitempty"`
+	// 16 bytes for each row of the records, in order.
+	KeyHashes []byte `protobuf:"bytes,5,opt,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	// The records depend on a read, so they supersede no other write.
+	DependsOnRead bool `protobuf:"varint,6,opt,name=depends_on_read,json=dependsOnRead,proto3" json:"depends_on_read,omitempty"`
+	// A request whose ID has the same first 8 bytes is the same request.
+	MatchesIdPrefix bool `protobuf:"varint,7,opt,name=matches_id_prefix,json=matchesIdPrefix,proto3" json:"matches_id_prefix,omitempty"`
+	// An Append since the token is no conflict, although its keys are unknown.
+	IgnoresPlainAppends bool `protobuf:"varint,8,opt,name=ignores_plain_appends,json=ignoresPlainAppends,proto3" json:"ignores_plain_appends,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *AppendIfRequest) Reset() {
+	*x = AppendIfRequest{}
+	mi := &file_seguepb_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendIfRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendIfRequest) ProtoMessage() {}
+
+func (x *AppendIfRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendIfRequest.ProtoReflect.Descriptor instead.
+func (*AppendIfRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AppendIfRequest) GetAppend() *AppendRequest {
+	if x != nil {
+		return x.Append
+	}
+	return nil
+}
+
+func (x *AppendIfRequest) GetToken() *AppendToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *AppendIfRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *AppendIfRequest) GetCollectionName() string {
+	if x != nil {
+		return x.CollectionName
+	}
+	return ""
+}
+
+func (x *AppendIfRequest) GetKeyHashes() []byte {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return nil
+}
+
+func (x *AppendIfRequest) GetDependsOnRead() bool {
+	if x != nil {
+		return x.DependsOnRead
+	}
+	return false
+}
+
+func (x *AppendIfRequest) GetMatchesIdPrefix() bool {
+	if x != nil {
+		return x.MatchesIdPrefix
+	}
+	return false
+}
+
+func (x *AppendIfRequest) GetIgnoresPlainAppends() bool {
+	if x != nil {
+		return x.IgnoresPlainAppends
+	}
+	return false
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The chunk that holds the records.
 	Sequence uint64        `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Outcome  AppendOutcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=segue.AppendOutcome" json:"outcome,omitempty"`
 	// Absent if the node is not the active owner.
-	Status        *AppendStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Status *AppendStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	// SUPERSEDED: ascending indexes of key_hashes.
+	SupersededRows []uint32 `protobuf:"varint,4,rep,packed,name=superseded_rows,json=supersededRows,proto3" json:"superseded_rows,omitempty"`
+	// LOGGED, with matches_id_prefix: the ID of the request that is logged.
+	RequestId []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// STALE_NAME: the revision of the owner's directory.
+	DirectoryRevision uint64 `protobuf:"varint,6,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[4]
+	mi := &file_seguepb_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +549,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[4]
+	mi := &file_seguepb_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +562,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendResponse) GetSequence() uint64 {
@@ -407,18 +586,41 @@ func (x *AppendResponse) GetStatus() *AppendStatus {
 	return nil
 }
 
+func (x *AppendResponse) GetSupersededRows() []uint32 {
+	if x != nil {
+		return x.SupersededRows
+	}
+	return nil
+}
+
+func (x *AppendResponse) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *AppendResponse) GetDirectoryRevision() uint64 {
+	if x != nil {
+		return x.DirectoryRevision
+	}
+	return 0
+}
+
 type AppendStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	EndSequence uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// New requests must be refused. The owner still accepts those that have passed this check.
-	Backpressure  bool `protobuf:"varint,2,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	Backpressure bool `protobuf:"varint,2,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	// Absent if the owner lacks AppendIf.
+	Token         *AppendToken `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendStatus) Reset() {
 	*x = AppendStatus{}
-	mi := &file_seguepb_log_proto_msgTypes[5]
+	mi := &file_seguepb_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +632,7 @@ func (x *AppendStatus) String() string {
 func (*AppendStatus) ProtoMessage() {}
 
 func (x *AppendStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[5]
+	mi := &file_seguepb_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +645,7 @@ func (x *AppendStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStatus.ProtoReflect.Descriptor instead.
 func (*AppendStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendStatus) GetEndSequence() uint64 {
@@ -460,6 +662,13 @@ func (x *AppendStatus) GetBackpressure() bool {
 	return false
 }
 
+func (x *AppendStatus) GetToken() *AppendToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
 type LogSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -470,7 +679,7 @@ type LogSelector struct {
 
 func (x *LogSelector) Reset() {
 	*x = LogSelector{}
-	mi := &file_seguepb_log_proto_msgTypes[6]
+	mi := &file_seguepb_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +691,7 @@ func (x *LogSelector) String() string {
 func (*LogSelector) ProtoMessage() {}
 
 func (x *LogSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[6]
+	mi := &file_seguepb_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +704,7 @@ func (x *LogSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSelector.ProtoReflect.Descriptor instead.
 func (*LogSelector) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogSelector) GetCollectionId() uint64 {
@@ -524,7 +733,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[7]
+	mi := &file_seguepb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +745,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[7]
+	mi := &file_seguepb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +758,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FollowRequest) GetLog() uint32 {
@@ -585,7 +794,7 @@ type ReadTailRequest struct {
 
 func (x *ReadTailRequest) Reset() {
 	*x = ReadTailRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[8]
+	mi := &file_seguepb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +806,7 @@ func (x *ReadTailRequest) String() string {
 func (*ReadTailRequest) ProtoMessage() {}
 
 func (x *ReadTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[8]
+	mi := &file_seguepb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +819,7 @@ func (x *ReadTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTailRequest.ProtoReflect.Descriptor instead.
 func (*ReadTailRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadTailRequest) GetLog() uint32 {
@@ -656,7 +865,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_seguepb_log_proto_msgTypes[9]
+	mi := &file_seguepb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +877,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[9]
+	mi := &file_seguepb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +890,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogBatch) GetFromSequence() uint64 {
@@ -730,7 +939,7 @@ type LogAssignment struct {
 
 func (x *LogAssignment) Reset() {
 	*x = LogAssignment{}
-	mi := &file_seguepb_log_proto_msgTypes[10]
+	mi := &file_seguepb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +951,7 @@ func (x *LogAssignment) String() string {
 func (*LogAssignment) ProtoMessage() {}
 
 func (x *LogAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[10]
+	mi := &file_seguepb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +964,7 @@ func (x *LogAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAssignment.ProtoReflect.Descriptor instead.
 func (*LogAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogAssignment) GetLog() uint32 {
@@ -816,7 +1025,7 @@ type ShardLogState struct {
 
 func (x *ShardLogState) Reset() {
 	*x = ShardLogState{}
-	mi := &file_seguepb_log_proto_msgTypes[11]
+	mi := &file_seguepb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1037,7 @@ func (x *ShardLogState) String() string {
 func (*ShardLogState) ProtoMessage() {}
 
 func (x *ShardLogState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[11]
+	mi := &file_seguepb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1050,7 @@ func (x *ShardLogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLogState.ProtoReflect.Descriptor instead.
 func (*ShardLogState) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardLogState) GetCollectionId() uint64 {
@@ -905,7 +1114,7 @@ type LogReport struct {
 
 func (x *LogReport) Reset() {
 	*x = LogReport{}
-	mi := &file_seguepb_log_proto_msgTypes[12]
+	mi := &file_seguepb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1126,7 @@ func (x *LogReport) String() string {
 func (*LogReport) ProtoMessage() {}
 
 func (x *LogReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[12]
+	mi := &file_seguepb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1139,7 @@ func (x *LogReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReport.ProtoReflect.Descriptor instead.
 func (*LogReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogReport) GetLog() uint32 {
@@ -1006,14 +1215,32 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12#\n" +
 	"\rseen_sequence\x18\x03 \x01(\x04R\fseenSequence\x12\x14\n" +
 	"\x05retry\x18\x04 \x01(\bR\x05retry\x12*\n" +
-	"\arecords\x18\x05 \x03(\v2\x10.segue.LogRecordR\arecords\"\x89\x01\n" +
+	"\arecords\x18\x05 \x03(\v2\x10.segue.LogRecordR\arecords\"H\n" +
+	"\vAppendToken\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x06R\x04term\x12%\n" +
+	"\x0eadmitted_count\x18\x02 \x01(\x04R\radmittedCount\"\xde\x02\n" +
+	"\x0fAppendIfRequest\x12,\n" +
+	"\x06append\x18\x01 \x01(\v2\x14.segue.AppendRequestR\x06append\x12(\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.segue.AppendTokenR\x05token\x12#\n" +
+	"\rcollection_id\x18\x03 \x01(\x04R\fcollectionId\x12'\n" +
+	"\x0fcollection_name\x18\x04 \x01(\tR\x0ecollectionName\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\x05 \x01(\fR\tkeyHashes\x12&\n" +
+	"\x0fdepends_on_read\x18\x06 \x01(\bR\rdependsOnRead\x12*\n" +
+	"\x11matches_id_prefix\x18\a \x01(\bR\x0fmatchesIdPrefix\x122\n" +
+	"\x15ignores_plain_appends\x18\b \x01(\bR\x13ignoresPlainAppends\"\x80\x02\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.segue.AppendOutcomeR\aoutcome\x12+\n" +
-	"\x06status\x18\x03 \x01(\v2\x13.segue.AppendStatusR\x06status\"U\n" +
+	"\x06status\x18\x03 \x01(\v2\x13.segue.AppendStatusR\x06status\x12'\n" +
+	"\x0fsuperseded_rows\x18\x04 \x03(\rR\x0esupersededRows\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\fR\trequestId\x12-\n" +
+	"\x12directory_revision\x18\x06 \x01(\x04R\x11directoryRevision\"\x7f\n" +
 	"\fAppendStatus\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\"\n" +
-	"\fbackpressure\x18\x02 \x01(\bR\fbackpressure\"Z\n" +
+	"\fbackpressure\x18\x02 \x01(\bR\fbackpressure\x12(\n" +
+	"\x05token\x18\x03 \x01(\v2\x12.segue.AppendTokenR\x05token\"Z\n" +
 	"\vLogSelector\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\"x\n" +
@@ -1052,7 +1279,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x14first_known_sequence\x18\x04 \x01(\x04R\x12firstKnownSequence\x12,\n" +
 	"\x06shards\x18\x05 \x03(\v2\x14.segue.ShardLogStateR\x06shards\x12(\n" +
 	"\x10put_latencies_us\x18\x06 \x03(\rR\x0eputLatenciesUs\x12\"\n" +
-	"\fbackpressure\x18\a \x01(\bR\fbackpressure*\xf6\x01\n" +
+	"\fbackpressure\x18\a \x01(\bR\fbackpressure*\xd1\x02\n" +
 	"\rAppendOutcome\x12\x1e\n" +
 	"\x1aAPPEND_OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15APPEND_OUTCOME_LOGGED\x10\x01\x12\x1c\n" +
@@ -1060,10 +1287,15 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x1bAPPEND_OUTCOME_BACKPRESSURE\x10\x03\x12%\n" +
 	"!APPEND_OUTCOME_COLLECTION_DROPPED\x10\x04\x12(\n" +
 	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
-	"\x16APPEND_OUTCOME_INVALID\x10\x062\xfb\x02\n" +
+	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
+	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12\x1d\n" +
+	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b\x12\x1d\n" +
+	"\x19APPEND_OUTCOME_STALE_NAME\x10\t2\xf2\x03\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
-	"\x0fGetAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x120\n" +
+	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x129\n" +
+	"\x0fGetAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x12:\n" +
+	"\x10SyncAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x120\n" +
 	"\fGetReadIndex\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x121\n" +
 	"\x06Follow\x12\x14.segue.FollowRequest\x1a\x0f.segue.LogBatch0\x01\x123\n" +
 	"\bReadTail\x12\x16.segue.ReadTailRequest\x1a\x0f.segue.LogBatch\x124\n" +
@@ -1083,55 +1315,64 @@ func file_seguepb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_seguepb_log_proto_goTypes = []any{
 	(AppendOutcome)(0),      // 0: segue.AppendOutcome
 	(*LogRequest)(nil),      // 1: segue.LogRequest
 	(*LogEnd)(nil),          // 2: segue.LogEnd
 	(*LogRecord)(nil),       // 3: segue.LogRecord
 	(*AppendRequest)(nil),   // 4: segue.AppendRequest
-	(*AppendResponse)(nil),  // 5: segue.AppendResponse
-	(*AppendStatus)(nil),    // 6: segue.AppendStatus
-	(*LogSelector)(nil),     // 7: segue.LogSelector
-	(*FollowRequest)(nil),   // 8: segue.FollowRequest
-	(*ReadTailRequest)(nil), // 9: segue.ReadTailRequest
-	(*LogBatch)(nil),        // 10: segue.LogBatch
-	(*LogAssignment)(nil),   // 11: segue.LogAssignment
-	(*ShardLogState)(nil),   // 12: segue.ShardLogState
-	(*LogReport)(nil),       // 13: segue.LogReport
-	(*HashRange)(nil),       // 14: segue.HashRange
+	(*AppendToken)(nil),     // 5: segue.AppendToken
+	(*AppendIfRequest)(nil), // 6: segue.AppendIfRequest
+	(*AppendResponse)(nil),  // 7: segue.AppendResponse
+	(*AppendStatus)(nil),    // 8: segue.AppendStatus
+	(*LogSelector)(nil),     // 9: segue.LogSelector
+	(*FollowRequest)(nil),   // 10: segue.FollowRequest
+	(*ReadTailRequest)(nil), // 11: segue.ReadTailRequest
+	(*LogBatch)(nil),        // 12: segue.LogBatch
+	(*LogAssignment)(nil),   // 13: segue.LogAssignment
+	(*ShardLogState)(nil),   // 14: segue.ShardLogState
+	(*LogReport)(nil),       // 15: segue.LogReport
+	(*HashRange)(nil),       // 16: segue.HashRange
 }
 var file_seguepb_log_proto_depIdxs = []int32{
-	14, // 0: segue.LogRecord.range:type_name -> segue.HashRange
+	16, // 0: segue.LogRecord.range:type_name -> segue.HashRange
 	3,  // 1: segue.AppendRequest.records:type_name -> segue.LogRecord
-	0,  // 2: segue.AppendResponse.outcome:type_name -> segue.AppendOutcome
-	6,  // 3: segue.AppendResponse.status:type_name -> segue.AppendStatus
-	14, // 4: segue.LogSelector.range:type_name -> segue.HashRange
-	7,  // 5: segue.FollowRequest.selectors:type_name -> segue.LogSelector
-	7,  // 6: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
-	3,  // 7: segue.LogBatch.records:type_name -> segue.LogRecord
-	12, // 8: segue.LogAssignment.shards:type_name -> segue.ShardLogState
-	14, // 9: segue.ShardLogState.range:type_name -> segue.HashRange
-	12, // 10: segue.LogReport.shards:type_name -> segue.ShardLogState
-	4,  // 11: segue.Log.Append:input_type -> segue.AppendRequest
-	1,  // 12: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
-	1,  // 13: segue.Log.GetReadIndex:input_type -> segue.LogRequest
-	8,  // 14: segue.Log.Follow:input_type -> segue.FollowRequest
-	9,  // 15: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
-	1,  // 16: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
-	1,  // 17: segue.Log.WaitForRelease:input_type -> segue.LogRequest
-	5,  // 18: segue.Log.Append:output_type -> segue.AppendResponse
-	6,  // 19: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
-	2,  // 20: segue.Log.GetReadIndex:output_type -> segue.LogEnd
-	10, // 21: segue.Log.Follow:output_type -> segue.LogBatch
-	10, // 22: segue.Log.ReadTail:output_type -> segue.LogBatch
-	2,  // 23: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
-	2,  // 24: segue.Log.WaitForRelease:output_type -> segue.LogEnd
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 2: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
+	5,  // 3: segue.AppendIfRequest.token:type_name -> segue.AppendToken
+	0,  // 4: segue.AppendResponse.outcome:type_name -> segue.AppendOutcome
+	8,  // 5: segue.AppendResponse.status:type_name -> segue.AppendStatus
+	5,  // 6: segue.AppendStatus.token:type_name -> segue.AppendToken
+	16, // 7: segue.LogSelector.range:type_name -> segue.HashRange
+	9,  // 8: segue.FollowRequest.selectors:type_name -> segue.LogSelector
+	9,  // 9: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
+	3,  // 10: segue.LogBatch.records:type_name -> segue.LogRecord
+	14, // 11: segue.LogAssignment.shards:type_name -> segue.ShardLogState
+	16, // 12: segue.ShardLogState.range:type_name -> segue.HashRange
+	14, // 13: segue.LogReport.shards:type_name -> segue.ShardLogState
+	4,  // 14: segue.Log.Append:input_type -> segue.AppendRequest
+	6,  // 15: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
+	1,  // 16: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
+	1,  // 17: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
+	1,  // 18: segue.Log.GetReadIndex:input_type -> segue.LogRequest
+	10, // 19: segue.Log.Follow:input_type -> segue.FollowRequest
+	11, // 20: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
+	1,  // 21: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
+	1,  // 22: segue.Log.WaitForRelease:input_type -> segue.LogRequest
+	7,  // 23: segue.Log.Append:output_type -> segue.AppendResponse
+	7,  // 24: segue.Log.AppendIf:output_type -> segue.AppendResponse
+	8,  // 25: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
+	8,  // 26: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
+	2,  // 27: segue.Log.GetReadIndex:output_type -> segue.LogEnd
+	12, // 28: segue.Log.Follow:output_type -> segue.LogBatch
+	12, // 29: segue.Log.ReadTail:output_type -> segue.LogBatch
+	2,  // 30: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
+	2,  // 31: segue.Log.WaitForRelease:output_type -> segue.LogEnd
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_log_proto_init() }
@@ -1146,7 +1387,7 @@ func file_seguepb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_log_proto_rawDesc), len(file_seguepb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

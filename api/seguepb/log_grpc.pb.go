@@ -20,7 +20,9 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Log_Append_FullMethodName           = "/segue.Log/Append"
+	Log_AppendIf_FullMethodName         = "/segue.Log/AppendIf"
 	Log_GetAppendStatus_FullMethodName  = "/segue.Log/GetAppendStatus"
+	Log_SyncAppendStatus_FullMethodName = "/segue.Log/SyncAppendStatus"
 	Log_GetReadIndex_FullMethodName     = "/segue.Log/GetReadIndex"
 	Log_Follow_FullMethodName           = "/segue.Log/Follow"
 	Log_ReadTail_FullMethodName         = "/segue.Log/ReadTail"
@@ -36,8 +38,12 @@ const (
 type LogClient interface {
 	// An error status means that the records may be logged; a refusal is an outcome in the response.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
+	// Append, unless a key has been written since a token, or the collection has lost the name that the client used.
+	AppendIf(ctx context.Context, in *AppendIfRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// Returns when the owner acknowledges writes.
 	GetAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error)
+	// GetAppendStatus, but returns only when the appends that the token counts are logged.
+	SyncAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error)
 	// Returns an end that is above every write acknowledged before the call.
 	GetReadIndex(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
 	// Pushes the selected records of each chunk after its PUT. It skips chunks that are not in memory.
@@ -68,10 +74,30 @@ func (c *logClient) Append(ctx context.Context, in *AppendRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *logClient) AppendIf(ctx context.Context, in *AppendIfRequest, opts ...grpc.CallOption) (*AppendResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AppendResponse)
+	err := c.cc.Invoke(ctx, Log_AppendIf_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *logClient) GetAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AppendStatus)
 	err := c.cc.Invoke(ctx, Log_GetAppendStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logClient) SyncAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AppendStatus)
+	err := c.cc.Invoke(ctx, Log_SyncAppendStatus_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -145,8 +171,12 @@ func (c *logClient) WaitForRelease(ctx context.Context, in *LogRequest, opts ...
 type LogServer interface {
 	// An error status means that the records may be logged; a refusal is an outcome in the response.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
+	// Append, unless a key has been written since a token, or the collection has lost the name that the client used.
+	AppendIf(context.Context, *AppendIfRequest) (*AppendResponse, error)
 	// Returns when the owner acknowledges writes.
 	GetAppendStatus(context.Context, *LogRequest) (*AppendStatus, error)
+	// GetAppendStatus, but returns only when the appends that the token counts are logged.
+	SyncAppendStatus(context.Context, *LogRequest) (*AppendStatus, error)
 	// Returns an end that is above every write acknowledged before the call.
 	GetReadIndex(context.Context, *LogRequest) (*LogEnd, error)
 	// Pushes the selected records of each chunk after its PUT. It skips chunks that are not in memory.
@@ -170,8 +200,14 @@ type UnimplementedLogServer struct{}
 func (UnimplementedLogServer) Append(context.Context, *AppendRequest) (*AppendResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Append not implemented")
 }
+func (UnimplementedLogServer) AppendIf(context.Context, *AppendIfRequest) (*AppendResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AppendIf not implemented")
+}
 func (UnimplementedLogServer) GetAppendStatus(context.Context, *LogRequest) (*AppendStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAppendStatus not implemented")
+}
+func (UnimplementedLogServer) SyncAppendStatus(context.Context, *LogRequest) (*AppendStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method SyncAppendStatus not implemented")
 }
 func (UnimplementedLogServer) GetReadIndex(context.Context, *LogRequest) (*LogEnd, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReadIndex not implemented")
@@ -227,6 +263,24 @@ func _Log_Append_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_AppendIf_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AppendIfRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).AppendIf(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_AppendIf_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).AppendIf(ctx, req.(*AppendIfRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Log_GetAppendStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LogRequest)
 	if err := dec(in); err != nil {
@@ -241,6 +295,24 @@ func _Log_GetAppendStatus_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LogServer).GetAppendStatus(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Log_SyncAppendStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).SyncAppendStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_SyncAppendStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).SyncAppendStatus(ctx, req.(*LogRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -340,8 +412,16 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Log_Append_Handler,
 		},
 		{
+			MethodName: "AppendIf",
+			Handler:    _Log_AppendIf_Handler,
+		},
+		{
 			MethodName: "GetAppendStatus",
 			Handler:    _Log_GetAppendStatus_Handler,
+		},
+		{
+			MethodName: "SyncAppendStatus",
+			Handler:    _Log_SyncAppendStatus_Handler,
 		},
 		{
 			MethodName: "GetReadIndex",
