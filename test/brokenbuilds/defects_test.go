@@ -88,8 +88,8 @@ var defects = []defect{
 	},
 	{
 		name: "old-binary-skips-gate", path: "internal/cluster/gate/gate.go",
-		original:      "if gate.GetGeneration() > generation {",
-		replacement:   "if gate.GetGeneration() > generation+1 {",
+		original:      "minGeneration > generation {",
+		replacement:   "minGeneration > generation+1 {",
 		expectedRules: []history.Rule{history.RuleRollback},
 	},
 	{

@@ -40,6 +40,18 @@ func FormatState(gate *seguepb.Gate) string {
 	return strings.ToLower(strings.TrimPrefix(gate.GetState().String(), "GATE_STATE_"))
 }
 
+// GetWriteGeneration returns the generation in whose formats new files and log records are written.
+func GetWriteGeneration(gate *seguepb.Gate) format.Generation { return gate.GetGeneration() }
+
+// GetMinReaderGeneration returns the lowest generation whose binaries read everything that may be stored.
+// Admission and rollback depend on it, and not on the write generation.
+func GetMinReaderGeneration(gate *seguepb.Gate) format.Generation { return gate.GetGeneration() }
+
+// IsConverted reports whether every data file and log record outside snapshots has the write generation.
+func IsConverted(cluster *seguepb.ClusterRecord) bool {
+	return cluster.GetConvertedGeneration() == GetWriteGeneration(cluster.GetGate())
+}
+
 // IsPending reports whether a finalization has begun and can still be cancelled.
 func IsPending(gate *seguepb.Gate) bool {
 	return gate.GetState() == Proposed || gate.GetState() == Armed
@@ -48,7 +60,7 @@ func IsPending(gate *seguepb.Gate) bool {
 // Propose begins the finalization of target. The caller stores it, then lists the registered nodes,
 // then calls Arm with the stored proposal number.
 func Propose(gate *seguepb.Gate, target format.Generation) bool {
-	if IsPending(gate) || target <= gate.GetGeneration() {
+	if IsPending(gate) || target <= GetMinReaderGeneration(gate) {
 		return false
 	}
 	gate.State, gate.TargetGeneration = Proposed, target
@@ -86,9 +98,9 @@ func Cancel(gate *seguepb.Gate) bool {
 // Admit lets a binary of generation run: it cancels a finalization that would exclude the binary, and
 // returns ErrRefused if that finalization is already committed.
 func Admit(gate *seguepb.Gate, generation format.Generation) (changed bool, err error) {
-	if gate.GetGeneration() > generation {
-		return false, fmt.Errorf("%w: this binary is generation %d, and the cluster has committed to generation %d; run a generation %d binary",
-			ErrRefused, generation, gate.GetGeneration(), gate.GetGeneration())
+	if minGeneration := GetMinReaderGeneration(gate); minGeneration > generation {
+		return false, fmt.Errorf("%w: this binary is generation %d, and the cluster has committed to generation %d; "+
+			"run a generation %[3]d binary", ErrRefused, generation, minGeneration)
 	}
 	return gate.GetTargetGeneration() > generation && Cancel(gate), nil
 }

@@ -34,6 +34,11 @@ func NewKeeper(catalog *catalog.Catalog, generation format.Generation) *Keeper {
 // GetCluster returns the latest cluster record that this process has seen. It must not be modified.
 func (k *Keeper) GetCluster() *seguepb.ClusterRecord { return k.latest.Load() }
 
+// GetWriteGeneration returns the write generation of GetCluster. A writer calls AcquireWriteGeneration instead.
+func (k *Keeper) GetWriteGeneration() format.Generation {
+	return GetWriteGeneration(k.GetCluster().GetGate())
+}
+
 // Subscribe registers a function that is called after GetCluster changes. It must not block.
 func (k *Keeper) Subscribe(notify func()) {
 	k.mutex.Lock()
@@ -110,19 +115,19 @@ func (k *Keeper) AcquireWriteGeneration(ctx context.Context) (format.Generation,
 			}
 		}
 	}
-	generation := k.GetCluster().GetGate().GetGeneration()
-	_, err := Admit(&seguepb.Gate{Generation: generation}, k.generation)
-	return generation, err
+	current := k.GetCluster().GetGate()
+	_, err := Admit(&seguepb.Gate{Generation: GetMinReaderGeneration(current)}, k.generation)
+	return GetWriteGeneration(current), err
 }
 
 // CheckWriteGeneration returns ErrRefused unless the cluster has committed to generation or a later one.
 func (k *Keeper) CheckWriteGeneration(ctx context.Context, generation format.Generation) error {
-	if k.GetCluster().GetGate().GetGeneration() < generation {
+	if k.GetWriteGeneration() < generation {
 		if err := k.Check(ctx); err != nil {
 			return err
 		}
 	}
-	if current := k.GetCluster().GetGate().GetGeneration(); current < generation {
+	if current := k.GetWriteGeneration(); current < generation {
 		return fmt.Errorf("%w: a write in generation %d, while the cluster writes generation %d", ErrRefused, generation, current)
 	}
 	return nil

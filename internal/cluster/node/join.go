@@ -82,7 +82,7 @@ func (p *process) openCluster(ctx context.Context) error {
 	}
 	env.Gate.Observe(cluster)
 	// A refused binary changes nothing, and needs no etcd to learn that it is refused.
-	if cluster.GetGate().GetGeneration() > env.Registration.GetGeneration() {
+	if gate.GetMinReaderGeneration(cluster.GetGate()) > env.Registration.GetGeneration() {
 		return env.Gate.Check(ctx)
 	}
 	return p.bindEtcd(ctx)

@@ -168,7 +168,7 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 		Ready:             areReady(s.components),
 		DrainRequested:    s.env.IsDrainRequested(),
 		DrainPermitted:    s.env.GetDirective().GetDrainPermitted(),
-		WriteGeneration:   s.env.Gate.GetCluster().GetGate().GetGeneration(),
+		WriteGeneration:   s.env.Gate.GetWriteGeneration(),
 		StoreRequestCount: requestCount - s.requestCount,
 		StoreErrorCount:   errorCount - s.errorCount,
 		UsedCores:         float32(s.cpuMeter.addSample(ReadCPUTime(), time.Now())),

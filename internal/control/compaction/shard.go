@@ -95,9 +95,10 @@ func sumSegmentBytes(segments []*seguepb.Segment) (sizeBytes uint64) {
 	return sizeBytes
 }
 
-// IsOldFile reports whether a file's format is older than the one that generation writes.
+// IsOldFile reports whether a file's format differs from the one that generation writes, in either
+// direction. Conversion replaces such a file.
 func IsOldFile(file *seguepb.FileReference, generation format.Generation) bool {
-	return file.GetVersion() < format.GetVersion(generation, format.Kind(file.GetKind()))
+	return file.GetVersion() != format.GetVersion(generation, format.Kind(file.GetKind()))
 }
 
 func isOldSegment(segment *seguepb.Segment, generation format.Generation) bool {

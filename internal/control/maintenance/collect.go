@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/control/compaction"
 	"github.com/segue-db/segue/internal/control/gc"
 	"github.com/segue-db/segue/internal/format"
@@ -47,8 +48,8 @@ type garbageState struct {
 	listDelay         time.Duration
 	unreferencedBytes uint64
 
-	// No file older than cleanGeneration remains outside snapshots. While suspects is not nil, it has
-	// the unreferenced files that may be older than suspectGeneration.
+	// Every file outside snapshots is of cleanGeneration. While suspects is not nil, it has
+	// the unreferenced files that may not be of suspectGeneration.
 	cleanGeneration, suspectGeneration format.Generation
 	suspects                           map[string]uint64
 }
@@ -66,10 +67,10 @@ func (g *garbageState) requestListing(listTime time.Time) {
 	}
 }
 
-// referencesOldFiles reports whether a manifest or a running task can have a file older than generation.
+// referencesOldFiles reports whether a manifest or a running task can have a file of another generation.
 func (c *collectionState) referencesOldFiles(generation format.Generation) bool {
 	for _, attempt := range c.attempts {
-		if attempt.task.GetWriteGeneration() < generation {
+		if attempt.task.GetWriteGeneration() != generation {
 			return true
 		}
 	}
@@ -77,13 +78,13 @@ func (c *collectionState) referencesOldFiles(generation format.Generation) bool 
 }
 
 func (m *Manager) scheduleCollectionPassLocked(collection *collectionState, now time.Time) {
-	state, generation := &collection.garbage, m.cluster.GetGate().GetGeneration()
+	state, generation := &collection.garbage, gate.GetWriteGeneration(m.cluster.GetGate())
 	hasOldFiles := collection.referencesOldFiles(generation)
 	if hasOldFiles {
 		state.cleanGeneration, state.suspects = 0, nil
 	}
 	// A listing does not show formats, so every file that is unreferenced after the last conversion is suspect.
-	verifies := !hasOldFiles && state.cleanGeneration < generation && (state.suspects == nil || state.suspectGeneration < generation)
+	verifies := !hasOldFiles && state.cleanGeneration != generation && (state.suspects == nil || state.suspectGeneration != generation)
 	lists := verifies || !now.Before(state.listTime)
 	if state.running || !state.isPending && !lists || now.Before(state.passTime) || state.backoff.isWaiting(now) ||
 		m.collectionPassCount >= maxPassCount || m.graceTimes == nil || !m.host.HasCompletePins() {

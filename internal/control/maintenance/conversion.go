@@ -55,14 +55,14 @@ func (m *Manager) getConversionSequenceLocked(log uint32, now time.Time) uint64 
 }
 
 func (m *Manager) measureConversionLocked(now time.Time) {
-	state, generation := &m.conversion, m.cluster.GetGate().GetGeneration()
+	state, generation := &m.conversion, gate.GetWriteGeneration(m.cluster.GetGate())
 	if state.generation != generation {
 		state.generation, state.proxiesTime, state.endSequences = generation, time.Time{}, nil
 	}
 	var remainingBytes uint64
 	state.filesConverted = true
 	for _, collection := range m.collections {
-		state.filesConverted = state.filesConverted && collection.garbage.cleanGeneration >= generation
+		state.filesConverted = state.filesConverted && collection.garbage.cleanGeneration == generation
 		for _, shard := range collection.shards {
 			remainingBytes += shard.summary.OldBytes
 		}
@@ -75,7 +75,7 @@ func (m *Manager) measureConversionLocked(now time.Time) {
 // findOldProxyLocked returns the ID of a proxy that may still write old records, or "".
 func (m *Manager) findOldProxyLocked() string {
 	for nodeID, proxy := range m.pool.nodes {
-		if hasCapability(proxy, node.CapabilityProxy) && proxy.Registration.GetGateChecked() && proxy.Report.GetWriteGeneration() < m.conversion.generation {
+		if hasCapability(proxy, node.CapabilityProxy) && proxy.Registration.GetGateChecked() && proxy.Report.GetWriteGeneration() != m.conversion.generation {
 			return nodeID
 		}
 	}
@@ -98,7 +98,7 @@ func (m *Manager) scheduleConversionLocked(now time.Time) {
 		})
 		return
 	}
-	if m.cluster.GetConvertedGeneration() >= generation {
+	if gate.IsConverted(m.cluster) {
 		return
 	}
 	if state.endSequences == nil {
@@ -121,7 +121,7 @@ func (m *Manager) scheduleConversionLocked(now time.Time) {
 	if state.filesConverted {
 		m.startConversionJobLocked(func(ctx context.Context) error {
 			_, err := m.env.Gate.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
-				if cluster.GetConvertedGeneration() >= generation {
+				if gate.IsConverted(cluster) || gate.GetWriteGeneration(cluster.GetGate()) != generation {
 					return catalog.ErrUnchanged
 				}
 				cluster.ConvertedGeneration = generation

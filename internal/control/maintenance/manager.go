@@ -168,7 +168,7 @@ func (m *Manager) getTaskGenerationLocked() uint32 {
 	if m.cluster.GetGate().GetState() == gate.Armed {
 		return m.cluster.GetGate().GetTargetGeneration()
 	}
-	return m.cluster.GetGate().GetGeneration()
+	return gate.GetWriteGeneration(m.cluster.GetGate())
 }
 
 // startJob runs work in the background, then finish with the mutex held, then a step.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/control/compaction"
 	"github.com/segue-db/segue/internal/format"
 )
@@ -195,7 +196,7 @@ func (m *Manager) replanLocked(collection *collectionState, now time.Time) {
 	hasChanged := false
 	for _, shard := range collection.shards {
 		options := planOptions{
-			generation: m.cluster.GetGate().GetGeneration(), paused: m.cluster.GetConversionPaused(),
+			generation: gate.GetWriteGeneration(m.cluster.GetGate()), paused: m.cluster.GetConversionPaused(),
 			loading: collection.training.loading, training: collection.training.running, manual: shard.manual,
 			mergeEarly: shard == collection.earlyMergeShard,
 		}

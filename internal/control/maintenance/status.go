@@ -104,7 +104,7 @@ func (m *Manager) GetStorageStatus() *seguepb.StorageStatus {
 	// The gate may have changed since the step.
 	cluster := m.env.Gate.GetCluster()
 	storage.Converted = m.conversion.filesConverted && !gate.IsPending(cluster.GetGate()) &&
-		min(cluster.GetConvertedGeneration(), m.conversion.generation) >= cluster.GetGate().GetGeneration()
+		gate.IsConverted(cluster) && m.conversion.generation == gate.GetWriteGeneration(cluster.GetGate())
 	storage.ConversionRemainingBytes, storage.ConversionBytesPerSecond = m.conversion.remainingBytes, uint64(m.conversion.byteRate.perSecond)
 	for _, collection := range m.collections {
 		storage.RunningTaskCount += uint32(len(collection.attempts))
@@ -134,10 +134,10 @@ func (m *Manager) listBlockersLocked() []string {
 	if m.pool.readerError != nil {
 		blockers = append(blockers, m.pool.readerError.Error())
 	}
-	if m.cluster.GetConversionPaused() && (m.conversion.remainingBytes > 0 || m.cluster.GetConvertedGeneration() < m.conversion.generation) {
+	if m.cluster.GetConversionPaused() && (m.conversion.remainingBytes > 0 || !gate.IsConverted(m.cluster)) {
 		blockers = append(blockers, "conversion is paused")
 	}
-	if nodeID := m.findOldProxyLocked(); nodeID != "" && m.cluster.GetConvertedGeneration() < m.conversion.generation {
+	if nodeID := m.findOldProxyLocked(); nodeID != "" && !gate.IsConverted(m.cluster) {
 		blockers = append(blockers, fmt.Sprintf("proxy %s has not reported write generation %d", nodeID, m.conversion.generation))
 	}
 	blockers = m.conversion.backoff.appendBlocker(blockers, "the completion of conversion")

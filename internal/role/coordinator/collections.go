@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/control/placement"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -222,7 +223,7 @@ func (s *scheduler) getReplicaCount(collection *collectionState) int {
 // listPlacementShardsLocked returns the planners' shards and, in parallel, their states.
 func (s *scheduler) listPlacementShardsLocked() ([]placement.Shard, []*shardState) {
 	var written placement.VersionSet
-	written.AddGeneration(s.cluster.GetGate().GetGeneration())
+	written.AddGeneration(gate.GetWriteGeneration(s.cluster.GetGate()))
 	shards := make([]placement.Shard, 0, len(s.replicas))
 	states := make([]*shardState, 0, len(s.replicas))
 	for _, id := range s.collectionIDs {

@@ -63,7 +63,7 @@ func (t *term) receiveReports(stream seguepb.Coordinator_SyncServer, session *se
 		previous = report
 		t.scheduler.applyReport(session, report)
 		t.maintainer.ObserveReport(report)
-		if report.GetWriteGeneration() > t.keeper.GetCluster().GetGate().GetGeneration() {
+		if report.GetWriteGeneration() > t.keeper.GetWriteGeneration() {
 			syncutil.Notify(t.gateHints)
 		}
 	}

@@ -13,7 +13,7 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 	result := &seguepb.ClusterStatus{
 		ClusterId:                     s.cluster.GetClusterId(),
 		Gate:                          gate.FormatState(s.cluster.GetGate()),
-		WriteGeneration:               s.cluster.GetGate().GetGeneration(),
+		WriteGeneration:               gate.GetWriteGeneration(s.cluster.GetGate()),
 		RollbackAllowed:               s.cluster.GetGate().GetState() != gate.Committed,
 		Serving:                       s.areLogsActiveLocked(),
 		ConversionPaused:              s.cluster.GetConversionPaused(),

@@ -25,11 +25,11 @@ func (s *scheduler) findTargetGenerationLocked() format.Generation {
 	if gate.IsPending(current) {
 		return current.GetTargetGeneration()
 	}
-	target := current.GetGeneration()
+	target := gate.GetMinReaderGeneration(current)
 	for _, node := range s.listMembersLocked() {
 		target = max(target, node.registration.GetGeneration())
 	}
-	if target > current.GetGeneration() {
+	if target > gate.GetMinReaderGeneration(current) {
 		return target
 	}
 	if _, known := format.Generations[target+1]; known {
@@ -144,7 +144,7 @@ func (u *upgrader) finalizeUpgrade(ctx context.Context, dryRun bool) error {
 		return refusal
 	}
 	stored, err := u.applyTransition(ctx, func(g *seguepb.Gate) bool { return gate.Arm(g, number) })
-	if err == nil && stored.GetState() != gate.Armed && stored.GetGeneration() < target {
+	if err == nil && stored.GetState() != gate.Armed && gate.GetMinReaderGeneration(stored) < target {
 		return status.Errorf(codes.FailedPrecondition,
 			"cannot finalize generation %d: an old binary started, or an operator cancelled the upgrade; the gate is %s", target, gate.FormatState(stored))
 	}
@@ -155,7 +155,7 @@ func (u *upgrader) finalizeUpgrade(ctx context.Context, dryRun bool) error {
 func (u *upgrader) cancelUpgrade(ctx context.Context) error {
 	stored, err := u.applyTransition(ctx, gate.Cancel)
 	if err == nil && stored.GetState() == gate.Committed {
-		return status.Errorf(codes.FailedPrecondition, "cannot cancel: the cluster has committed to generation %d", stored.GetGeneration())
+		return status.Errorf(codes.FailedPrecondition, "cannot cancel: the cluster has committed to generation %d", gate.GetMinReaderGeneration(stored))
 	}
 	return err
 }
