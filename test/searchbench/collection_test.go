@@ -26,6 +26,7 @@ import (
 	"github.com/segue-db/segue/internal/format/index"
 	"github.com/segue-db/segue/internal/format/index/indexv1"
 	"github.com/segue-db/segue/internal/format/index/indexv2"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/format/record/recordv1"
 	"github.com/segue-db/segue/internal/format/record/recordv2"
@@ -184,7 +185,7 @@ func (c *collection) trainCodebook() *seguepb.FileReference {
 	})
 	trained, err := ivf.Train(c.b.Context(), sample, ivf.TrainConfig{Dimension: dimension, Metric: c.metric, CollectionRowCount: rowCount, ShardCount: c.shardCount, Seed: 1})
 	require.NoError(c.b, err)
-	return c.storeFile("codebook", format.KindCodebook, codebook.Version, codebook.Encode(trained))
+	return c.storeFile("codebook", format.KindCodebook, codebook.Version, codebook.Encode(trained.Codebook))
 }
 
 // storeRun writes rows as one sorted run.
@@ -221,7 +222,7 @@ func (c *collection) storeRun(name string, rows []int, hashRange *seguepb.HashRa
 			result.Files = append(result.Files, c.storeFile(result.Id+file.Suffix, format.KindSegment, version, file.Data))
 		}
 		if c.codebook != nil {
-			data, err := codecs.Indexes[version-1].Encode(ivf.BuildInput{Codebook: c.codebook, Vectors: column.NewVectors(column.Cast[float32](batch[4].Data), dimension), Lists: lists})
+			data, err := codecs.Indexes[version-1].Encode(rabitq.BuildInput{Codebook: c.codebook.Codebook, Vectors: column.NewVectors(column.Cast[float32](batch[4].Data), dimension), Lists: lists})
 			require.NoError(c.b, err)
 			result.Indexes = []*seguepb.IndexReference{{FieldId: vectorFieldID, CodebookId: 1, File: c.storeFile(result.Id+"/index", format.KindIndex, version, data)}}
 		}
@@ -320,8 +321,9 @@ func newCollection(b *testing.B, config collectionConfig) *collection {
 		file, err := c.cache.Open(b.Context(), reference.File, nil)
 		require.NoError(b, err)
 		defer file.Close()
-		c.codebook, err = codebook.Decode(file.Data)
+		stored, err := codebook.Decode(file.Data)
 		require.NoError(b, err)
+		c.codebook = ivf.NewCodebook(stored)
 		collectionRecord.Codebooks = append(collectionRecord.Codebooks, reference)
 	}
 	c.replicas, c.views = make([]*shard.Replica, c.shardCount), make([]*shard.View, c.shardCount)

@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/dev/dataset"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
@@ -94,7 +95,7 @@ func (c *collection) countWork() (codeCount, byteCount float64) {
 	for _, replica := range c.replicas {
 		total := replica.GetSearchStatistics()
 		codeCount += float64(total.ScannedCodes)
-		byteCount += float64(total.ScannedCodes*ivf.GetCodeRowSize(dimension) + total.RefinedRows*(ivf.GetCodeDimension(dimension)+8) + total.ExactRows*4*dimension)
+		byteCount += float64(total.ScannedCodes*rabitq.GetCodeRowSize(dimension) + total.RefinedRows*(rabitq.GetCodeDimension(dimension)+8) + total.ExactRows*4*dimension)
 	}
 	return codeCount, byteCount
 }

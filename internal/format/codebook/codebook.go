@@ -8,8 +8,8 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
-	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // Version is the only codebook format version.
@@ -25,8 +25,8 @@ type header struct {
 }
 
 // Encode returns the sealed file of codebook.
-func Encode(codebook *ivf.Codebook) []byte {
-	parameters := codebook.Parameters()
+func Encode(codebook *rabitq.Codebook) []byte {
+	parameters := codebook.Parameters
 	calibration := parameters.Calibration
 	object, err := binary.Append(format.NewObject(0), binary.LittleEndian, header{
 		Dimension: uint32(parameters.Dimension), Metric: uint32(parameters.Metric),
@@ -47,28 +47,28 @@ func Encode(codebook *ivf.Codebook) []byte {
 }
 
 // Decode verifies a codebook file. The result does not alias data.
-func Decode(data []byte) (*ivf.Codebook, error) {
+func Decode(data []byte) (*rabitq.Codebook, error) {
 	payload, err := format.Open(format.KindCodebook, Version, data)
 	if err != nil {
 		return nil, err
 	}
 	var h header
 	headerSize, err := binary.Decode(payload, binary.LittleEndian, &h)
-	if err != nil || h.Dimension > ivf.MaxDimension {
+	if err != nil || h.Dimension > rabitq.MaxDimension {
 		return nil, format.NewCorruptError(format.KindCodebook, "payload of %d bytes has no valid header", len(payload))
 	}
 	dimension, listCount, curveLength := int(h.Dimension), int(h.ListCount), 2*int(h.PointCount)
 	groupsOffset := headerSize + 4*(curveLength+dimension+2*listCount)
 	codesOffset := groupsOffset + 4*int(h.GroupCount)
-	if expected := codesOffset + listCount*ivf.GetCodeDimension(dimension); len(payload) != expected {
+	if expected := codesOffset + listCount*rabitq.GetCodeDimension(dimension); len(payload) != expected {
 		return nil, format.NewCorruptError(format.KindCodebook, "payload length is %d, expected %d for %d lists of dimension %d", len(payload), expected, listCount, dimension)
 	}
 	floats := slices.Clone(column.Cast[float32](payload[headerSize:groupsOffset]))
-	calibration := ivf.Calibration{RowCount: h.RowCount, MedianContrast: h.MedianContrast, ContrastExponent: h.ContrastExponent, TypicalDistance: h.TypicalDistance, GroupFactor: h.GroupFactor}
+	calibration := rabitq.Calibration{RowCount: h.RowCount, MedianContrast: h.MedianContrast, ContrastExponent: h.ContrastExponent, TypicalDistance: h.TypicalDistance, GroupFactor: h.GroupFactor}
 	for point := range slices.Chunk(floats[:curveLength], 2) {
-		calibration.Curve = append(calibration.Curve, ivf.CurvePoint{NeighborCount: point[0], ProbeCount: point[1]})
+		calibration.Curve = append(calibration.Curve, rabitq.CurvePoint{NeighborCount: point[0], ProbeCount: point[1]})
 	}
-	codebook, err := ivf.NewCodebook(ivf.Parameters{
+	codebook, err := rabitq.NewCodebook(rabitq.Parameters{
 		Dimension: dimension, Metric: seguepb.Metric(h.Metric), RotationSeed: h.RotationSeed, QueryNorm: h.QueryNorm,
 		Mean: floats[curveLength:][:dimension], CentroidScales: floats[curveLength+dimension:][:listCount], RankBiases: floats[curveLength+dimension+listCount:],
 		GroupSizes:    slices.Clone(column.Cast[uint32](payload[groupsOffset:codesOffset])),

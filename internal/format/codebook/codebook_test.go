@@ -11,18 +11,19 @@ import (
 	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
-func trainCodebook(t testing.TB) *ivf.Codebook {
+func trainCodebook(t testing.TB) *rabitq.Codebook {
 	random, rows := rand.New(rand.NewPCG(1, 2)), make([]float32, 5*1500)
 	for index := range rows {
 		rows[index] = random.Float32()
 	}
 	trained, err := ivf.Train(t.Context(), rows, ivf.TrainConfig{Dimension: 5, Metric: seguepb.Metric_METRIC_INNER_PRODUCT, CollectionRowCount: 1500})
 	require.NoError(t, err)
-	return trained
+	return trained.Codebook
 }
 
 func TestDecodeReturnsTheEncodedCodebookWithoutAliasing(t *testing.T) {
@@ -31,7 +32,7 @@ func TestDecodeReturnsTheEncodedCodebookWithoutAliasing(t *testing.T) {
 	decoded, err := codebook.Decode(data)
 	require.NoError(t, err)
 	clear(data)
-	require.Equal(t, expected.Parameters(), decoded.Parameters())
+	require.Equal(t, expected.Parameters, decoded.Parameters)
 	require.Equal(t, expected.Fingerprint(), decoded.Fingerprint())
 }
 
@@ -55,8 +56,9 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		vector, lists := slices.Repeat([]float32{1}, decoded.Dimension()), make([]uint32, 1)
-		decoded.Assign(column.NewVectors(vector, len(vector)), 0, lists)
+		ranking := ivf.NewCodebook(decoded)
+		ranking.Assign(column.NewVectors(vector, len(vector)), 0, lists)
 		require.Less(t, int(lists[0]), decoded.ListCount())
-		require.NotEmpty(t, decoded.Rank(nil, vector, ivf.RankOptions{K: 100}))
+		require.NotEmpty(t, ranking.Rank(nil, vector, ivf.RankOptions{K: 100}))
 	})
 }

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
-	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // The payload of every version starts with the code section. Integers are little-endian.
@@ -19,7 +19,7 @@ import (
 //	4 * (list count + 1)   list offsets
 //	4 * row map length     the row of each position
 //	                       zeros to a multiple of 64 bytes in the file
-//	ivf.GetCodesSize       code groups
+//	rabitq.GetCodesSize    code groups
 const codeHeaderSize = 20
 
 func getCodesOffset(listCount, rowMapLength int) int {
@@ -28,13 +28,13 @@ func getCodesOffset(listCount, rowMapLength int) int {
 
 // NewObject returns an unsealed index file with the code section of input, followed by the tail:
 // tailRowSize bytes per row. layout.Codes and tail alias object and are zero; the caller fills them.
-func NewObject(input ivf.BuildInput, tailRowSize int) (object []byte, layout ivf.Layout, tail []byte, err error) {
-	if layout, err = ivf.PlanLayout(input); err != nil {
-		return nil, ivf.Layout{}, nil, err
+func NewObject(input rabitq.BuildInput, tailRowSize int) (object []byte, layout rabitq.Layout, tail []byte, err error) {
+	if layout, err = rabitq.PlanLayout(input); err != nil {
+		return nil, rabitq.Layout{}, nil, err
 	}
 	rowCount, listCount := layout.RowCount(), len(layout.Offsets)-1
 	codesOffset := getCodesOffset(listCount, len(layout.Rows))
-	tailOffset := codesOffset + ivf.GetCodesSize(rowCount, input.Codebook.Dimension())
+	tailOffset := codesOffset + rabitq.GetCodesSize(rowCount, input.Codebook.Dimension())
 	object = format.NewObject(tailOffset + rowCount*tailRowSize)
 	header := []uint32{input.Codebook.Fingerprint(), layout.FirstList, uint32(listCount), uint32(rowCount), uint32(len(layout.Rows))}
 	for _, words := range [][]uint32{header, layout.Offsets, layout.Rows} {
@@ -48,7 +48,7 @@ func NewObject(input ivf.BuildInput, tailRowSize int) (object []byte, layout ivf
 
 // OpenObject verifies a file of NewObject and returns an index that aliases it. newRefiner is nil
 // if the file has no tail.
-func OpenObject(data []byte, version format.Version, codebook *ivf.Codebook, tailRowSize int, newRefiner func(tail []byte) ivf.Refiner) (*ivf.Index, error) {
+func OpenObject(data []byte, version format.Version, codebook *rabitq.Codebook, tailRowSize int, newRefiner func(tail []byte) rabitq.Refiner) (*rabitq.Index, error) {
 	payload, err := format.Open(format.KindIndex, version, data)
 	if err != nil {
 		return nil, err
@@ -62,17 +62,17 @@ func OpenObject(data []byte, version format.Version, codebook *ivf.Codebook, tai
 	}
 	listCount, rowCount, rowMapLength := int(readWord(2)), int(readWord(3)), int(readWord(4))
 	codesOffset := getCodesOffset(listCount, rowMapLength)
-	tailOffset := codesOffset + ivf.GetCodesSize(rowCount, codebook.Dimension())
+	tailOffset := codesOffset + rabitq.GetCodesSize(rowCount, codebook.Dimension())
 	if expected := tailOffset + rowCount*tailRowSize; len(payload) != expected {
 		return nil, format.NewCorruptError(format.KindIndex, "payload length is %d, expected %d for %d rows in %d lists", len(payload), expected, rowCount, listCount)
 	}
 	words := column.Cast[uint32](payload[codeHeaderSize:codesOffset])
-	layout := ivf.Layout{FirstList: readWord(1), Offsets: words[:listCount+1], Rows: words[listCount+1:][:rowMapLength], Codes: payload[codesOffset:tailOffset]}
-	var refiner ivf.Refiner
+	layout := rabitq.Layout{FirstList: readWord(1), Offsets: words[:listCount+1], Rows: words[listCount+1:][:rowMapLength], Codes: payload[codesOffset:tailOffset]}
+	var refiner rabitq.Refiner
 	if newRefiner != nil {
 		refiner = newRefiner(payload[tailOffset:])
 	}
-	opened, err := ivf.NewIndex(codebook, layout, refiner)
+	opened, err := rabitq.NewIndex(codebook, layout, refiner)
 	if err != nil {
 		return nil, format.NewCorruptError(format.KindIndex, "%v", err)
 	}

@@ -1,7 +1,6 @@
 package index_test
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -17,30 +16,35 @@ import (
 	"github.com/segue-db/segue/internal/format/index"
 	"github.com/segue-db/segue/internal/format/index/indexv1"
 	"github.com/segue-db/segue/internal/format/index/indexv2"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 const dimension, rowCount = 70, 600
 
-var (
-	codecs      = []index.Codec{indexv1.Codec{}, indexv2.Codec{}}
-	rewriteFlag = flag.Bool("rewrite", false, "write the files in testdata")
-)
+var codecs = []index.Codec{indexv1.Codec{}, indexv2.Codec{}}
 
-func newInput(t testing.TB, seed uint64) ivf.BuildInput {
+func newInput(t testing.TB, seed uint64) rabitq.BuildInput {
 	random, rows := rand.NewPCG(1, 2), make([]float32, rowCount*dimension)
 	for element := range rows {
 		rows[element] = float32(random.Uint64() >> 56)
 	}
 	trained, err := ivf.Train(t.Context(), rows, ivf.TrainConfig{Dimension: dimension, Metric: seguepb.Metric_METRIC_L2, CollectionRowCount: 2 * rowCount, Seed: seed})
 	require.NoError(t, err)
-	input := ivf.BuildInput{Codebook: trained, Vectors: column.NewVectors(rows, dimension), Lists: make([]uint32, rowCount)}
+	input := rabitq.BuildInput{Codebook: trained.Codebook, Vectors: column.NewVectors(rows, dimension), Lists: make([]uint32, rowCount)}
 	trained.Assign(input.Vectors, 0, input.Lists)
 	return input
 }
 
-func encodeIndex(t testing.TB, codec index.Codec, input ivf.BuildInput) []byte {
+// readFrozenFile returns a file that commit fe14de3 wrote. Such a file never changes.
+func readFrozenFile(t testing.TB, name string) []byte {
+	data, err := os.ReadFile("testdata/" + name)
+	require.NoError(t, err)
+	return data
+}
+
+func encodeIndex(t testing.TB, codec index.Codec, input rabitq.BuildInput) []byte {
 	data, err := codec.Encode(input)
 	require.NoError(t, err)
 	return data
@@ -86,23 +90,16 @@ func TestOpenReturnsTypedErrors(t *testing.T) {
 // The stored codes are usable only while the rotation and the code layout are unchanged.
 func TestCommittedFilesRemainSearchable(t *testing.T) {
 	input := newInput(t, 1)
-	readFile := func(name string, current []byte) []byte {
-		if *rewriteFlag {
-			require.NoError(t, os.WriteFile("testdata/"+name, current, 0o644))
-		}
-		data, err := os.ReadFile("testdata/" + name)
-		require.NoError(t, err)
-		return data
-	}
-	stored, err := codebook.Decode(readFile("codebook", codebook.Encode(input.Codebook)))
+	stored, err := codebook.Decode(readFrozenFile(t, "codebook"))
 	require.NoError(t, err)
 	var searcher ivf.Searcher
 	for _, codec := range codecs {
-		opened, err := codec.Open(readFile(fmt.Sprint("index.v", codec.Version()), encodeIndex(t, codec, input)), stored)
+		opened, err := codec.Open(readFrozenFile(t, fmt.Sprint("index.v", codec.Version())), stored)
 		require.NoError(t, err)
+		source := ivf.Source{Index: ivf.NewIndex(ivf.NewCodebook(stored), opened), Vectors: input.Vectors, RowCount: rowCount}
 		for row := range rowCount {
 			query := ivf.Query{Vector: input.Vectors.Row(row), Metric: stored.Metric(), K: 1, ProbeCount: 2}
-			require.Equal(t, []ivf.Hit{{Row: uint32(row)}}, searcher.Search(&query, []ivf.Source{{Index: opened, Vectors: input.Vectors, RowCount: rowCount}}))
+			require.Equal(t, []ivf.Hit{{Row: uint32(row)}}, searcher.Search(&query, []ivf.Source{source}))
 			require.Positive(t, searcher.GetStatistics().ScannedCodes)
 		}
 	}
@@ -110,6 +107,7 @@ func TestCommittedFilesRemainSearchable(t *testing.T) {
 
 func FuzzOpen(f *testing.F) {
 	input := newInput(f, 1)
+	ranking := ivf.NewCodebook(input.Codebook)
 	for _, codec := range codecs {
 		for _, input.Lists = range [][]uint32{nil, {0, 1, 1}, {3, 1, 3, 2, 1}, make([]uint32, 300)} {
 			f.Add(encodeIndex(f, codec, input)[format.HeaderSize:])
@@ -124,7 +122,7 @@ func FuzzOpen(f *testing.F) {
 				continue
 			}
 			require.Len(t, opened.AppendLists(nil), opened.RowCount())
-			source := ivf.Source{Index: opened, Vectors: input.Vectors, RowCount: min(opened.RowCount(), rowCount)}
+			source := ivf.Source{Index: ivf.NewIndex(ranking, opened), Vectors: input.Vectors, RowCount: min(opened.RowCount(), rowCount)}
 			hits := new(ivf.Searcher).Search(&ivf.Query{Vector: input.Vectors.Row(0), Metric: input.Codebook.Metric(), K: 3}, []ivf.Source{source})
 			require.Len(t, hits, min(3, source.RowCount))
 		}

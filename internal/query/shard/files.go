@@ -123,10 +123,11 @@ func (c *CodebookCache) decode(key string, data []byte) (*ivf.Codebook, error) {
 	if cached := c.byKey[key].Value(); cached != nil {
 		return cached, nil
 	}
-	decoded, err := codebook.Decode(data)
+	stored, err := codebook.Decode(data)
 	if err != nil {
 		return nil, err
 	}
+	decoded := ivf.NewCodebook(stored)
 	maps.DeleteFunc(c.byKey, func(_ string, entry weak.Pointer[ivf.Codebook]) bool { return entry.Value() == nil })
 	c.byKey[key] = weak.Make(decoded)
 	return decoded, nil

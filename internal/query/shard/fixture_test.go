@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/allcodecs"
 	"github.com/segue-db/segue/internal/format/codebook"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/format/tombstone"
 	"github.com/segue-db/segue/internal/model/column"
@@ -267,7 +268,7 @@ func (c *testCluster) storeSegment(rows []storedRow, appliedSequence uint64) *se
 		result.Files = append(result.Files, c.storeFile(format.KindSegment, c.version, file.Data))
 	}
 	if c.codebook != nil {
-		input := ivf.BuildInput{Codebook: c.codebook, Vectors: column.NewVectors(column.Cast[float32](batch[3].Data), testDimension), Lists: make([]uint32, len(rows))}
+		input := rabitq.BuildInput{Codebook: c.codebook.Codebook, Vectors: column.NewVectors(column.Cast[float32](batch[3].Data), testDimension), Lists: make([]uint32, len(rows))}
 		c.codebook.Assign(input.Vectors, 0, input.Lists)
 		data, err := testCodecs.Indexes[c.version-1].Encode(input)
 		require.NoError(c.t, err)
@@ -354,7 +355,7 @@ func (c *testCluster) trainCodebook(rowCount int) records {
 		}
 		collection.Codebooks = append(collection.Codebooks, &seguepb.CodebookReference{
 			Id: uint64(len(c.history)), FieldId: vectorFieldID, Active: true,
-			File: c.storeFile(format.KindCodebook, codebook.Version, codebook.Encode(c.codebook)),
+			File: c.storeFile(format.KindCodebook, codebook.Version, codebook.Encode(c.codebook.Codebook)),
 		})
 	})
 }

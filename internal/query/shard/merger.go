@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/base/paging"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -130,7 +131,7 @@ func (r *Replica) MergeIndexes() (byteCount int) {
 			merged.table.VisitIndexMemory(paging.RequestHugePages)
 		}
 		r.installIndex(merged)
-		byteCount += ivf.GetCodesSize(rowCount, merged.index.Codebook().Dimension()) + rowCount*columnRowBytes*bits.OnesCount64(uint64(merged.copiedColumns))
+		byteCount += rabitq.GetCodesSize(rowCount, merged.index.Codebook().Dimension()) + rowCount*columnRowBytes*bits.OnesCount64(uint64(merged.copiedColumns))
 	}
 	return byteCount
 }

@@ -88,14 +88,15 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 	if err != nil {
 		return err
 	}
-	index, err := indexCodec.Open(l.next.files.getData(reference.GetFile()), l.codebooks[reference.GetCodebookId()])
+	codebook := l.codebooks[reference.GetCodebookId()]
+	index, err := indexCodec.Open(l.next.files.getData(reference.GetFile()), codebook.Codebook)
 	if err != nil {
 		return err
 	}
 	if index.RowCount() != target.reader.RowCount() {
 		return format.NewCorruptError(format.KindIndex, "the file has %d rows, its segment has %d", index.RowCount(), target.reader.RowCount())
 	}
-	target.vectors[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())].Index = index
+	target.vectors[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())].Index = ivf.NewIndex(codebook, index)
 	return nil
 }
 

@@ -116,7 +116,7 @@ func (c *codebookCache) loadEntry(ctx context.Context, entry *codebookEntry) err
 	defer file.Close()
 	decoded, err := codebook.Decode(file.Data)
 	if err == nil {
-		entry.loaded.Store(decoded)
+		entry.loaded.Store(ivf.NewCodebook(decoded))
 	}
 	return err
 }

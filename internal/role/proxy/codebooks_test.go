@@ -44,7 +44,7 @@ func TestProbesOfALargeBatchAreBounded(t *testing.T) {
 
 func TestSearchCarriesProbesOnceTheCodebookIsLoadedAndNeverWaitsForIt(t *testing.T) {
 	trained := trainCodebook(t)
-	data, store := codebook.Encode(trained), objstore.NewMemory()
+	data, store := codebook.Encode(trained.Codebook), objstore.NewMemory()
 	nodes := startNodes(t, 2)
 	r := newTestReader(t, Config{}, makeCollection(nodes[:1], nodes[1:]))
 	files, err := filecache.New(t.TempDir(), store, slog.New(slog.DiscardHandler))

@@ -139,7 +139,10 @@ func (a *attempt) loadCodebook(ctx context.Context, reference *seguepb.CodebookR
 		return nil, err
 	}
 	err = a.threads.runJob(ctx, func() error {
-		decoded, err = codebook.Decode(file.Data)
+		stored, err := codebook.Decode(file.Data)
+		if err == nil {
+			decoded = ivf.NewCodebook(stored)
+		}
 		return err
 	})
 	if err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/segue-db/segue/internal/format/allcodecs"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/columnar"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/format/segment"
 	"github.com/segue-db/segue/internal/model/column"
@@ -269,7 +270,7 @@ func (f *fixture) readLists(reference *seguepb.IndexReference) ([]uint32, *ivf.C
 	require.NoError(f.t, err)
 	opened, err := allCodecs.Indexes[reference.GetFile().GetVersion()-1].Open(f.readFile(reference.GetFile()), decoded)
 	require.NoError(f.t, err)
-	return opened.AppendLists(nil), decoded
+	return opened.AppendLists(nil), ivf.NewCodebook(decoded)
 }
 
 // requireModelRows checks that the contents have exactly the model's rows of the shard. Like a replica,
@@ -306,7 +307,7 @@ func (f *fixture) requireModelRows() {
 // replaceIndex gives a segment an index of version 1 with the given lists.
 func (f *fixture) replaceIndex(stored *seguepb.Segment, trained *ivf.Codebook, lists []uint32) {
 	vectors := column.NewVectors(column.Cast[float32](f.readSegment(stored).Find(embeddingFieldID).Data), trained.Dimension())
-	data, err := allCodecs.Indexes[0].Encode(ivf.BuildInput{Codebook: trained, Vectors: vectors, Lists: lists})
+	data, err := allCodecs.Indexes[0].Encode(rabitq.BuildInput{Codebook: trained.Codebook, Vectors: vectors, Lists: lists})
 	require.NoError(f.t, err)
 	require.NoError(f.t, objstore.Create(f.t.Context(), f.store, "replaced.index", data, nil))
 	stored.Indexes[0].File = catalog.NewFileReference("replaced.index", format.KindIndex, 1, data)

@@ -89,7 +89,7 @@ func (a *attempt) readStoredLists(ctx context.Context, input *seguepb.Segment, f
 		return nil, err
 	}
 	err = a.threads.runJob(ctx, func() error {
-		index, err := codec.Open(data, field.codebook)
+		index, err := codec.Open(data, field.codebook.Codebook)
 		if err != nil {
 			return fmt.Errorf("%s: %w", file.GetKey(), err)
 		}

@@ -11,9 +11,9 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/format/segment"
 	"github.com/segue-db/segue/internal/model/column"
-	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 const (
@@ -206,7 +206,7 @@ func (w *runWriter) encodeSegment(ctx context.Context, number int, buffer *segme
 		}
 		field, lists := w.fields[job], w.buffers.lists[job]
 		vectors := column.NewVectors(column.Cast[float32](rows[field.columnIndex].Data), field.codebook.Dimension())
-		data, err := w.indexCodec.Encode(ivf.BuildInput{Codebook: field.codebook, Vectors: vectors, Lists: lists})
+		data, err := w.indexCodec.Encode(rabitq.BuildInput{Codebook: field.codebook.Codebook, Vectors: vectors, Lists: lists})
 		if err != nil {
 			return err
 		}

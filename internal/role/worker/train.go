@@ -173,7 +173,7 @@ func (a *attempt) trainCodebook(ctx context.Context) (*seguepb.TaskResult, error
 	err = a.threads.runWithoutSlot(func() error {
 		trained, err := trainer.Train(ctx)
 		if err == nil {
-			file = a.newOutput(fmt.Sprintf("field-%d.codebook", field.GetId()), format.KindCodebook, codebook.Version, codebook.Encode(trained))
+			file = a.newOutput(fmt.Sprintf("field-%d.codebook", field.GetId()), format.KindCodebook, codebook.Version, codebook.Encode(trained.Codebook))
 			reference.File, reference.ListCount = file.reference, uint32(trained.ListCount())
 		}
 		return err

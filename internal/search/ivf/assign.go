@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
@@ -27,14 +28,14 @@ var assignBatchPool = sync.Pool{New: func() any { return new(assignBatch) }}
 func (c *Codebook) Assign(vectors column.Vectors, firstRow int, lists []uint32) {
 	batch := assignBatchPool.Get().(*assignBatch)
 	defer assignBatchPool.Put(batch)
-	batch.transformed, batch.codes = resize(batch.transformed, c.codeDimension), resize(batch.codes, assignBatchRows*c.codeDimension)
+	batch.transformed, batch.codes = resize(batch.transformed, c.CodeDimension), resize(batch.codes, assignBatchRows*c.CodeDimension)
 	for part := range slices.Chunk(lists, assignBatchRows) {
 		scorers := batch.scorers[:len(part)]
 		for index := range scorers {
-			rowCodes := batch.codes[index*c.codeDimension:][:c.codeDimension]
-			c.transformRow(vectors.Row(firstRow+index), batch.transformed)
+			rowCodes := batch.codes[index*c.CodeDimension:][:c.CodeDimension]
+			c.TransformRow(vectors.Row(firstRow+index), batch.transformed)
 			scorers[index].resetScorer(&c.groupTable, &c.nearest)
-			scorers[index].setCodes(rowCodes, QuantizeVector(batch.transformed, rowCodes))
+			scorers[index].setCodes(rowCodes, rabitq.QuantizeVector(batch.transformed, rowCodes))
 		}
 		c.scoreCenters(scorers)
 		for index := range scorers {

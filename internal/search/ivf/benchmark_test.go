@@ -65,7 +65,7 @@ func BenchmarkIndex(b *testing.B) {
 	dimension, rows, queries := source.Dimension(), dataset.GetRows(source, 0, *rowCountFlag), getQueries(source, 2000)
 	start := time.Now()
 	codebook := trainCodebook(b, rows, dimension, seguepb.Metric(seguepb.Metric_value["METRIC_"+strings.ToUpper(*metricFlag)]))
-	fmt.Printf("trained %d lists in %v: %+v\n", codebook.ListCount(), time.Since(start), codebook.Parameters().Calibration)
+	fmt.Printf("trained %d lists in %v: %+v\n", codebook.ListCount(), time.Since(start), codebook.Parameters.Calibration)
 
 	b.Run("rank", func(b *testing.B) {
 		var probes []byte

@@ -9,6 +9,7 @@ import (
 
 	"github.com/segue-db/segue/internal/base/paging"
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
@@ -22,7 +23,7 @@ type Buffer struct {
 
 	// Only the writer uses these.
 	arena   listArena
-	encoder *rowEncoder
+	encoder *rabitq.RowEncoder
 }
 
 // bufferList is the header of one list, which its rows and then its codes follow in memory. The first
@@ -53,7 +54,7 @@ type listArena struct {
 
 func (a *listArena) allocateList(capacity, dimension int) *bufferList {
 	const minChunkWords, maxChunkWords = 1 << 9, paging.HugePageBytes / 8
-	codesSize := GetCodesSize(capacity, dimension)
+	codesSize := rabitq.GetCodesSize(capacity, dimension)
 	wordCount := (bufferListSize + 4*capacity + codesSize) / 8
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -78,7 +79,7 @@ const (
 
 // NewBuffer returns an empty buffer.
 func NewBuffer(codebook *Codebook) *Buffer {
-	b := &Buffer{codebook: codebook, lists: make([]atomic.Pointer[bufferList], codebook.ListCount()), encoder: newRowEncoder(codebook)}
+	b := &Buffer{codebook: codebook, lists: make([]atomic.Pointer[bufferList], codebook.ListCount()), encoder: rabitq.NewRowEncoder(codebook.Codebook)}
 	b.rowLists.Store(new([]uint32))
 	return b
 }
@@ -116,7 +117,7 @@ func (b *Buffer) Append(vectors column.Vectors, rowCount int) {
 			b.codebook.Assign(vectors, firstRow+start, added[start:(worker+1)*len(added)/workerCount])
 		})
 		runWorkers(workerCount, func(worker int) {
-			b.encodeRows(newRowEncoder(b.codebook), vectors, firstRow, added, worker, workerCount)
+			b.encodeRows(rabitq.NewRowEncoder(b.codebook.Codebook), vectors, firstRow, added, worker, workerCount)
 		})
 	}
 	b.rowLists.Store(&rowLists)
@@ -131,7 +132,7 @@ func runWorkers(workerCount int, run func(worker int)) {
 }
 
 // encodeRows adds the rows of every workerCount-th list, so that each list has one writer.
-func (b *Buffer) encodeRows(encoder *rowEncoder, vectors column.Vectors, firstRow int, lists []uint32, worker, workerCount int) {
+func (b *Buffer) encodeRows(encoder *rabitq.RowEncoder, vectors column.Vectors, firstRow int, lists []uint32, worker, workerCount int) {
 	for index, listNumber := range lists {
 		if int(listNumber)%workerCount != worker {
 			continue
@@ -142,7 +143,7 @@ func (b *Buffer) encodeRows(encoder *rowEncoder, vectors column.Vectors, firstRo
 			b.lists[listNumber].Store(list)
 		}
 		count := list.rowCount.Load()
-		encoder.encodeRow(vectors.Row(firstRow+index), listNumber, list.getCodes(), count)
+		encoder.EncodeRow(vectors.Row(firstRow+index), listNumber, list.getCodes(), count)
 		list.getRows()[count] = uint32(firstRow + index)
 		list.rowCount.Store(count + 1)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
 
 const (
@@ -40,10 +41,11 @@ type queryTrace struct {
 
 // calibrate measures the probe counts with held-out queries. The k-th neighbor in the collection
 // is about as far away as the (k * sample share)-th neighbor in the sample.
-func (t *Trainer) calibrate(ctx context.Context) (Calibration, error) {
+func (t *Trainer) calibrate(ctx context.Context) (rabitq.Calibration, error) {
 	rowCount, listCount := max(t.config.CollectionRowCount, len(t.lists)), float32(t.codebook.ListCount())
-	calibration := Calibration{RowCount: uint64(rowCount), GroupFactor: listCount, Curve: []CurvePoint{{referenceNeighborCount, listCount}}}
-	t.codebook.setRankBiases(make([]float32, t.codebook.ListCount()))
+	calibration := rabitq.Calibration{RowCount: uint64(rowCount), GroupFactor: listCount, Curve: []rabitq.CurvePoint{{NeighborCount: referenceNeighborCount, ProbeCount: listCount}}}
+	t.codebook.Parameters.RankBiases = make([]float32, t.codebook.ListCount())
+	t.codebook.setRankBiases(t.codebook.Parameters.RankBiases)
 	if listCount <= 4 || len(t.lists) < 2*calibrationDepth {
 		return calibration, nil
 	}
@@ -52,31 +54,31 @@ func (t *Trainer) calibrate(ctx context.Context) (Calibration, error) {
 		traces[index].query = t.decodeQuery(len(t.lists) + index)
 	}
 	if err := t.runParallel(ctx, len(traces), simd.TileRows, func(start, end int) { t.findNeighbors(ctx, traces[start:end]) }); err != nil {
-		return Calibration{}, err
+		return rabitq.Calibration{}, err
 	}
 	rowsPerSampleRow := max(t.distinctShare*float32(rowCount)/float32(len(t.lists)), 1)
 	firstDepth := max(3, int(math.Round(float64(referenceNeighborCount/rowsPerSampleRow))))
 	if err := t.fitRankBiases(ctx, traces[:len(traces)/2], 4*firstDepth); err != nil {
-		return Calibration{}, err
+		return rabitq.Calibration{}, err
 	}
 	if err := t.rankNeighbors(ctx, traces, calibrationDepth); err != nil {
-		return Calibration{}, err
+		return rabitq.Calibration{}, err
 	}
-	calibration.fitDifficulty(traces, firstDepth)
+	fitDifficulty(&calibration, traces, firstDepth)
 
-	var curve []CurvePoint
+	var curve []rabitq.CurvePoint
 	calibration.GroupFactor = minGroupFactor
 	previous := float32(1)
 	for depth := firstDepth; depth <= calibrationDepth; depth *= 4 {
-		count, _ := calibration.measureProbeCount(traces, depth)
+		count, _ := measureProbeCount(&calibration, traces, depth)
 		previous = max(previous, count)
-		calibration.GroupFactor = max(calibration.GroupFactor, calibration.measureGroupFactor(traces, depth, count, t.codebook))
-		curve = append(curve, CurvePoint{float32(depth) * rowsPerSampleRow, previous})
+		calibration.GroupFactor = max(calibration.GroupFactor, measureGroupFactor(&calibration, traces, depth, count, t.codebook))
+		curve = append(curve, rabitq.CurvePoint{NeighborCount: float32(depth) * rowsPerSampleRow, ProbeCount: previous})
 	}
 	if first := curve[0]; first.NeighborCount > referenceNeighborCount {
 		exponent := extrapolationDamping * min(computeExponent(first, curve[1]), curveTailExponent)
 		count := first.ProbeCount * computePower(referenceNeighborCount/first.NeighborCount, exponent)
-		curve = slices.Insert(curve, 0, CurvePoint{referenceNeighborCount, max(count, 1)})
+		curve = slices.Insert(curve, 0, rabitq.CurvePoint{NeighborCount: referenceNeighborCount, ProbeCount: max(count, 1)})
 	}
 	calibration.Curve = curve
 	return calibration, nil
@@ -84,9 +86,9 @@ func (t *Trainer) calibrate(ctx context.Context) (Calibration, error) {
 
 // decodeQuery returns a sample row as setQuery would transform it.
 func (t *Trainer) decodeQuery(row int) []float32 {
-	query, scale := make([]float32, t.codebook.codeDimension), float32(1)
+	query, scale := make([]float32, t.codebook.CodeDimension), float32(1)
 	if t.config.Metric == seguepb.Metric_METRIC_INNER_PRODUCT && t.rows[row].normTerm > 1e-30 {
-		scale = t.codebook.parameters.QueryNorm / computeSqrt(t.rows[row].normTerm)
+		scale = t.codebook.Parameters.QueryNorm / computeSqrt(t.rows[row].normTerm)
 		for index, value := range t.codebook.getNegatedMean() {
 			query[index] = (1 - scale) * value
 		}
@@ -97,13 +99,13 @@ func (t *Trainer) decodeQuery(row int) []float32 {
 
 // findNeighbors sets the lists of up to simd.TileRows traces, in one pass over the sample.
 func (t *Trainer) findNeighbors(ctx context.Context, traces []queryTrace) {
-	tile, codes := &simd.NewTiles(len(traces), t.codebook.codeDimension)[0], make([]int8, t.codebook.codeDimension)
+	tile, codes := &simd.NewTiles(len(traces), t.codebook.CodeDimension)[0], make([]int8, t.codebook.CodeDimension)
 	neighbors := make([]hitHeap, len(traces))
 	// A query's bias is the negated distance of its worst neighbor, so one comparison serves all queries.
 	var thresholds, scores [simd.TileRows]float32
 	var masks [simd.TileRows / 64]uint64
 	for index, trace := range traces {
-		scale := QuantizeVector(trace.query, codes)
+		scale := rabitq.QuantizeVector(trace.query, codes)
 		tile.SetRow(index, codes, scale, 0)
 		neighbors[index].reset(calibrationDepth, nil)
 	}
@@ -144,7 +146,7 @@ func (t *Trainer) rankNeighbors(ctx context.Context, traces []queryTrace, depth 
 			r.resetRanker(c)
 			copy(r.query, trace.query)
 			r.squaredNorm = simd.Dot(r.query, r.query)
-			if trace.queryShape = r.measureShape(); !isFinite(trace.contrast + trace.distance) {
+			if trace.queryShape = r.measureShape(); !simd.IsFinite(trace.contrast + trace.distance) {
 				trace.queryShape = queryShape{}
 			}
 			// One call for all groups leaves scores in row order.
@@ -169,10 +171,10 @@ func (t *Trainer) fitRankBiases(ctx context.Context, traces []queryTrace, depth 
 			spreads[list] += max(t.rows[row].listDistance, 0) / float32(len(rows))
 		}
 		if t.config.Metric == seguepb.Metric_METRIC_INNER_PRODUCT {
-			spreads[list] = -2 * t.codebook.parameters.QueryNorm * computeSqrt(spreads[list])
+			spreads[list] = -2 * t.codebook.Parameters.QueryNorm * computeSqrt(spreads[list])
 		}
 	}
-	bestBiases, bestRankSum := t.codebook.parameters.RankBiases, math.Inf(1)
+	bestBiases, bestRankSum := t.codebook.Parameters.RankBiases, math.Inf(1)
 	for _, weight := range []float32{0, 0.1, 0.2, 0.35, 0.5, 0.75, -0.15} {
 		biases := make([]float32, len(spreads))
 		for list, spread := range spreads {
@@ -192,13 +194,14 @@ func (t *Trainer) fitRankBiases(ctx context.Context, traces []queryTrace, depth 
 			bestBiases, bestRankSum = biases, rankSum
 		}
 	}
+	t.codebook.Parameters.RankBiases = bestBiases
 	t.codebook.setRankBiases(bestBiases)
 	return nil
 }
 
 // fitDifficulty selects the contrast exponent that reaches the target with the fewest probes.
 // An exponent below 1 would not widen the search enough for queries unlike the sample.
-func (c *Calibration) fitDifficulty(traces []queryTrace, depth int) {
+func fitDifficulty(c *rabitq.Calibration, traces []queryTrace, depth int) {
 	contrasts, distances := make([]float32, len(traces)), make([]float32, len(traces))
 	for index := range traces {
 		contrasts[index], distances[index] = traces[index].contrast, traces[index].distance
@@ -212,17 +215,17 @@ func (c *Calibration) fitDifficulty(traces []queryTrace, depth int) {
 	trial, bestCost := *c, infinity
 	for _, trial.ContrastExponent = range []float32{1, 1.5, 2} {
 		// Fitting at another depth than the first point's limits the overfit of that point.
-		if count, meanDifficulty := trial.measureProbeCount(traces, 2*depth); count*meanDifficulty < bestCost {
+		if count, meanDifficulty := measureProbeCount(&trial, traces, 2*depth); count*meanDifficulty < bestCost {
 			bestCost, c.ContrastExponent = count*meanDifficulty, trial.ContrastExponent
 		}
 	}
 }
 
 // measureProbeCount returns the probe count that covers the target share of the first depth neighbors.
-func (c *Calibration) measureProbeCount(traces []queryTrace, depth int) (count, meanDifficulty float32) {
+func measureProbeCount(c *rabitq.Calibration, traces []queryTrace, depth int) (count, meanDifficulty float32) {
 	ranks := make([]float32, 0, len(traces)*depth)
 	for _, trace := range traces {
-		difficulty := c.getDifficulty(trace.queryShape)
+		difficulty := getDifficulty(c, trace.queryShape)
 		meanDifficulty += difficulty / float32(len(traces))
 		for _, rank := range trace.listRanks[:depth] {
 			ranks = append(ranks, rank/difficulty)
@@ -234,10 +237,10 @@ func (c *Calibration) measureProbeCount(traces []queryTrace, depth int) (count, 
 
 // measureGroupFactor returns the GroupFactor that loses few of the first depth neighbors that
 // probeCount lists cover.
-func (c *Calibration) measureGroupFactor(traces []queryTrace, depth int, probeCount float32, codebook *Codebook) float32 {
+func measureGroupFactor(c *rabitq.Calibration, traces []queryTrace, depth int, probeCount float32, codebook *Codebook) float32 {
 	factors := []float32{0}
 	for _, trace := range traces {
-		count := probeCount * c.getDifficulty(trace.queryShape)
+		count := probeCount * getDifficulty(c, trace.queryShape)
 		for index, rank := range trace.listRanks[:depth] {
 			if rank <= count {
 				factors = append(factors, trace.groupRanks[index]/float32(codebook.getGroupCount())/computeSqrt(count/float32(codebook.ListCount())))

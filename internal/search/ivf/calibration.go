@@ -1,65 +1,31 @@
 package ivf
 
 import (
-	"fmt"
 	"math"
+
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
-
-// Calibration predicts how many lists a search must probe.
-type Calibration struct {
-	// RowCount is the collection's row count at training time.
-	RowCount uint64
-	// A query's difficulty is (MedianContrast / its contrast) ^ ContrastExponent, times the cube
-	// of the factor by which its centroid distance exceeds TypicalDistance.
-	MedianContrast, ContrastExponent, TypicalDistance float32
-	// Of L lists, the n best are sought in the groups that hold about GroupFactor * sqrt(n * L).
-	GroupFactor float32
-	// Curve is not empty, and ascends in NeighborCount.
-	Curve []CurvePoint
-}
-
-// CurvePoint states that ProbeCount lists, times the query's difficulty, hold the target share of a
-// query's NeighborCount nearest rows.
-type CurvePoint struct{ NeighborCount, ProbeCount float32 }
 
 const (
 	minDifficulty = 0.4
 	maxDifficulty = 32
 	// curveTailExponent extends the curve past its last point.
 	curveTailExponent = 0.7
-	maxCurvePoints    = 64
 	// Scanning minProbedRows costs less than the request does. In a small collection, it covers the queries
 	// that are unlike the rows, which a few lists cannot reveal.
 	minProbedRows = 8192
 )
-
-func (c *Calibration) validate() error {
-	if c.RowCount == 0 || len(c.Curve) == 0 || len(c.Curve) > maxCurvePoints || !isFinite(c.MedianContrast+c.ContrastExponent+c.TypicalDistance) {
-		return fmt.Errorf("calibration with %d rows, %d points, contrast %g and exponent %g is out of range", c.RowCount, len(c.Curve), c.MedianContrast, c.ContrastExponent)
-	}
-	if !(c.GroupFactor > 0) || !isFinite(c.GroupFactor) {
-		return fmt.Errorf("calibration has the group factor %g, expected a positive one", c.GroupFactor)
-	}
-	previous := CurvePoint{NeighborCount: 1, ProbeCount: 1}
-	for _, point := range c.Curve {
-		if !(point.NeighborCount > previous.NeighborCount && point.ProbeCount >= previous.ProbeCount) || !isFinite(point.NeighborCount+point.ProbeCount) {
-			return fmt.Errorf("calibration point %v does not ascend from %v", point, previous)
-		}
-		previous = point
-	}
-	return nil
-}
 
 func computePower(base, exponent float32) float32 {
 	return float32(math.Pow(float64(base), float64(exponent)))
 }
 
 // computeExponent returns the slope from left to right on logarithmic axes.
-func computeExponent(left, right CurvePoint) float32 {
+func computeExponent(left, right rabitq.CurvePoint) float32 {
 	return float32(math.Log(float64(right.ProbeCount)/float64(left.ProbeCount)) / math.Log(float64(right.NeighborCount)/float64(left.NeighborCount)))
 }
 
-func (c *Calibration) getDifficulty(shape queryShape) float32 {
+func getDifficulty(c *rabitq.Calibration, shape queryShape) float32 {
 	if c.ContrastExponent == 0 {
 		return 1
 	}
@@ -76,7 +42,7 @@ func (c *Calibration) getDifficulty(shape queryShape) float32 {
 // getProbeCount returns the lists that a query of difficulty 1 needs for neighborCount neighbors.
 // The result may exceed the list count.
 func (c *Codebook) getProbeCount(neighborCount float32) float32 {
-	calibration := &c.parameters.Calibration
+	calibration := &c.Parameters.Calibration
 	curve := calibration.Curve
 	for len(curve) > 1 && curve[1].NeighborCount <= neighborCount {
 		curve = curve[1:]
@@ -95,11 +61,11 @@ func (c *Codebook) getProbeCount(neighborCount float32) float32 {
 
 // getDefaultProbeCount is getProbeCount, raised to the lists that hold minProbedRows.
 func (c *Codebook) getDefaultProbeCount(neighborCount float32) float32 {
-	return max(c.getProbeCount(neighborCount), minProbedRows*float32(c.ListCount())/float32(c.parameters.Calibration.RowCount))
+	return max(c.getProbeCount(neighborCount), minProbedRows*float32(c.ListCount())/float32(c.Parameters.Calibration.RowCount))
 }
 
 // getScoredGroupCount returns how many of the best groups are scored to find the count best lists.
 func (c *Codebook) getScoredGroupCount(count int) int {
-	share := min(c.parameters.Calibration.GroupFactor*computeSqrt(float32(count)/float32(c.ListCount())), 1)
+	share := min(c.Parameters.Calibration.GroupFactor*computeSqrt(float32(count)/float32(c.ListCount())), 1)
 	return max(int(math.Ceil(float64(share)*float64(c.getGroupCount()))), 1)
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
 
 const (
@@ -148,7 +149,7 @@ type pendingRow struct {
 	hitEntry
 	list uint32
 	// refiner is nil if the float32 vector is read. position addresses the row in it.
-	refiner  Refiner
+	refiner  rabitq.Refiner
 	position uint32
 }
 

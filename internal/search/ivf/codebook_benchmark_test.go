@@ -32,9 +32,9 @@ func BenchmarkCodebook(b *testing.B) {
 	start := time.Now()
 	codebook, err := trainer.Train(b.Context())
 	require.NoError(b, err)
-	trainingTime, file := time.Since(start), codebookformat.Encode(codebook)
+	trainingTime, file := time.Since(start), codebookformat.Encode(codebook.Codebook)
 	fmt.Printf("trained %d lists in %d groups from %d rows in %v; %d bytes; %+v\n",
-		codebook.ListCount(), len(codebook.Parameters().GroupSizes), sampleCount, trainingTime, len(file), codebook.Parameters().Calibration)
+		codebook.ListCount(), len(codebook.Parameters.GroupSizes), sampleCount, trainingTime, len(file), codebook.Parameters.Calibration)
 
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {

@@ -16,6 +16,7 @@ import (
 	"github.com/segue-db/segue/internal/format/index"
 	"github.com/segue-db/segue/internal/format/index/indexv1"
 	"github.com/segue-db/segue/internal/format/index/indexv2"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
@@ -72,11 +73,11 @@ func assignRows(codebook *ivf.Codebook, rows []float32) []uint32 {
 
 func buildIndexSource(t testing.TB, codec index.Codec, codebook *ivf.Codebook, rows []float32, lists []uint32) ivf.Source {
 	vectors := column.NewVectors(rows, codebook.Dimension())
-	data, err := codec.Encode(ivf.BuildInput{Codebook: codebook, Vectors: vectors, Lists: lists})
+	data, err := codec.Encode(rabitq.BuildInput{Codebook: codebook.Codebook, Vectors: vectors, Lists: lists})
 	require.NoError(t, err)
-	opened, err := codec.Open(data, codebook)
+	opened, err := codec.Open(data, codebook.Codebook)
 	require.NoError(t, err)
-	return ivf.Source{Index: opened, Vectors: vectors, RowCount: len(lists)}
+	return ivf.Source{Index: ivf.NewIndex(codebook, opened), Vectors: vectors, RowCount: len(lists)}
 }
 
 // buildRun sorts rows by list, and cuts them into segmentCount segments.

@@ -1,14 +1,11 @@
 package ivf
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
-
-// maxGroupCount lets encoded levels name a group in 16 bits.
-const maxGroupCount = 1 << 16
 
 // groupTable is the two-level form of the centroids: each group of consecutive lists has an int8
 // center, and each list a 4-bit offset from it. It defines the lists' scores, and so their rows.
@@ -32,38 +29,24 @@ type scoreBiases struct {
 	groups, rows []float32
 }
 
-func validateGroupSizes(groupSizes []uint32, listCount int) error {
-	total := 0
-	for _, size := range groupSizes {
-		total += int(size)
-	}
-	if len(groupSizes) > maxGroupCount || slices.Contains(groupSizes, 0) {
-		return fmt.Errorf("%d groups exceed %d, or one is empty", len(groupSizes), maxGroupCount)
-	}
-	if total != listCount {
-		return fmt.Errorf("the groups have %d lists, expected %d", total, listCount)
-	}
-	return nil
-}
-
 func roundUp(value, multiple int) int { return (value + multiple - 1) / multiple * multiple }
 
-// resetGroups allocates the table for the groups of c.parameters. Each then needs a call of buildGroup.
+// resetGroups allocates the table for the groups of c.Parameters. Each then needs a call of buildGroup.
 func (c *Codebook) resetGroups() {
 	groupCount := c.getGroupCount()
 	starts, firstRows := make([]uint32, groupCount+1), make([]uint32, groupCount+1)
-	for group, size := range c.parameters.GroupSizes {
+	for group, size := range c.Parameters.GroupSizes {
 		starts[group+1], firstRows[group+1] = starts[group]+size, firstRows[group]+uint32(roundUp(int(size), simd.NibbleBlockRows))
 	}
 	rowCount := int(firstRows[groupCount])
 	c.squaredNorms, c.groupTable = make([]float32, c.ListCount()), groupTable{
-		starts: starts, firstRows: firstRows, centerCodes: make([]int8, groupCount*c.codeDimension), centerScales: make([]float32, groupCount),
-		offsets: simd.NewNibbleMatrix(rowCount, c.codeDimension), squaredErrors: make([]float32, c.ListCount()),
-		nearest: scoreBiases{simd.NewTiles(groupCount, c.codeDimension), make([]float32, groupCount), slices.Repeat([]float32{infinity}, rowCount)},
+		starts: starts, firstRows: firstRows, centerCodes: make([]int8, groupCount*c.CodeDimension), centerScales: make([]float32, groupCount),
+		offsets: simd.NewNibbleMatrix(rowCount, c.CodeDimension), squaredErrors: make([]float32, c.ListCount()),
+		nearest: scoreBiases{simd.NewTiles(groupCount, c.CodeDimension), make([]float32, groupCount), slices.Repeat([]float32{infinity}, rowCount)},
 	}
 }
 
-func (c *Codebook) getGroupCount() int { return len(c.parameters.GroupSizes) }
+func (c *Codebook) getGroupCount() int { return len(c.Parameters.GroupSizes) }
 
 func (g *groupTable) getGroupLists(group int) (start, end uint32) {
 	return g.starts[group], g.starts[group+1]
@@ -79,24 +62,24 @@ func (c *Codebook) findGroup(list uint32) int {
 }
 
 func (c *Codebook) getCenterCodes(group int) []int8 {
-	return c.centerCodes[group*c.codeDimension:][:c.codeDimension]
+	return c.centerCodes[group*c.CodeDimension:][:c.CodeDimension]
 }
 
 // buildGroup derives a group from the centroids of its lists. Different groups can be built concurrently.
 func (c *Codebook) buildGroup(group int) {
-	center, centroid, rounded := make([]float32, c.codeDimension), make([]float32, c.codeDimension), make([]float32, c.codeDimension)
+	center, centroid, rounded := make([]float32, c.CodeDimension), make([]float32, c.CodeDimension), make([]float32, c.CodeDimension)
 	start, end := c.getGroupLists(group)
 	for list := start; list < end; list++ {
-		addScaledCodes(center, c.parameters.CentroidScales[list]/float32(end-start), c.getCentroidCodes(list))
+		addScaledCodes(center, c.Parameters.CentroidScales[list]/float32(end-start), c.GetCentroidCodes(list))
 	}
 	codes := c.getCenterCodes(group)
-	c.centerScales[group] = QuantizeVector(center, codes)
+	c.centerScales[group] = rabitq.QuantizeVector(center, codes)
 	clear(center)
 	addScaledCodes(center, c.centerScales[group], codes)
 	c.nearest.groups[group] = simd.Dot(center, center)
 	c.setCenterRow(&c.nearest, group)
 	for list := start; list < end; list++ {
-		c.decodeCentroid(list, centroid)
+		c.DecodeCentroid(list, centroid)
 		for index, value := range centroid {
 			rounded[index] = value - center[index]
 		}
@@ -113,7 +96,7 @@ func (c *Codebook) setCenterRow(biases *scoreBiases, group int) {
 
 // shiftBiases returns the biases of the L2 distance plus one offset per list.
 func (c *Codebook) shiftBiases(offsets []float32) scoreBiases {
-	biases := scoreBiases{simd.NewTiles(c.getGroupCount(), c.codeDimension), slices.Clone(c.nearest.groups), slices.Clone(c.nearest.rows)}
+	biases := scoreBiases{simd.NewTiles(c.getGroupCount(), c.CodeDimension), slices.Clone(c.nearest.groups), slices.Clone(c.nearest.rows)}
 	for group := range biases.groups {
 		start, end := c.getGroupLists(group)
 		for list := start; list < end; list++ {

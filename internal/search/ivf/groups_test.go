@@ -8,6 +8,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/dataset"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
@@ -18,7 +19,7 @@ func newGroupedCollection(t *testing.T, metric seguepb.Metric) *collection {
 	c := &collection{rows: dataset.GetRows(source, 0, rowCount), queries: getQueries(source, 200)}
 	c.codebook = trainCodebook(t, c.rows, dimension, metric)
 	c.sources = buildRun(t, allCodecs[1], c.codebook, c.rows, 1)
-	require.Greater(t, len(c.codebook.Parameters().GroupSizes), 64)
+	require.Greater(t, len(c.codebook.Parameters.GroupSizes), 64)
 	return c
 }
 
@@ -62,10 +63,10 @@ func TestNodesExtendTheLevelsOfTheProxy(t *testing.T) {
 }
 
 func TestNewCodebookRejectsInvalidGroups(t *testing.T) {
-	parameters := getCollection(t, metricL2).codebook.Parameters()
+	parameters := getCollection(t, metricL2).codebook.Parameters
 	listCount := uint32(len(parameters.CentroidScales))
 	for _, parameters.GroupSizes = range [][]uint32{nil, {listCount - 1}, {listCount, 1}, {0, listCount}} {
-		_, err := ivf.NewCodebook(parameters)
+		_, err := rabitq.NewCodebook(parameters)
 		require.ErrorContains(t, err, "groups")
 	}
 }

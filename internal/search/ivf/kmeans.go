@@ -5,6 +5,8 @@ import (
 	"context"
 	"math"
 	"slices"
+
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
 
 const (
@@ -103,7 +105,7 @@ func (t *Trainer) runKMeans(ctx context.Context, rowCount int, centroids []centr
 // setCentroids computes the centroids, and numbers them by group. With movesLists, each first moves to the
 // group with the nearest center, which is a step of k-means on the centroids.
 func (t *Trainer) setCentroids(ctx context.Context, centroids []centroid, movesLists bool) error {
-	c, dimension := t.codebook, t.codebook.codeDimension
+	c, dimension := t.codebook, t.codebook.CodeDimension
 	codes, scales := make([]int8, len(centroids)*dimension), make([]float32, len(centroids))
 	if err := t.runParallel(ctx, len(centroids), 64, func(start, end int) {
 		var scorer [1]listScorer
@@ -111,7 +113,7 @@ func (t *Trainer) setCentroids(ctx context.Context, centroids []centroid, movesL
 		for list := start; list < end; list++ {
 			listCodes := codes[list*dimension:][:dimension]
 			t.averageRows(centroids[list].rows, mean)
-			if scales[list] = QuantizeVector(mean, listCodes); movesLists {
+			if scales[list] = rabitq.QuantizeVector(mean, listCodes); movesLists {
 				scorer[0].resetScorer(&c.groupTable, &c.nearest)
 				scorer[0].setCodes(listCodes, scales[list])
 				c.scoreCenters(scorer[:])
@@ -128,7 +130,7 @@ func (t *Trainer) setCentroids(ctx context.Context, centroids []centroid, movesL
 	for row := range t.lists {
 		t.lists[row] = noList
 	}
-	p := &c.parameters
+	p := &c.Parameters
 	p.CentroidCodes, p.CentroidScales, p.GroupSizes = p.CentroidCodes[:0], p.CentroidScales[:0], p.GroupSizes[:0]
 	for _, lists := range groupIndexes(groups, int(slices.Max(groups))+1) {
 		for _, list := range lists {

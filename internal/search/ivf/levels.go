@@ -68,7 +68,7 @@ func (r *ranker) appendLevels(encoded []byte) []byte {
 	for _, group := range r.groups {
 		_, rowCount := r.codebook.getGroupRows(group)
 		simd.QuantizeRoots(scores[:rowCount], encoded[len(encoded):cap(encoded)], r.base, r.scale)
-		scores, encoded = scores[rowCount:], encoded[:len(encoded)+int(r.codebook.parameters.GroupSizes[group])]
+		scores, encoded = scores[rowCount:], encoded[:len(encoded)+int(r.codebook.Parameters.GroupSizes[group])]
 	}
 	return encoded
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/segue-db/segue/internal/base/paging"
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
@@ -47,14 +48,6 @@ func CountMergeable(inputs []MergeInput) int {
 	return len(inputs)
 }
 
-// getListRange returns the positions of a list, which may be outside the layout's range.
-func (l *Layout) getListRange(list uint32) (start, end uint32) {
-	if index := list - l.FirstList; int(index) < len(l.Offsets)-1 {
-		return l.Offsets[index], l.Offsets[index+1]
-	}
-	return 0, 0
-}
-
 // MergeIndexes copies the codes of the live rows of inputs into one index, in which each list is
 // contiguous. The inputs share a codebook and pass CountMergeable. The result aliases none of them.
 func MergeIndexes(inputs []MergeInput) *Index {
@@ -62,15 +55,15 @@ func MergeIndexes(inputs []MergeInput) *Index {
 	for _, input := range inputs {
 		rowCount, shift = rowCount+input.LiveRowCount, max(shift, bits.Len(uint(input.Index.RowCount())))
 	}
-	layout := Layout{Offsets: make([]uint32, codebook.ListCount()+1), Codes: paging.Allocate[byte](GetCodesSize(rowCount, codebook.Dimension()))}
+	layout := rabitq.Layout{Offsets: make([]uint32, codebook.ListCount()+1), Codes: paging.Allocate[byte](rabitq.GetCodesSize(rowCount, codebook.Dimension()))}
 	origins := Origins{paging.Allocate[uint32](rowCount)[:0], uint32(shift)}
-	words, rowWords := column.Cast[uint32](layout.Codes), GetCodeRowSize(codebook.Dimension())/4
+	words, rowWords := column.Cast[uint32](layout.Codes), rabitq.GetCodeRowSize(codebook.Dimension())/4
 	for list := range uint32(codebook.ListCount()) {
 		for member, input := range inputs {
 			source := &input.Index.layout
-			start, end := source.getListRange(list)
+			start, end := source.GetListRange(list)
 			for position := start; position < end; position++ {
-				row := source.getRow(position)
+				row := source.GetRow(position)
 				if input.IsDeleted(row) {
 					continue
 				}
@@ -83,7 +76,7 @@ func MergeIndexes(inputs []MergeInput) *Index {
 		}
 		layout.Offsets[list+1] = uint32(len(origins.entries))
 	}
-	merged := newIndex(codebook, layout, nil)
+	merged := NewIndex(codebook, &rabitq.Index{Layout: layout})
 	merged.origins = origins
 	return merged
 }
@@ -92,7 +85,7 @@ func MergeIndexes(inputs []MergeInput) *Index {
 type Member struct {
 	vectors column.Vectors
 	// refiner is nil unless it can be addressed by row.
-	refiner Refiner
+	refiner rabitq.Refiner
 }
 
 // NewMember describes a source with an Index.
@@ -132,7 +125,7 @@ func (s *Source) getVector(row uint32) []float32 {
 }
 
 // findRefiner returns the refiner of a position, which may be nil, and the position in it.
-func (s *Source) findRefiner(position uint32) (Refiner, uint32) {
+func (s *Source) findRefiner(position uint32) (rabitq.Refiner, uint32) {
 	switch {
 	case s.Members != nil:
 		member, memberRow := s.Index.origins.Locate(position)

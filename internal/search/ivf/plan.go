@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
 
 const (
@@ -101,7 +102,7 @@ func (p *plan) hasMethod(method scanMethod) bool {
 type probedSource struct {
 	source               uint32
 	firstList, listCount uint32
-	layout               *Layout
+	layout               *rabitq.Layout
 	buffer               *Buffer
 	rowCount, matchCount float32
 	// exactCost prices the matching rows, and appendCost the search for them.
@@ -135,7 +136,7 @@ func (s *Searcher) findPlan(source *Source) *plan {
 	}
 	for index := range s.plans {
 		// Two decoded copies of one codebook share a plan.
-		if other := s.plans[index].codebook; other == codebook || other.fingerprint == codebook.fingerprint && other.ListCount() == codebook.ListCount() {
+		if other := s.plans[index].codebook; other == codebook || other.Fingerprint() == codebook.Fingerprint() && other.ListCount() == codebook.ListCount() {
 			return &s.plans[index]
 		}
 	}
@@ -213,7 +214,7 @@ func (s *Searcher) planSearch() (isProbing bool) {
 	for index := range s.plans {
 		p := &s.plans[index]
 		// In a collection that has shrunk, the neighbors are farther away than at training time.
-		p.depthScale = max(1, float32(p.codebook.parameters.Calibration.RowCount)*s.query.HashFraction/rowCount)
+		p.depthScale = max(1, float32(p.codebook.Parameters.Calibration.RowCount)*s.query.HashFraction/rowCount)
 		p.depth = float32(s.query.K) * rowCount / max(matchCount, 1)
 		if len(p.sources) == 0 {
 			continue
@@ -293,9 +294,9 @@ func (s *Searcher) selectMethods(p *plan, totalRowCount float32, allowsSparse bo
 // selectSparseMethod returns the cheapest method for a source, given the cost of scanSlices.
 func (p *plan) selectSparseMethod(probed *probedSource, probeCount, slicesCost float32) (method scanMethod, cost float32) {
 	listShare := min(probeCount/float32(p.codebook.ListCount()), 1)
-	rowCost := blockCost + simd.GroupRows*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension))
+	rowCost := blockCost + simd.GroupRows*(codeRowCost+codeDimensionCost*float32(p.codebook.CodeDimension))
 	if probed.layout == nil {
-		rowCost = exactRowCost + exactDimensionCost*float32(p.codebook.codeDimension)
+		rowCost = exactRowCost + exactDimensionCost*float32(p.codebook.CodeDimension)
 	}
 	method, cost = scanListed, probed.candidateCount*(listedRowCost+listShare*rowCost)
 	if probed.layout != nil && len(probed.sketch.Values) > 0 {
@@ -350,7 +351,7 @@ func (s *Searcher) estimateProbeCost(p *plan, probed *probedSource, probeCount, 
 	listShare := min(probeCount/float32(p.codebook.ListCount()), 1)
 	scannedRows := listShare * probed.rowCount
 	testedRows := min(scannedRows, candidatesPerResult*p.depth*s.query.HashFraction*probed.rowCount/totalRowCount)
-	return scannedRows*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension)) + listShare*float32(probed.listCount)*sliceCost +
+	return scannedRows*(codeRowCost+codeDimensionCost*float32(p.codebook.CodeDimension)) + listShare*float32(probed.listCount)*sliceCost +
 		testedRows*(filterCallCost+probed.exactCost/probed.rowCount)
 }
 
@@ -398,7 +399,7 @@ type acceptedRow struct {
 
 // getLateShare returns the share of late candidates from which a search is widened.
 func (s *Searcher) getLateShare(p *plan) float32 {
-	trainedListSize := s.query.HashFraction * float32(p.codebook.parameters.Calibration.RowCount) / float32(p.codebook.ListCount())
+	trainedListSize := s.query.HashFraction * float32(p.codebook.Parameters.Calibration.RowCount) / float32(p.codebook.ListCount())
 	// K / depth is the share of the scanned rows that are live and match.
 	listSize := float32(s.query.K) / p.depth * float32(s.statistics.ScannedCodes) / float32(s.statistics.ProbedLists)
 	switch {
@@ -485,7 +486,7 @@ func (s *Searcher) abandonProbing() bool {
 				continue
 			}
 			probeCost += listShare * (float32(probed.listCount)*sliceCost +
-				probed.rowCount*(codeRowCost+codeDimensionCost*float32(p.codebook.codeDimension)+testedShare*filterCallCost))
+				probed.rowCount*(codeRowCost+codeDimensionCost*float32(p.codebook.CodeDimension)+testedShare*filterCallCost))
 		}
 	}
 	if exactCost > probeCost {

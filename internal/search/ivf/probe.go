@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
 
 const (
@@ -127,7 +128,7 @@ type listSlice struct {
 }
 
 func (p *plan) startSlice(slice *listSlice, list uint32, distance float32) {
-	slice.rowSize = GetCodeRowSize(p.codebook.codeDimension)
+	slice.rowSize = rabitq.GetCodeRowSize(p.codebook.CodeDimension)
 	slice.list, slice.base, slice.margin = list, distance-p.roundingError, p.getListError(distance)
 }
 
@@ -136,7 +137,7 @@ func (r *probedSource) locateSlice(slice *listSlice) {
 	slice.source, slice.start, slice.end = r.source, 0, 0
 	if r.buffer == nil {
 		slice.codes = r.layout.Codes
-		slice.start, slice.end = r.layout.getListRange(slice.list)
+		slice.start, slice.end = r.layout.GetListRange(slice.list)
 	} else if buffered := r.buffer.lists[slice.list].Load(); buffered != nil {
 		slice.codes, slice.end = buffered.getCodes(), buffered.rowCount.Load()
 	}

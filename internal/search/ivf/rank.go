@@ -7,6 +7,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
 
 // Encoded probes are little-endian: the codebook's fingerprint (uint32), the query's difficulty
@@ -45,7 +46,7 @@ type ranker struct {
 }
 
 func (r *ranker) resetRanker(c *Codebook) {
-	r.codebook, r.query, r.probes, r.intercept, r.slope, r.difficulty = c, resize(r.query, c.codeDimension), r.probes[:0], 0, 1, 1
+	r.codebook, r.query, r.probes, r.intercept, r.slope, r.difficulty = c, resize(r.query, c.CodeDimension), r.probes[:0], 0, 1, 1
 	r.resetScorer(&c.groupTable, &c.ranking)
 	r.levelTable = levelTable{levelBuffer: r.levelBuffer, coveredLevels: r.coveredLevels[:0]}
 }
@@ -56,20 +57,20 @@ func (r *ranker) setQuery(c *Codebook, query []float32) {
 	if c.Metric() != seguepb.Metric_METRIC_L2 {
 		// Scaling the query to the rows' norm keeps the order and minimizes the estimate's error.
 		r.slope = 2
-		if inverseNorm := computeInverseNorm(query); inverseNorm != 0 {
-			scale, r.intercept = inverseNorm*float64(c.parameters.QueryNorm), c.parameters.QueryNorm*c.parameters.QueryNorm
+		if inverseNorm := simd.ComputeInverseNorm(query); inverseNorm != 0 {
+			scale, r.intercept = inverseNorm*float64(c.Parameters.QueryNorm), c.Parameters.QueryNorm*c.Parameters.QueryNorm
 		}
 		if c.Metric() == seguepb.Metric_METRIC_INNER_PRODUCT {
 			r.slope = float32(2 * scale)
 		}
 	}
-	c.transformVector(query, scale, r.query)
+	c.TransformVector(query, scale, r.query)
 	r.squaredNorm = simd.Dot(r.query, r.query)
 }
 
 func (r *ranker) computeListDistance(list uint32) float32 {
 	c := r.codebook
-	return max(r.squaredNorm+c.squaredNorms[list]-2*c.parameters.CentroidScales[list]*simd.DotInt8(r.query, c.getCentroidCodes(list)), 0)
+	return max(r.squaredNorm+c.squaredNorms[list]-2*c.Parameters.CentroidScales[list]*simd.DotInt8(r.query, c.GetCentroidCodes(list)), 0)
 }
 
 // scoreLists covers groupCount groups, and more if they do not hold clearly more than listCount lists.
@@ -77,7 +78,7 @@ func (r *ranker) scoreLists(groupCount, listCount int) {
 	for groupCount > r.coveredGroupCount || r.coveredListCount < min(listCount+listCount/2, r.codebook.ListCount()) {
 		if len(r.centerScores) == 0 {
 			r.codes = resize(r.codes, len(r.query))
-			r.setCodes(r.codes, QuantizeVector(r.query, r.codes))
+			r.setCodes(r.codes, rabitq.QuantizeVector(r.query, r.codes))
 			for tile := range r.biases.centerTiles {
 				r.scoreCenterTile(tile)
 			}
@@ -137,7 +138,7 @@ func getKeyScore(key uint64) float32 {
 // rankLists sets difficulty, and sets probes to the best lists: count of them, times the
 // difficulty if isAdaptive.
 func (r *ranker) rankLists(count float32, isAdaptive bool) {
-	r.difficulty = r.codebook.parameters.Calibration.getDifficulty(r.measureShape())
+	r.difficulty = getDifficulty(&r.codebook.Parameters.Calibration, r.measureShape())
 	if isAdaptive {
 		count *= r.difficulty
 	}
@@ -179,7 +180,7 @@ func (c *Codebook) Rank(probes []byte, query []float32, options RankOptions) []b
 		size += r.prepareLevels()
 	}
 	probes = slices.Grow(probes, size)
-	for _, word := range []uint32{c.fingerprint, math.Float32bits(r.difficulty), uint32(len(ranked))} {
+	for _, word := range []uint32{c.Fingerprint(), math.Float32bits(r.difficulty), uint32(len(ranked))} {
 		probes = binary.LittleEndian.AppendUint32(probes, word)
 	}
 	for _, probe := range ranked {
@@ -201,7 +202,7 @@ func readFloat(data []byte) float32 { return math.Float32frombits(binary.LittleE
 
 // decodeProbes adopts the result of Rank, if it is well formed and of this codebook. It retains encoded.
 func (r *ranker) decodeProbes(encoded []byte) bool {
-	if len(encoded) <= probesHeaderSize || binary.LittleEndian.Uint32(encoded) != r.codebook.fingerprint {
+	if len(encoded) <= probesHeaderSize || binary.LittleEndian.Uint32(encoded) != r.codebook.Fingerprint() {
 		return false
 	}
 	difficulty, probeCount, body := readFloat(encoded[4:]), int(binary.LittleEndian.Uint32(encoded[8:])), encoded[probesHeaderSize:]

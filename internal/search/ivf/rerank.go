@@ -123,7 +123,7 @@ func (s *Searcher) rerankRow(p *plan, row *pendingRow) {
 	estimate := (listDistance + term - p.intercept) / p.slope
 	margin := (refinedDeviations*deviation*computeSqrt(listDistance) + p.roundingError + 4e-6*(listDistance+simd.Abs(term))) / p.slope
 	switch lower, upper := estimate-margin, estimate+margin; {
-	case !isFinite(upper - lower):
+	case !simd.IsFinite(upper - lower):
 		s.scoreRow(row.hitEntry)
 	case lower > s.threshold:
 		s.isRangeExceeded = s.isRangeExceeded || s.hasMaxDistance && !math.IsNaN(float64(row.codeBound))

@@ -123,7 +123,7 @@ func (s *listScorer) maskAtMost(values []float32, threshold float32) int {
 // the lowest value. A bisection pass costs under 1 ns per 32 values.
 func (s *listScorer) selectLowest(values []float32, low float32, count int) {
 	high := findHighValue(values, low)
-	if !isFinite(high-low) || s.maskAtMost(values, high) < count {
+	if !simd.IsFinite(high-low) || s.maskAtMost(values, high) < count {
 		s.maskAtMost(values, infinity)
 		return
 	}

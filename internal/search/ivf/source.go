@@ -100,11 +100,3 @@ type RankOptions struct {
 	// Filtered adds the levels of the nearer lists, so that a node can widen the search without ranking.
 	Filtered bool
 }
-
-// BuildInput is the rows of one vector field of one segment.
-type BuildInput struct {
-	Codebook *Codebook
-	Vectors  column.Vectors
-	// Lists holds the list of each row. If it is not ascending, the index stores a row map.
-	Lists []uint32
-}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
@@ -90,8 +91,8 @@ func TestRepeatedSampleRowsDoNotBecomeCentroids(t *testing.T) {
 	for row := 0; row < 20_000; row += 10 {
 		source.FillRow(uint64(row), rows[row*testDimension:][:testDimension])
 	}
-	parameters := trainCodebook(t, rows, testDimension, metricL2).Parameters()
-	centroids := slices.Collect(slices.Chunk(parameters.CentroidCodes, ivf.GetCodeDimension(testDimension)))
+	parameters := trainCodebook(t, rows, testDimension, metricL2).Parameters
+	centroids := slices.Collect(slices.Chunk(parameters.CentroidCodes, rabitq.GetCodeDimension(testDimension)))
 	slices.SortFunc(centroids, slices.Compare)
 	require.Len(t, slices.CompactFunc(centroids, slices.Equal), len(parameters.CentroidScales))
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
@@ -48,12 +49,12 @@ type TrainConfig struct {
 }
 
 func getListCount(rowCount, shardCount int) int {
-	return max(min(int(listsPerRootRow*math.Sqrt(float64(rowCount))), rowCount/(minRowsPerList+minRowsPerShard*max(shardCount, 1)), MaxListCount), 1)
+	return max(min(int(listsPerRootRow*math.Sqrt(float64(rowCount))), rowCount/(minRowsPerList+minRowsPerShard*max(shardCount, 1)), rabitq.MaxListCount), 1)
 }
 
 // GetSampleRowCount returns how many uniformly sampled rows training needs. Fewer rows give fewer lists.
 func GetSampleRowCount(collectionRowCount, dimension int) int {
-	return min(collectionRowCount, max(getListCount(collectionRowCount, 1)*sampleRowsPerList, minSampleRows), maxSampleBytes/(GetCodeDimension(max(dimension, 1))+sampleRowOverhead))
+	return min(collectionRowCount, max(getListCount(collectionRowCount, 1)*sampleRowsPerList, minSampleRows), maxSampleBytes/(rabitq.GetCodeDimension(max(dimension, 1))+sampleRowOverhead))
 }
 
 // Trainer collects a sample as int8 rows of the estimate space, and trains one codebook from it.
@@ -80,7 +81,7 @@ type sampleRow struct {
 // NewTrainer prepares for a sample of rowCount rows. pilot holds runs of contiguous rows that represent the
 // sample, at least one row in all. It gives the mean, and is not retained.
 func NewTrainer(config TrainConfig, rowCount int, pilot [][]float32) (*Trainer, error) {
-	if err := validateSpace(config.Dimension, config.Metric); err != nil {
+	if err := rabitq.ValidateSpace(config.Dimension, config.Metric); err != nil {
 		return nil, err
 	}
 	var rows [][]float32
@@ -99,10 +100,10 @@ func NewTrainer(config TrainConfig, rowCount int, pilot [][]float32) (*Trainer, 
 		config.Go = func(run func()) { go run() }
 	}
 	t := &Trainer{
-		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), codes: make([]int8, rowCount*GetCodeDimension(config.Dimension)),
+		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), codes: make([]int8, rowCount*rabitq.GetCodeDimension(config.Dimension)),
 		rows: make([]sampleRow, rowCount),
 	}
-	t.codebook = newTransform(t.measureRows(rows))
+	t.codebook = &Codebook{Codebook: rabitq.NewTransform(t.measureRows(rows))}
 	return t, nil
 }
 
@@ -116,12 +117,12 @@ func replaceOverflow(row []float32) []float32 {
 
 // SetRows stores the sample rows from firstRow on. Calls for different rows may be concurrent.
 func (t *Trainer) SetRows(firstRow int, values []float32) {
-	transformed, row := make([]float32, t.codebook.codeDimension), firstRow
+	transformed, row := make([]float32, t.codebook.CodeDimension), firstRow
 	for vector := range slices.Chunk(values, t.config.Dimension) {
 		vector = replaceOverflow(vector)
-		normTerm := t.codebook.transformRow(vector, transformed)
+		normTerm := t.codebook.TransformRow(vector, transformed)
 		t.rows[row] = sampleRow{
-			hash: xxhash.Sum64(column.Cast[byte](vector)), scale: QuantizeVector(transformed, t.getCodes(row)),
+			hash: xxhash.Sum64(column.Cast[byte](vector)), scale: rabitq.QuantizeVector(transformed, t.getCodes(row)),
 			squaredNorm: simd.Dot(transformed, transformed), normTerm: normTerm,
 		}
 		row++
@@ -153,9 +154,13 @@ func (t *Trainer) Train(ctx context.Context) (*Codebook, error) {
 	if err != nil {
 		return nil, err
 	}
-	parameters := t.codebook.parameters
+	parameters := t.codebook.Parameters
 	parameters.Calibration = calibration
-	return NewCodebook(parameters)
+	stored, err := rabitq.NewCodebook(parameters)
+	if err != nil {
+		return nil, err
+	}
+	return NewCodebook(stored), nil
 }
 
 // shuffleRows drops repeated vectors, whose copies would become identical centroids that fill the best ranks.
@@ -180,19 +185,19 @@ func (t *Trainer) swapRows(left, right int) {
 }
 
 // measureRows returns the parameters of the transform.
-func (t *Trainer) measureRows(rows [][]float32) Parameters {
+func (t *Trainer) measureRows(rows [][]float32) rabitq.Parameters {
 	sums, squaredNorms := make([]float64, t.config.Dimension), 0.0
 	for _, row := range rows {
 		scale := 1.0
 		if t.config.Metric == seguepb.Metric_METRIC_COSINE {
-			scale = computeInverseNorm(row)
+			scale = simd.ComputeInverseNorm(row)
 		}
 		for index, value := range row {
 			sums[index] += scale * float64(value)
 		}
 		squaredNorms += float64(simd.Dot(row, row))
 	}
-	parameters := Parameters{Dimension: t.config.Dimension, Metric: t.config.Metric, RotationSeed: t.random.Uint64(), QueryNorm: 1}
+	parameters := rabitq.Parameters{Dimension: t.config.Dimension, Metric: t.config.Metric, RotationSeed: t.random.Uint64(), QueryNorm: 1}
 	for _, sum := range sums {
 		parameters.Mean = append(parameters.Mean, float32(sum/float64(len(rows))))
 	}
@@ -203,7 +208,7 @@ func (t *Trainer) measureRows(rows [][]float32) Parameters {
 }
 
 func (t *Trainer) getCodes(row int) []int8 {
-	return t.codes[row*t.codebook.codeDimension:][:t.codebook.codeDimension]
+	return t.codes[row*t.codebook.CodeDimension:][:t.codebook.CodeDimension]
 }
 
 // runParallel calls work for each batch of [0, count), unless ctx ends first.

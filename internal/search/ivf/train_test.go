@@ -8,17 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/dev/dataset"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 func TestTrainingIsIndependentOfParallelism(t *testing.T) {
 	rows := dataset.GetRows(newSynthetic(20), 0, 4000)
 	original := slices.Clone(rows)
-	var results []ivf.Parameters
+	var results []rabitq.Parameters
 	for _, parallelism := range []int{1, 5} {
 		codebook, err := ivf.Train(t.Context(), rows, ivf.TrainConfig{Dimension: 20, Metric: metricCosine, CollectionRowCount: 1e6, Parallelism: parallelism})
 		require.NoError(t, err)
-		results = append(results, codebook.Parameters())
+		results = append(results, codebook.Parameters)
 	}
 	require.Equal(t, results[0], results[1])
 	require.Equal(t, original, rows)

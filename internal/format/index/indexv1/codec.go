@@ -5,7 +5,7 @@ package indexv1
 import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/index"
-	"github.com/segue-db/segue/internal/search/ivf"
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
 
 // Codec implements index.Codec.
@@ -18,7 +18,7 @@ func (Codec) Kind() format.Kind { return format.KindIndex }
 func (Codec) Version() format.Version { return 1 }
 
 // Encode implements index.Codec.
-func (c Codec) Encode(input ivf.BuildInput) ([]byte, error) {
+func (c Codec) Encode(input rabitq.BuildInput) ([]byte, error) {
 	object, layout, _, err := index.NewObject(input, 0)
 	if err != nil {
 		return nil, err
@@ -28,6 +28,6 @@ func (c Codec) Encode(input ivf.BuildInput) ([]byte, error) {
 }
 
 // Open implements index.Codec.
-func (c Codec) Open(data []byte, codebook *ivf.Codebook) (*ivf.Index, error) {
+func (c Codec) Open(data []byte, codebook *rabitq.Codebook) (*rabitq.Index, error) {
 	return index.OpenObject(data, c.Version(), codebook, 0, nil)
 }

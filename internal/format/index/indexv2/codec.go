@@ -9,16 +9,16 @@ import (
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/index"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
-	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // A rerank row is a float32 bias, a float32 scale and one int8 per rotated dimension. The residual
 // is about scale * codes, and bias = Residual.Constant + 2 * scale * <centroid, codes>.
 const rowHeaderSize = 8
 
-func getRowSize(codebook *ivf.Codebook) int {
-	return rowHeaderSize + ivf.GetCodeDimension(codebook.Dimension())
+func getRowSize(codebook *rabitq.Codebook) int {
+	return rowHeaderSize + rabitq.GetCodeDimension(codebook.Dimension())
 }
 
 // Codec implements index.Codec.
@@ -31,17 +31,17 @@ func (Codec) Kind() format.Kind { return format.KindIndex }
 func (Codec) Version() format.Version { return 2 }
 
 // Encode implements index.Codec.
-func (c Codec) Encode(input ivf.BuildInput) ([]byte, error) {
+func (c Codec) Encode(input rabitq.BuildInput) ([]byte, error) {
 	rowSize := getRowSize(input.Codebook)
 	object, layout, tail, err := index.NewObject(input, rowSize)
 	if err != nil {
 		return nil, err
 	}
 	rows := rerankRows{tail, rowSize}
-	layout.EncodeCodes(input, func(position int, residual *ivf.Residual) {
+	layout.EncodeCodes(input, func(position int, residual *rabitq.Residual) {
 		row := rows.getRow(uint32(position))
 		codes := column.Cast[int8](row[rowHeaderSize:])
-		scale := ivf.QuantizeVector(residual.Values, codes)
+		scale := rabitq.QuantizeVector(residual.Values, codes)
 		binary.LittleEndian.PutUint32(row, math.Float32bits(residual.Constant+2*scale*simd.DotInt8(residual.Centroid, codes)))
 		binary.LittleEndian.PutUint32(row[4:], math.Float32bits(scale))
 	})
@@ -49,12 +49,12 @@ func (c Codec) Encode(input ivf.BuildInput) ([]byte, error) {
 }
 
 // Open implements index.Codec.
-func (c Codec) Open(data []byte, codebook *ivf.Codebook) (*ivf.Index, error) {
+func (c Codec) Open(data []byte, codebook *rabitq.Codebook) (*rabitq.Index, error) {
 	rowSize := getRowSize(codebook)
-	return index.OpenObject(data, c.Version(), codebook, rowSize, func(tail []byte) ivf.Refiner { return &rerankRows{tail, rowSize} })
+	return index.OpenObject(data, c.Version(), codebook, rowSize, func(tail []byte) rabitq.Refiner { return &rerankRows{tail, rowSize} })
 }
 
-// rerankRows implements ivf.Refiner.
+// rerankRows implements rabitq.Refiner.
 type rerankRows struct {
 	data    []byte
 	rowSize int

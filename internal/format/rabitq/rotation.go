@@ -1,4 +1,4 @@
-package ivf
+package rabitq
 
 import (
 	"math"

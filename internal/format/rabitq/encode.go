@@ -1,4 +1,4 @@
-package ivf
+package rabitq
 
 import (
 	"encoding/binary"
@@ -17,8 +17,8 @@ type Residual struct {
 	Constant         float32
 }
 
-// rowEncoder writes 1-bit RaBitQ codes.
-type rowEncoder struct {
+// RowEncoder writes 1-bit RaBitQ codes.
+type RowEncoder struct {
 	codebook *Codebook
 	// list is the list whose centroid residual holds.
 	list     uint32
@@ -26,21 +26,22 @@ type rowEncoder struct {
 	signs    []int8
 }
 
-func newRowEncoder(c *Codebook) *rowEncoder {
-	return &rowEncoder{
-		codebook: c, list: math.MaxUint32, signs: make([]int8, c.codeDimension),
-		residual: Residual{Values: make([]float32, c.codeDimension), Centroid: make([]float32, c.codeDimension)},
+// NewRowEncoder returns an encoder, which is not safe for concurrent use.
+func NewRowEncoder(c *Codebook) *RowEncoder {
+	return &RowEncoder{
+		codebook: c, list: math.MaxUint32, signs: make([]int8, c.CodeDimension),
+		residual: Residual{Values: make([]float32, c.CodeDimension), Centroid: make([]float32, c.CodeDimension)},
 	}
 }
 
-// encodeRow writes vector at a position of codes.
-func (e *rowEncoder) encodeRow(vector []float32, list uint32, codes []byte, position uint32) {
+// EncodeRow writes vector at a position of codes.
+func (e *RowEncoder) EncodeRow(vector []float32, list uint32, codes []byte, position uint32) {
 	values, centroid := e.residual.Values, e.residual.Centroid
 	if list != e.list {
 		e.list = list
-		e.codebook.decodeCentroid(list, centroid)
+		e.codebook.DecodeCentroid(list, centroid)
 	}
-	normTerm := e.codebook.transformRow(vector, values)
+	normTerm := e.codebook.TransformRow(vector, values)
 	data := codes[4*simd.GetRowOffset(position, GetCodeRowSize(len(values))/4):]
 	for start := 0; start < len(values); start += 32 {
 		wordValues, wordCentroid, signs := (*[32]float32)(values[start:]), (*[32]float32)(centroid[start:]), (*[32]int8)(e.signs[start:])
@@ -60,4 +61,23 @@ func (e *rowEncoder) encodeRow(vector []float32, list uint32, codes []byte, posi
 	}
 	e.residual.Constant = squaredNorm - normTerm
 	binary.LittleEndian.PutUint32(data, simd.PackFactors(e.residual.Constant+scale*simd.DotInt8(centroid, e.signs), scale))
+}
+
+// QuantizeVector sets codes in [-127, 127] so that values is about scale * codes.
+func QuantizeVector(values []float32, codes []int8) (scale float32) {
+	var maximumBits uint32
+	for _, value := range values {
+		maximumBits = max(maximumBits, math.Float32bits(value)&^(1<<31))
+	}
+	maximum := math.Float32frombits(maximumBits)
+	if !(maximum > 1e-30) || !simd.IsFinite(maximum) {
+		clear(codes)
+		return 0
+	}
+	inverse := 127 / maximum
+	codes = codes[:len(values)]
+	for index, value := range values {
+		codes[index] = int8(int32(value*inverse+128.5) - 128)
+	}
+	return maximum / 127
 }
