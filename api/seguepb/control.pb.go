@@ -87,8 +87,10 @@ type NodeRegistration struct {
 	ReadVersions  map[string]*VersionRange `protobuf:"bytes,7,rep,name=read_versions,json=readVersions,proto3" json:"read_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	WriteVersions map[string]*VersionRange `protobuf:"bytes,8,rep,name=write_versions,json=writeVersions,proto3" json:"write_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The node has read the gate after it registered, and may run.
-	GateChecked   bool   `protobuf:"varint,9,opt,name=gate_checked,json=gateChecked,proto3" json:"gate_checked,omitempty"`
-	CoreCount     uint32 `protobuf:"varint,10,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	GateChecked bool   `protobuf:"varint,9,opt,name=gate_checked,json=gateChecked,proto3" json:"gate_checked,omitempty"`
+	CoreCount   uint32 `protobuf:"varint,10,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	// A feature.Set.
+	Features      uint64 `protobuf:"varint,15,opt,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *NodeRegistration) GetGateChecked() bool {
 func (x *NodeRegistration) GetCoreCount() uint32 {
 	if x != nil {
 		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *NodeRegistration) GetFeatures() uint64 {
+	if x != nil {
+		return x.Features
 	}
 	return 0
 }
@@ -1658,7 +1667,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x15seguepb/control.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x11seguepb/log.proto\"2\n" +
 	"\fVersionRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
-	"\x03max\x18\x02 \x01(\rR\x03max\"\xc8\x04\n" +
+	"\x03max\x18\x02 \x01(\rR\x03max\"\xe4\x04\n" +
 	"\x10NodeRegistration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -1673,7 +1682,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\fgate_checked\x18\t \x01(\bR\vgateChecked\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\n" +
-	" \x01(\rR\tcoreCount\x1aT\n" +
+	" \x01(\rR\tcoreCount\x12\x1a\n" +
+	"\bfeatures\x18\x0f \x01(\x04R\bfeatures\x1aT\n" +
 	"\x11ReadVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +

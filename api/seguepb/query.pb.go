@@ -82,7 +82,9 @@ type ReadHandshake struct {
 	// Set by the client.
 	Authorization string `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
 	// Set by a server that refuses the connection.
-	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Set by the server: a feature.Set.
+	Features      uint64 `protobuf:"varint,10,opt,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,13 @@ func (x *ReadHandshake) GetError() string {
 	return ""
 }
 
+func (x *ReadHandshake) GetFeatures() uint64 {
+	if x != nil {
+		return x.Features
+	}
+	return 0
+}
+
 // A search if search is set, a count if count is set, and otherwise a query that returns rows in
 // ascending key order.
 type ReadRequest struct {
@@ -149,9 +158,11 @@ type ReadRequest struct {
 	TimeoutMs uint32  `protobuf:"varint,10,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// For a strong read: read indexes that were requested after it arrived, by log number; 0 is absent. A
 	// replica that has applied its log's needs no read index of its own.
-	ReadIndexes   []uint64 `protobuf:"varint,11,rep,packed,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadIndexes []uint64 `protobuf:"varint,11,rep,packed,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty"`
+	// A feature.Set. A node refuses a request with a feature or a field that it does not know.
+	RequiredFeatures uint64 `protobuf:"varint,15,opt,name=required_features,json=requiredFeatures,proto3" json:"required_features,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -259,6 +270,13 @@ func (x *ReadRequest) GetReadIndexes() []uint64 {
 		return x.ReadIndexes
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetRequiredFeatures() uint64 {
+	if x != nil {
+		return x.RequiredFeatures
+	}
+	return 0
 }
 
 type Search struct {
@@ -588,10 +606,12 @@ var File_seguepb_query_proto protoreflect.FileDescriptor
 
 const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x13seguepb/query.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\"K\n" +
+	"\x13seguepb/query.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\"g\n" +
 	"\rReadHandshake\x12$\n" +
 	"\rauthorization\x18\x01 \x01(\tR\rauthorization\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xf0\x02\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1a\n" +
+	"\bfeatures\x18\n" +
+	" \x01(\x04R\bfeatures\"\x9d\x03\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
@@ -606,7 +626,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\n" +
 	" \x01(\rR\ttimeoutMs\x12!\n" +
-	"\fread_indexes\x18\v \x03(\x04R\vreadIndexes\"\xeb\x02\n" +
+	"\fread_indexes\x18\v \x03(\x04R\vreadIndexes\x12+\n" +
+	"\x11required_features\x18\x0f \x01(\x04R\x10requiredFeatures\"\xeb\x02\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +

@@ -14,6 +14,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/model/feature"
 )
 
 // The states of a gate.
@@ -110,9 +111,10 @@ func CanRead(node *seguepb.NodeRegistration, kind format.Kind, version format.Ve
 	return containsVersion(node.GetReadVersions()[kind.String()], version)
 }
 
-// CanReadGeneration reports whether a node decodes every format that generation writes.
+// CanReadGeneration reports whether a node decodes every format that generation writes, and has its features.
 func CanReadGeneration(node *seguepb.NodeRegistration, generation format.Generation) bool {
-	return containsGeneration(node.GetReadVersions(), generation)
+	hasFeatures := feature.Set(node.GetFeatures()).Contains(feature.GetRequired(generation))
+	return hasFeatures && containsGeneration(node.GetReadVersions(), generation)
 }
 
 // CanWriteGeneration reports whether a node encodes every format that generation writes.

@@ -25,6 +25,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/membership"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codec"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -139,7 +140,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 			Id: config.ID, Incarnation: rand.Uint64(), Role: config.Role, Generation: config.Generation,
 			Address: config.AdvertiseAddress, Capabilities: config.Capabilities,
 			ReadVersions: config.Codecs.GetRanges(), WriteVersions: config.Codecs.GetRanges(),
-			CoreCount: uint32(runtime.GOMAXPROCS(0)),
+			CoreCount: uint32(runtime.GOMAXPROCS(0)), Features: uint64(feature.GetSupported()),
 		},
 		Logger: logger, Metrics: metrics, HTTP: http.NewServeMux(), Store: p.store, Catalog: catalog.New(p.store),
 		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1),
@@ -249,7 +250,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	for _, component := range components {
 		component.Register(server)
 		if reads, isReadServer := component.(ReadServer); isReadServer {
-			listener = framed.Serve(listener, p.config.Security, p.env.Logger, reads.ServeReads)
+			listener = framed.Serve(listener, p.config.Security, feature.GetSupported(), p.env.Logger, reads.ServeReads)
 		}
 		running.Go(func() {
 			if err := component.Run(workContext); err != nil && workContext.Err() == nil {

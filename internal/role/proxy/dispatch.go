@@ -104,13 +104,13 @@ func (r *read) isOverloaded(shardIndex int) bool {
 	})
 }
 
-// chooseNode returns the cheapest connected node that is not working on the shard and has not just
+// chooseNode returns the cheapest node that can answer, is not working on the shard and has not just
 // failed it, or nil.
 func (r *read) chooseNode(shardIndex int, now time.Duration) (best *queryNode) {
 	shard := &r.route.shards[shardIndex]
 	bestCost := time.Duration(math.MaxInt64)
 	for nodeIndex, node := range shard.nodes {
-		if !node.isConnected() || slices.ContainsFunc(r.calls, func(c *call) bool {
+		if !node.canAnswer(r.requiredFeatures) || slices.ContainsFunc(r.calls, func(c *call) bool {
 			return c.node == node && (c.state == callPending || c.state == callFailed) && c.hasShard(shardIndex)
 		}) {
 			continue

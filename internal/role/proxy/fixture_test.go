@@ -15,6 +15,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/search/filter"
@@ -102,7 +103,7 @@ func startNodes(t testing.TB, count int) (nodes []*mockNode) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		mock := &mockNode{address: listener.Addr().String()}
-		mock.listener = framed.Serve(listener, nil, slog.New(slog.DiscardHandler), mock.serveReads)
+		mock.listener = framed.Serve(listener, nil, feature.GetSupported(), slog.New(slog.DiscardHandler), mock.serveReads)
 		t.Cleanup(func() { _ = mock.listener.Close() })
 		nodes = append(nodes, mock)
 	}
@@ -192,7 +193,7 @@ func newTestReader(t testing.TB, config Config, collection *milvusapi.Collection
 	routes.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection}})
 	for _, shard := range routes.table.Load().byID[1].shards {
 		for _, listed := range shard.nodes {
-			require.Eventually(t, listed.isConnected, testTimeout, time.Millisecond)
+			require.Eventually(t, func() bool { return listed.canAnswer(0) }, testTimeout, time.Millisecond)
 		}
 	}
 	return newReader(routes, mockReadIndexes{}, newMetrics(nil), config)

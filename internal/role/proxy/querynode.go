@@ -65,8 +65,6 @@ type queryNode struct {
 
 func newQueryNode(address string) *queryNode { return &queryNode{address: address} }
 
-func (n *queryNode) isConnected() bool { return n.connection.Load() != nil }
-
 // getSilence returns for how long the node has had calls without answering any.
 func (n *queryNode) getSilence(now time.Duration) time.Duration {
 	if n.callCount.Load() == 0 {
@@ -98,6 +96,8 @@ func (n *queryNode) startCall(c *call, request encoding.BinaryAppender) {
 	switch connection := n.connection.Load(); {
 	case connection == nil:
 		c.fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "no connection")
+	case !connection.GetPeerFeatures().Contains(c.read.requiredFeatures):
+		c.fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "the connection lacks one of "+c.read.requiredFeatures.String())
 	case n.calls.countCalls() >= maxCallsPerNode || connection.GetBacklogBytes() > maxBacklogBytes:
 		c.fail(seguepb.ReadError_READ_ERROR_OVERLOADED, "too many unanswered calls")
 	default:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -32,6 +33,8 @@ type readPlan struct {
 	layout       column.Batch
 	class        readClass
 	requestBytes int
+	// requiredFeatures has each feature without which a query node would return another result.
+	requiredFeatures feature.Set
 }
 
 // read collects exactly one response for each shard, on the goroutine of the client's request. Other
@@ -193,6 +196,7 @@ func (r *read) findOpenShard() int {
 
 func (r *read) newUnavailableError(reason string, index int) error {
 	message := fmt.Sprintf("%s: no replica of shard %d of collection %q answered", reason, r.route.shards[index].GetId(), r.route.collection.GetName())
+	message += r.describeMissingFeatures(index)
 	if r.lastFailure != "" {
 		message += "; last failure: " + r.lastFailure
 	}

@@ -148,6 +148,10 @@ func (c *component) ServeReads(ctx context.Context, connection *framed.Conn) err
 
 // admitRead reports whether r is a light read that the caller must run. It refuses or starts any other.
 func (c *component) admitRead(r *read) bool {
+	if err := readcodec.CheckSupport(r.request); err != nil {
+		r.refuse(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "node %s: %v", c.env.Registration.GetId(), err)
+		return false
+	}
 	replicas := *c.replicas.Load()
 	for _, shardID := range r.request.GetShardIds() {
 		held := replicas[replicaKey{r.request.GetCollectionId(), shardID}]

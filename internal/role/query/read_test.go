@@ -34,7 +34,7 @@ func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
 	go func() { _ = c.Run(ctx) }()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer framed.Serve(listener, nil, logger, c.ServeReads).Close()
+	defer framed.Serve(listener, nil, 0, logger, c.ServeReads).Close()
 	connection, err := framed.Dialer{}.Dial(ctx, listener.Addr().String())
 	require.NoError(t, err)
 	defer connection.Close()
@@ -49,6 +49,9 @@ func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
 				request.Search = nil
 			} else if id%11 == 0 {
 				request.ShardIds, expected[id] = []uint32{1}, seguepb.ReadError_READ_ERROR_UNAVAILABLE
+			} else if id%13 == 0 {
+				request.ProtoReflect().SetUnknown([]byte{0xf8, 0x07, 1}) // Field 127.
+				expected[id] = seguepb.ReadError_READ_ERROR_UNAVAILABLE
 			}
 			require.NoError(t, connection.QueueFrame(requestFrame{request}))
 		}

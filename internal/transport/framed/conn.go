@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/segue-db/segue/internal/model/feature"
 )
 
 const (
@@ -39,6 +41,8 @@ type Conn struct {
 	// stream is socket, or TLS on top of it.
 	stream net.Conn
 	closed atomic.Bool
+	// peerFeatures is constant after the handshake.
+	peerFeatures feature.Set
 
 	receiver        receiver
 	silentIntervals atomic.Int32
@@ -48,6 +52,9 @@ type Conn struct {
 	// isFlushing marks a Flush in progress, which writes again if isFlushRequested is set meanwhile.
 	isFlushing, isFlushRequested bool
 }
+
+// GetPeerFeatures returns the features that the server has stated in the handshake.
+func (c *Conn) GetPeerFeatures() feature.Set { return c.peerFeatures }
 
 // ReceiveFrames waits for at least one frame and returns all that have arrived. They are valid until
 // the next call.

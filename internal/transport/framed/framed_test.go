@@ -50,7 +50,7 @@ func echoFrames(_ context.Context, connection *Conn) error {
 func startServer(t *testing.T, policy *security.Policy, handle Handler) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	others := Serve(listener, policy, slog.New(slog.DiscardHandler), handle)
+	others := Serve(listener, policy, 0, slog.New(slog.DiscardHandler), handle)
 	t.Cleanup(func() { _ = others.Close() })
 	return others
 }

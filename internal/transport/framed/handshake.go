@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/transport/security"
 )
 
@@ -61,11 +62,12 @@ func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
 		} else if response.GetError() != "" {
 			return fmt.Errorf("%w: %s", ErrRefused, response.GetError())
 		}
+		c.peerFeatures = feature.Set(response.GetFeatures())
 		return nil
 	})
 }
 
-func acceptConnection(ctx context.Context, connection net.Conn, policy *security.Policy) (*Conn, error) {
+func acceptConnection(ctx context.Context, connection net.Conn, policy *security.Policy, features feature.Set) (*Conn, error) {
 	return runHandshake(ctx, connection, func(c *Conn) error {
 		var received [len(preface)]byte
 		if _, err := io.ReadFull(c.socket, received[:]); err != nil {
@@ -83,7 +85,7 @@ func acceptConnection(ctx context.Context, connection net.Conn, policy *security
 		if err := policy.Authorize(request.GetAuthorization(), security.AccessNode); err != nil {
 			return errors.Join(err, c.writeHandshake(&seguepb.ReadHandshake{Error: err.Error()}))
 		}
-		return c.writeHandshake(&seguepb.ReadHandshake{})
+		return c.writeHandshake(&seguepb.ReadHandshake{Features: uint64(features)})
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/security"
 )
@@ -17,18 +18,25 @@ type Handler func(ctx context.Context, connection *Conn) error
 
 type splitListener struct {
 	net.Listener
-	policy *security.Policy
-	handle Handler
-	logger *slog.Logger
-	ctx    context.Context
-	cancel context.CancelFunc
-	others chan net.Conn
+	policy   *security.Policy
+	features feature.Set
+	handle   Handler
+	logger   *slog.Logger
+	ctx      context.Context
+	cancel   context.CancelFunc
+	others   chan net.Conn
 }
 
 // Serve passes the framed connections of listener to handle, and returns a listener of all its other
 // connections. Closing that closes listener and the framed connections. policy may be nil.
-func Serve(listener net.Listener, policy *security.Policy, logger *slog.Logger, handle Handler) net.Listener {
-	l := &splitListener{Listener: listener, policy: policy, handle: handle, logger: logger, others: make(chan net.Conn)}
+// The handshake tells each client that handle supports features.
+func Serve(
+	listener net.Listener, policy *security.Policy, features feature.Set, logger *slog.Logger, handle Handler,
+) net.Listener {
+	l := &splitListener{
+		Listener: listener, policy: policy, features: features, handle: handle, logger: logger,
+		others: make(chan net.Conn),
+	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go l.acceptConnections()
 	return l
@@ -54,7 +62,7 @@ func (l *splitListener) routeConnection(connection net.Conn) {
 }
 
 func (l *splitListener) serveConnection(connection net.Conn) error {
-	accepted, err := acceptConnection(l.ctx, connection, l.policy)
+	accepted, err := acceptConnection(l.ctx, connection, l.policy, l.features)
 	if err != nil {
 		return err
 	}

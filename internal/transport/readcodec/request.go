@@ -58,6 +58,8 @@ func (d *RequestDecoder) DecodeRequest(encoded []byte) error {
 			request.Search, r.err = &d.search, mergeSearch(r.payload, &d.search)
 		case 10<<3 | varintType:
 			request.TimeoutMs = uint32(r.value)
+		case 15<<3 | varintType:
+			request.RequiredFeatures = r.value
 		default:
 			r.mergeField(request)
 		}

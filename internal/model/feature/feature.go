@@ -1,0 +1,64 @@
+// Package feature lists the behaviours that some binaries lack and that the version of a stored format does
+// not identify. A request that a node without a feature would answer differently requires that feature, and
+// is sent only on a connection whose handshake names it. docs/development.md describes how to add one.
+package feature
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Set has one bit for each feature. The first release has none.
+type Set uint64
+
+// The features. Nodes exchange the bits: append, and never reuse one.
+const (
+	// StrictDecoding is the refusal of unknown request fields and unknown field types.
+	StrictDecoding Set = 1 << iota
+)
+
+// definitions has a row for each feature that this binary supports.
+var definitions = []struct {
+	feature Set
+	name    string
+	// generation is the first that needs the feature on every node, or 0 if only requests need it. A feature
+	// that changes stored data has one, because the gate keeps a node without it out of the cluster.
+	generation uint32
+}{
+	{StrictDecoding, "strict_decoding", 3},
+}
+
+// GetSupported returns the features of this binary.
+func GetSupported() (supported Set) {
+	for _, definition := range definitions {
+		supported |= definition.feature
+	}
+	return supported
+}
+
+// GetRequired returns the features that every node needs before the cluster writes generation.
+func GetRequired(generation uint32) (required Set) {
+	for _, definition := range definitions {
+		if definition.generation != 0 && definition.generation <= generation {
+			required |= definition.feature
+		}
+	}
+	return required
+}
+
+// Contains reports whether s has every feature of required.
+func (s Set) Contains(required Set) bool { return required&^s == 0 }
+
+// String returns the names of the features, and the bits of those that this binary does not know.
+func (s Set) String() string {
+	var names []string
+	for _, definition := range definitions {
+		if s.Contains(definition.feature) {
+			names = append(names, definition.name)
+		}
+	}
+	if unknown := s &^ GetSupported(); unknown != 0 {
+		names = append(names, fmt.Sprintf("%#x", uint64(unknown)))
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,29 @@
+package proxy
+
+import (
+	"fmt"
+
+	"github.com/segue-db/segue/internal/model/feature"
+)
+
+// canAnswer reports whether the node is connected and has the required features. They are those of the
+// connection's handshake and not of a registration, because another binary can restart at the same address.
+func (n *queryNode) canAnswer(required feature.Set) bool {
+	connection := n.connection.Load()
+	return connection != nil && connection.GetPeerFeatures().Contains(required)
+}
+
+// describeMissingFeatures returns a suffix for an error message that names a replica of the shard which
+// lacks features of the read, or "".
+func (r *read) describeMissingFeatures(shardIndex int) string {
+	for _, node := range r.route.shards[shardIndex].nodes {
+		connection := node.connection.Load()
+		if connection == nil {
+			continue
+		}
+		if missing := r.requiredFeatures &^ connection.GetPeerFeatures(); missing != 0 {
+			return fmt.Sprintf("; the query node at %s lacks the features %s, so upgrade it", node.address, missing)
+		}
+	}
+	return ""
+}
