@@ -407,6 +407,200 @@ func (x *SnapshotList) GetSnapshots() []*SnapshotStatus {
 	return nil
 }
 
+// Selects dropped collections by name, by ID, or by both.
+type DroppedCollectionRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CollectionId uint64                 `protobuf:"varint,2,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// UndropCollection: the name to restore; empty selects the name before the drop.
+	NewName string `protobuf:"bytes,3,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	// PurgeCollection: the request may select several collections.
+	All           bool `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DroppedCollectionRequest) Reset() {
+	*x = DroppedCollectionRequest{}
+	mi := &file_seguepb_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedCollectionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedCollectionRequest) ProtoMessage() {}
+
+func (x *DroppedCollectionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedCollectionRequest.ProtoReflect.Descriptor instead.
+func (*DroppedCollectionRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DroppedCollectionRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DroppedCollectionRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *DroppedCollectionRequest) GetNewName() string {
+	if x != nil {
+		return x.NewName
+	}
+	return ""
+}
+
+func (x *DroppedCollectionRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+type DroppedCollectionStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for a collection that the directory had lost.
+	Name         string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CollectionId uint64 `protobuf:"varint,2,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// Both are 0 for a collection that is never purged automatically.
+	DroppedUnixMs int64  `protobuf:"varint,3,opt,name=dropped_unix_ms,json=droppedUnixMs,proto3" json:"dropped_unix_ms,omitempty"`
+	PurgeUnixMs   int64  `protobuf:"varint,4,opt,name=purge_unix_ms,json=purgeUnixMs,proto3" json:"purge_unix_ms,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DroppedCollectionStatus) Reset() {
+	*x = DroppedCollectionStatus{}
+	mi := &file_seguepb_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedCollectionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedCollectionStatus) ProtoMessage() {}
+
+func (x *DroppedCollectionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedCollectionStatus.ProtoReflect.Descriptor instead.
+func (*DroppedCollectionStatus) Descriptor() ([]byte, []int) {
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DroppedCollectionStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DroppedCollectionStatus) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *DroppedCollectionStatus) GetDroppedUnixMs() int64 {
+	if x != nil {
+		return x.DroppedUnixMs
+	}
+	return 0
+}
+
+func (x *DroppedCollectionStatus) GetPurgeUnixMs() int64 {
+	if x != nil {
+		return x.PurgeUnixMs
+	}
+	return 0
+}
+
+func (x *DroppedCollectionStatus) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+// In the order of the drops.
+type DroppedCollectionList struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Collections   []*DroppedCollectionStatus `protobuf:"bytes,1,rep,name=collections,proto3" json:"collections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DroppedCollectionList) Reset() {
+	*x = DroppedCollectionList{}
+	mi := &file_seguepb_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedCollectionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedCollectionList) ProtoMessage() {}
+
+func (x *DroppedCollectionList) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedCollectionList.ProtoReflect.Descriptor instead.
+func (*DroppedCollectionList) Descriptor() ([]byte, []int) {
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DroppedCollectionList) GetCollections() []*DroppedCollectionStatus {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Registration   *NodeRegistration      `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
@@ -423,7 +617,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[8]
+	mi := &file_seguepb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +629,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[8]
+	mi := &file_seguepb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +642,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetRegistration() *NodeRegistration {
@@ -533,7 +727,7 @@ type StorageStatus struct {
 
 func (x *StorageStatus) Reset() {
 	*x = StorageStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[9]
+	mi := &file_seguepb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +739,7 @@ func (x *StorageStatus) String() string {
 func (*StorageStatus) ProtoMessage() {}
 
 func (x *StorageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[9]
+	mi := &file_seguepb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +752,7 @@ func (x *StorageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageStatus.ProtoReflect.Descriptor instead.
 func (*StorageStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StorageStatus) GetSegmentCounts() map[uint32]uint64 {
@@ -682,7 +876,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[10]
+	mi := &file_seguepb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +888,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[10]
+	mi := &file_seguepb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +901,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -821,7 +1015,21 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"C\n" +
 	"\fSnapshotList\x123\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x15.segue.SnapshotStatusR\tsnapshots\"\xa7\x02\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x15.segue.SnapshotStatusR\tsnapshots\"\x80\x01\n" +
+	"\x18DroppedCollectionRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x19\n" +
+	"\bnew_name\x18\x03 \x01(\tR\anewName\x12\x10\n" +
+	"\x03all\x18\x04 \x01(\bR\x03all\"\xbd\x01\n" +
+	"\x17DroppedCollectionStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12&\n" +
+	"\x0fdropped_unix_ms\x18\x03 \x01(\x03R\rdroppedUnixMs\x12\"\n" +
+	"\rpurge_unix_ms\x18\x04 \x01(\x03R\vpurgeUnixMs\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\"Y\n" +
+	"\x15DroppedCollectionList\x12@\n" +
+	"\vcollections\x18\x01 \x03(\v2\x1e.segue.DroppedCollectionStatusR\vcollections\"\xa7\x02\n" +
 	"\n" +
 	"NodeStatus\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12\x14\n" +
@@ -868,7 +1076,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x11conversion_paused\x18\n" +
 	" \x01(\bR\x10conversionPaused\x12H\n" +
 	"!conversion_limit_bytes_per_second\x18\v \x01(\x04R\x1dconversionLimitBytesPerSecond\x12,\n" +
-	"\x12refusing_log_count\x18\f \x01(\rR\x10refusingLogCount2\xcb\x04\n" +
+	"\x12refusing_log_count\x18\f \x01(\rR\x10refusingLogCount2\xc9\x06\n" +
 	"\x05Admin\x12:\n" +
 	"\tGetStatus\x12\x17.segue.GetStatusRequest\x1a\x14.segue.ClusterStatus\x12F\n" +
 	"\x0fFinalizeUpgrade\x12\x1d.segue.FinalizeUpgradeRequest\x1a\x14.segue.ClusterStatus\x12B\n" +
@@ -879,7 +1087,10 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x0eCreateSnapshot\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12<\n" +
 	"\rListSnapshots\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12>\n" +
 	"\x0fRestoreSnapshot\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12;\n" +
-	"\fDropSnapshot\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotListB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\fDropSnapshot\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12W\n" +
+	"\x16ListDroppedCollections\x12\x1f.segue.DroppedCollectionRequest\x1a\x1c.segue.DroppedCollectionList\x12Q\n" +
+	"\x10UndropCollection\x12\x1f.segue.DroppedCollectionRequest\x1a\x1c.segue.DroppedCollectionList\x12P\n" +
+	"\x0fPurgeCollection\x12\x1f.segue.DroppedCollectionRequest\x1a\x1c.segue.DroppedCollectionListB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_admin_proto_rawDescOnce sync.Once
@@ -893,53 +1104,63 @@ func file_seguepb_admin_proto_rawDescGZIP() []byte {
 	return file_seguepb_admin_proto_rawDescData
 }
 
-var file_seguepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_seguepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_seguepb_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),       // 0: segue.GetStatusRequest
-	(*FinalizeUpgradeRequest)(nil), // 1: segue.FinalizeUpgradeRequest
-	(*CancelUpgradeRequest)(nil),   // 2: segue.CancelUpgradeRequest
-	(*DrainNodesRequest)(nil),      // 3: segue.DrainNodesRequest
-	(*SetConversionRequest)(nil),   // 4: segue.SetConversionRequest
-	(*SnapshotRequest)(nil),        // 5: segue.SnapshotRequest
-	(*SnapshotStatus)(nil),         // 6: segue.SnapshotStatus
-	(*SnapshotList)(nil),           // 7: segue.SnapshotList
-	(*NodeStatus)(nil),             // 8: segue.NodeStatus
-	(*StorageStatus)(nil),          // 9: segue.StorageStatus
-	(*ClusterStatus)(nil),          // 10: segue.ClusterStatus
-	nil,                            // 11: segue.StorageStatus.SegmentCountsEntry
-	nil,                            // 12: segue.StorageStatus.BytesByVersionEntry
-	(*NodeRegistration)(nil),       // 13: segue.NodeRegistration
+	(*GetStatusRequest)(nil),         // 0: segue.GetStatusRequest
+	(*FinalizeUpgradeRequest)(nil),   // 1: segue.FinalizeUpgradeRequest
+	(*CancelUpgradeRequest)(nil),     // 2: segue.CancelUpgradeRequest
+	(*DrainNodesRequest)(nil),        // 3: segue.DrainNodesRequest
+	(*SetConversionRequest)(nil),     // 4: segue.SetConversionRequest
+	(*SnapshotRequest)(nil),          // 5: segue.SnapshotRequest
+	(*SnapshotStatus)(nil),           // 6: segue.SnapshotStatus
+	(*SnapshotList)(nil),             // 7: segue.SnapshotList
+	(*DroppedCollectionRequest)(nil), // 8: segue.DroppedCollectionRequest
+	(*DroppedCollectionStatus)(nil),  // 9: segue.DroppedCollectionStatus
+	(*DroppedCollectionList)(nil),    // 10: segue.DroppedCollectionList
+	(*NodeStatus)(nil),               // 11: segue.NodeStatus
+	(*StorageStatus)(nil),            // 12: segue.StorageStatus
+	(*ClusterStatus)(nil),            // 13: segue.ClusterStatus
+	nil,                              // 14: segue.StorageStatus.SegmentCountsEntry
+	nil,                              // 15: segue.StorageStatus.BytesByVersionEntry
+	(*NodeRegistration)(nil),         // 16: segue.NodeRegistration
 }
 var file_seguepb_admin_proto_depIdxs = []int32{
 	6,  // 0: segue.SnapshotList.snapshots:type_name -> segue.SnapshotStatus
-	13, // 1: segue.NodeStatus.registration:type_name -> segue.NodeRegistration
-	11, // 2: segue.StorageStatus.segment_counts:type_name -> segue.StorageStatus.SegmentCountsEntry
-	12, // 3: segue.StorageStatus.bytes_by_version:type_name -> segue.StorageStatus.BytesByVersionEntry
-	8,  // 4: segue.ClusterStatus.nodes:type_name -> segue.NodeStatus
-	9,  // 5: segue.ClusterStatus.storage:type_name -> segue.StorageStatus
-	0,  // 6: segue.Admin.GetStatus:input_type -> segue.GetStatusRequest
-	1,  // 7: segue.Admin.FinalizeUpgrade:input_type -> segue.FinalizeUpgradeRequest
-	2,  // 8: segue.Admin.CancelUpgrade:input_type -> segue.CancelUpgradeRequest
-	3,  // 9: segue.Admin.DrainNodes:input_type -> segue.DrainNodesRequest
-	4,  // 10: segue.Admin.SetConversion:input_type -> segue.SetConversionRequest
-	5,  // 11: segue.Admin.CreateSnapshot:input_type -> segue.SnapshotRequest
-	5,  // 12: segue.Admin.ListSnapshots:input_type -> segue.SnapshotRequest
-	5,  // 13: segue.Admin.RestoreSnapshot:input_type -> segue.SnapshotRequest
-	5,  // 14: segue.Admin.DropSnapshot:input_type -> segue.SnapshotRequest
-	10, // 15: segue.Admin.GetStatus:output_type -> segue.ClusterStatus
-	10, // 16: segue.Admin.FinalizeUpgrade:output_type -> segue.ClusterStatus
-	10, // 17: segue.Admin.CancelUpgrade:output_type -> segue.ClusterStatus
-	10, // 18: segue.Admin.DrainNodes:output_type -> segue.ClusterStatus
-	10, // 19: segue.Admin.SetConversion:output_type -> segue.ClusterStatus
-	7,  // 20: segue.Admin.CreateSnapshot:output_type -> segue.SnapshotList
-	7,  // 21: segue.Admin.ListSnapshots:output_type -> segue.SnapshotList
-	7,  // 22: segue.Admin.RestoreSnapshot:output_type -> segue.SnapshotList
-	7,  // 23: segue.Admin.DropSnapshot:output_type -> segue.SnapshotList
-	15, // [15:24] is the sub-list for method output_type
-	6,  // [6:15] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 1: segue.DroppedCollectionList.collections:type_name -> segue.DroppedCollectionStatus
+	16, // 2: segue.NodeStatus.registration:type_name -> segue.NodeRegistration
+	14, // 3: segue.StorageStatus.segment_counts:type_name -> segue.StorageStatus.SegmentCountsEntry
+	15, // 4: segue.StorageStatus.bytes_by_version:type_name -> segue.StorageStatus.BytesByVersionEntry
+	11, // 5: segue.ClusterStatus.nodes:type_name -> segue.NodeStatus
+	12, // 6: segue.ClusterStatus.storage:type_name -> segue.StorageStatus
+	0,  // 7: segue.Admin.GetStatus:input_type -> segue.GetStatusRequest
+	1,  // 8: segue.Admin.FinalizeUpgrade:input_type -> segue.FinalizeUpgradeRequest
+	2,  // 9: segue.Admin.CancelUpgrade:input_type -> segue.CancelUpgradeRequest
+	3,  // 10: segue.Admin.DrainNodes:input_type -> segue.DrainNodesRequest
+	4,  // 11: segue.Admin.SetConversion:input_type -> segue.SetConversionRequest
+	5,  // 12: segue.Admin.CreateSnapshot:input_type -> segue.SnapshotRequest
+	5,  // 13: segue.Admin.ListSnapshots:input_type -> segue.SnapshotRequest
+	5,  // 14: segue.Admin.RestoreSnapshot:input_type -> segue.SnapshotRequest
+	5,  // 15: segue.Admin.DropSnapshot:input_type -> segue.SnapshotRequest
+	8,  // 16: segue.Admin.ListDroppedCollections:input_type -> segue.DroppedCollectionRequest
+	8,  // 17: segue.Admin.UndropCollection:input_type -> segue.DroppedCollectionRequest
+	8,  // 18: segue.Admin.PurgeCollection:input_type -> segue.DroppedCollectionRequest
+	13, // 19: segue.Admin.GetStatus:output_type -> segue.ClusterStatus
+	13, // 20: segue.Admin.FinalizeUpgrade:output_type -> segue.ClusterStatus
+	13, // 21: segue.Admin.CancelUpgrade:output_type -> segue.ClusterStatus
+	13, // 22: segue.Admin.DrainNodes:output_type -> segue.ClusterStatus
+	13, // 23: segue.Admin.SetConversion:output_type -> segue.ClusterStatus
+	7,  // 24: segue.Admin.CreateSnapshot:output_type -> segue.SnapshotList
+	7,  // 25: segue.Admin.ListSnapshots:output_type -> segue.SnapshotList
+	7,  // 26: segue.Admin.RestoreSnapshot:output_type -> segue.SnapshotList
+	7,  // 27: segue.Admin.DropSnapshot:output_type -> segue.SnapshotList
+	10, // 28: segue.Admin.ListDroppedCollections:output_type -> segue.DroppedCollectionList
+	10, // 29: segue.Admin.UndropCollection:output_type -> segue.DroppedCollectionList
+	10, // 30: segue.Admin.PurgeCollection:output_type -> segue.DroppedCollectionList
+	19, // [19:31] is the sub-list for method output_type
+	7,  // [7:19] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_admin_proto_init() }
@@ -955,7 +1176,7 @@ func file_seguepb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_admin_proto_rawDesc), len(file_seguepb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,15 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_GetStatus_FullMethodName       = "/segue.Admin/GetStatus"
-	Admin_FinalizeUpgrade_FullMethodName = "/segue.Admin/FinalizeUpgrade"
-	Admin_CancelUpgrade_FullMethodName   = "/segue.Admin/CancelUpgrade"
-	Admin_DrainNodes_FullMethodName      = "/segue.Admin/DrainNodes"
-	Admin_SetConversion_FullMethodName   = "/segue.Admin/SetConversion"
-	Admin_CreateSnapshot_FullMethodName  = "/segue.Admin/CreateSnapshot"
-	Admin_ListSnapshots_FullMethodName   = "/segue.Admin/ListSnapshots"
-	Admin_RestoreSnapshot_FullMethodName = "/segue.Admin/RestoreSnapshot"
-	Admin_DropSnapshot_FullMethodName    = "/segue.Admin/DropSnapshot"
+	Admin_GetStatus_FullMethodName              = "/segue.Admin/GetStatus"
+	Admin_FinalizeUpgrade_FullMethodName        = "/segue.Admin/FinalizeUpgrade"
+	Admin_CancelUpgrade_FullMethodName          = "/segue.Admin/CancelUpgrade"
+	Admin_DrainNodes_FullMethodName             = "/segue.Admin/DrainNodes"
+	Admin_SetConversion_FullMethodName          = "/segue.Admin/SetConversion"
+	Admin_CreateSnapshot_FullMethodName         = "/segue.Admin/CreateSnapshot"
+	Admin_ListSnapshots_FullMethodName          = "/segue.Admin/ListSnapshots"
+	Admin_RestoreSnapshot_FullMethodName        = "/segue.Admin/RestoreSnapshot"
+	Admin_DropSnapshot_FullMethodName           = "/segue.Admin/DropSnapshot"
+	Admin_ListDroppedCollections_FullMethodName = "/segue.Admin/ListDroppedCollections"
+	Admin_UndropCollection_FullMethodName       = "/segue.Admin/UndropCollection"
+	Admin_PurgeCollection_FullMethodName        = "/segue.Admin/PurgeCollection"
 )
 
 // AdminClient is the client API for Admin service.
@@ -47,6 +50,11 @@ type AdminClient interface {
 	ListSnapshots(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotList, error)
 	RestoreSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotList, error)
 	DropSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotList, error)
+	ListDroppedCollections(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error)
+	// Restores the most recently dropped of the selected collections, and returns it once it is served.
+	UndropCollection(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error)
+	// Hands the selected collections to garbage collection, and returns them.
+	PurgeCollection(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error)
 }
 
 type adminClient struct {
@@ -147,6 +155,36 @@ func (c *adminClient) DropSnapshot(ctx context.Context, in *SnapshotRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) ListDroppedCollections(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DroppedCollectionList)
+	err := c.cc.Invoke(ctx, Admin_ListDroppedCollections_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) UndropCollection(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DroppedCollectionList)
+	err := c.cc.Invoke(ctx, Admin_UndropCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) PurgeCollection(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DroppedCollectionList)
+	err := c.cc.Invoke(ctx, Admin_PurgeCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -164,6 +202,11 @@ type AdminServer interface {
 	ListSnapshots(context.Context, *SnapshotRequest) (*SnapshotList, error)
 	RestoreSnapshot(context.Context, *SnapshotRequest) (*SnapshotList, error)
 	DropSnapshot(context.Context, *SnapshotRequest) (*SnapshotList, error)
+	ListDroppedCollections(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error)
+	// Restores the most recently dropped of the selected collections, and returns it once it is served.
+	UndropCollection(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error)
+	// Hands the selected collections to garbage collection, and returns them.
+	PurgeCollection(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -200,6 +243,15 @@ func (UnimplementedAdminServer) RestoreSnapshot(context.Context, *SnapshotReques
 }
 func (UnimplementedAdminServer) DropSnapshot(context.Context, *SnapshotRequest) (*SnapshotList, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropSnapshot not implemented")
+}
+func (UnimplementedAdminServer) ListDroppedCollections(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDroppedCollections not implemented")
+}
+func (UnimplementedAdminServer) UndropCollection(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error) {
+	return nil, status.Error(codes.Unimplemented, "method UndropCollection not implemented")
+}
+func (UnimplementedAdminServer) PurgeCollection(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error) {
+	return nil, status.Error(codes.Unimplemented, "method PurgeCollection not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -384,6 +436,60 @@ func _Admin_DropSnapshot_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListDroppedCollections_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DroppedCollectionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListDroppedCollections(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListDroppedCollections_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListDroppedCollections(ctx, req.(*DroppedCollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_UndropCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DroppedCollectionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).UndropCollection(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_UndropCollection_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).UndropCollection(ctx, req.(*DroppedCollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_PurgeCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DroppedCollectionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).PurgeCollection(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_PurgeCollection_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).PurgeCollection(ctx, req.(*DroppedCollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -426,6 +532,18 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DropSnapshot",
 			Handler:    _Admin_DropSnapshot_Handler,
+		},
+		{
+			MethodName: "ListDroppedCollections",
+			Handler:    _Admin_ListDroppedCollections_Handler,
+		},
+		{
+			MethodName: "UndropCollection",
+			Handler:    _Admin_UndropCollection_Handler,
+		},
+		{
+			MethodName: "PurgeCollection",
+			Handler:    _Admin_PurgeCollection_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

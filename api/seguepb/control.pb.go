@@ -735,8 +735,10 @@ type CollectionRoute struct {
 	// its entries at shard_indexes.
 	BaseCollectionId uint64   `protobuf:"varint,4,opt,name=base_collection_id,json=baseCollectionId,proto3" json:"base_collection_id,omitempty"`
 	ShardIndexes     []uint32 `protobuf:"varint,5,rep,packed,name=shard_indexes,json=shardIndexes,proto3" json:"shard_indexes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set only within a proxy: the alias by which a client has named the collection.
+	Alias         string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectionRoute) Reset() {
@@ -802,6 +804,13 @@ func (x *CollectionRoute) GetShardIndexes() []uint32 {
 		return x.ShardIndexes
 	}
 	return nil
+}
+
+func (x *CollectionRoute) GetAlias() string {
+	if x != nil {
+		return x.Alias
+	}
+	return ""
 }
 
 type ShardRoute struct {
@@ -1152,7 +1161,9 @@ type SetAliasRequest struct {
 	// 0 drops the alias.
 	CollectionId uint64 `protobuf:"varint,2,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
 	// Fail with ALREADY_EXISTS if the alias names another collection.
-	CreateOnly    bool `protobuf:"varint,3,opt,name=create_only,json=createOnly,proto3" json:"create_only,omitempty"`
+	CreateOnly bool `protobuf:"varint,3,opt,name=create_only,json=createOnly,proto3" json:"create_only,omitempty"`
+	// Fail with FAILED_PRECONDITION if the alias does not exist.
+	AlterOnly     bool `protobuf:"varint,4,opt,name=alter_only,json=alterOnly,proto3" json:"alter_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1215,13 @@ func (x *SetAliasRequest) GetCollectionId() uint64 {
 func (x *SetAliasRequest) GetCreateOnly() bool {
 	if x != nil {
 		return x.CreateOnly
+	}
+	return false
+}
+
+func (x *SetAliasRequest) GetAlterOnly() bool {
+	if x != nil {
+		return x.AlterOnly
 	}
 	return false
 }
@@ -1746,7 +1764,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\aaliases\x18\x03 \x03(\v2\x1b.segue.Routing.AliasesEntryR\aaliases\x1a:\n" +
 	"\fAliasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdc\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf2\x01\n" +
 	"\x0fCollectionRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\n" +
@@ -1754,7 +1772,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"collection\x12)\n" +
 	"\x06shards\x18\x03 \x03(\v2\x11.segue.ShardRouteR\x06shards\x12,\n" +
 	"\x12base_collection_id\x18\x04 \x01(\x04R\x10baseCollectionId\x12#\n" +
-	"\rshard_indexes\x18\x05 \x03(\rR\fshardIndexes\"Y\n" +
+	"\rshard_indexes\x18\x05 \x03(\rR\fshardIndexes\x12\x14\n" +
+	"\x05alias\x18\x06 \x01(\tR\x05alias\"Y\n" +
 	"\n" +
 	"ShardRoute\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12-\n" +
@@ -1792,12 +1811,14 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12#\n" +
 	"\x05value\x18\x02 \x01(\x0e2\r.segue.MetricR\x05value:\x028\x01\"+\n" +
 	"\x15DropCollectionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"m\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x8c\x01\n" +
 	"\x0fSetAliasRequest\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\tR\x05alias\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x1f\n" +
 	"\vcreate_only\x18\x03 \x01(\bR\n" +
-	"createOnly\"4\n" +
+	"createOnly\x12\x1d\n" +
+	"\n" +
+	"alter_only\x18\x04 \x01(\bR\talterOnly\"4\n" +
 	"\rCatalogChange\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"8\n" +
 	"\x11CollectionRequest\x12#\n" +

@@ -97,10 +97,12 @@ func (AppendOutcome) EnumDescriptor() ([]byte, []int) {
 }
 
 type LogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
+	// GetReadIndex: the directory whose names the caller has, if it needs names.
+	KnownDirectory *RecordHeader `protobuf:"bytes,10,opt,name=known_directory,json=knownDirectory,proto3" json:"known_directory,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogRequest) Reset() {
@@ -140,11 +142,20 @@ func (x *LogRequest) GetLog() uint32 {
 	return 0
 }
 
+func (x *LogRequest) GetKnownDirectory() *RecordHeader {
+	if x != nil {
+		return x.KnownDirectory
+	}
+	return nil
+}
+
 type LogEnd struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	EndSequence uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// WaitForRelease: the node is still writing its last chunks, and the caller should ask again.
-	Releasing     bool `protobuf:"varint,2,opt,name=releasing,proto3" json:"releasing,omitempty"`
+	Releasing bool `protobuf:"varint,2,opt,name=releasing,proto3" json:"releasing,omitempty"`
+	// GetReadIndex: the header, collections and aliases of the owner's directory, if it follows known_directory.
+	Directory     *Directory `protobuf:"bytes,10,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +202,13 @@ func (x *LogEnd) GetReleasing() bool {
 		return x.Releasing
 	}
 	return false
+}
+
+func (x *LogEnd) GetDirectory() *Directory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
 }
 
 type LogRecord struct {
@@ -1195,13 +1213,17 @@ var File_seguepb_log_proto protoreflect.FileDescriptor
 
 const file_seguepb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x11seguepb/log.proto\x12\x05segue\x1a\x14seguepb/schema.proto\"\x1e\n" +
+	"\x11seguepb/log.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\"\\\n" +
 	"\n" +
 	"LogRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\rR\x03log\"I\n" +
+	"\x03log\x18\x01 \x01(\rR\x03log\x12<\n" +
+	"\x0fknown_directory\x18\n" +
+	" \x01(\v2\x13.segue.RecordHeaderR\x0eknownDirectory\"y\n" +
 	"\x06LogEnd\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\x1c\n" +
-	"\treleasing\x18\x02 \x01(\bR\treleasing\"\xbf\x01\n" +
+	"\treleasing\x18\x02 \x01(\bR\treleasing\x12.\n" +
+	"\tdirectory\x18\n" +
+	" \x01(\v2\x10.segue.DirectoryR\tdirectory\"\xbf\x01\n" +
 	"\tLogRecord\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x1b\n" +
@@ -1290,7 +1312,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
 	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12\x1d\n" +
 	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b\x12\x1d\n" +
-	"\x19APPEND_OUTCOME_STALE_NAME\x10\t2\xf2\x03\n" +
+	"\x19APPEND_OUTCOME_STALE_NAME\x10\t2\xa2\x04\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x129\n" +
@@ -1298,7 +1320,9 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x10SyncAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x120\n" +
 	"\fGetReadIndex\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x121\n" +
 	"\x06Follow\x12\x14.segue.FollowRequest\x1a\x0f.segue.LogBatch0\x01\x123\n" +
-	"\bReadTail\x12\x16.segue.ReadTailRequest\x1a\x0f.segue.LogBatch\x124\n" +
+	"\bReadTail\x12\x16.segue.ReadTailRequest\x1a\x0f.segue.LogBatch\x12.\n" +
+	"\n" +
+	"RunBarrier\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x124\n" +
 	"\x10RefreshDirectory\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x122\n" +
 	"\x0eWaitForRelease\x12\x11.segue.LogRequest\x1a\r.segue.LogEndB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
@@ -1333,46 +1357,52 @@ var file_seguepb_log_proto_goTypes = []any{
 	(*LogAssignment)(nil),   // 13: segue.LogAssignment
 	(*ShardLogState)(nil),   // 14: segue.ShardLogState
 	(*LogReport)(nil),       // 15: segue.LogReport
-	(*HashRange)(nil),       // 16: segue.HashRange
+	(*RecordHeader)(nil),    // 16: segue.RecordHeader
+	(*Directory)(nil),       // 17: segue.Directory
+	(*HashRange)(nil),       // 18: segue.HashRange
 }
 var file_seguepb_log_proto_depIdxs = []int32{
-	16, // 0: segue.LogRecord.range:type_name -> segue.HashRange
-	3,  // 1: segue.AppendRequest.records:type_name -> segue.LogRecord
-	4,  // 2: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
-	5,  // 3: segue.AppendIfRequest.token:type_name -> segue.AppendToken
-	0,  // 4: segue.AppendResponse.outcome:type_name -> segue.AppendOutcome
-	8,  // 5: segue.AppendResponse.status:type_name -> segue.AppendStatus
-	5,  // 6: segue.AppendStatus.token:type_name -> segue.AppendToken
-	16, // 7: segue.LogSelector.range:type_name -> segue.HashRange
-	9,  // 8: segue.FollowRequest.selectors:type_name -> segue.LogSelector
-	9,  // 9: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
-	3,  // 10: segue.LogBatch.records:type_name -> segue.LogRecord
-	14, // 11: segue.LogAssignment.shards:type_name -> segue.ShardLogState
-	16, // 12: segue.ShardLogState.range:type_name -> segue.HashRange
-	14, // 13: segue.LogReport.shards:type_name -> segue.ShardLogState
-	4,  // 14: segue.Log.Append:input_type -> segue.AppendRequest
-	6,  // 15: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
-	1,  // 16: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
-	1,  // 17: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
-	1,  // 18: segue.Log.GetReadIndex:input_type -> segue.LogRequest
-	10, // 19: segue.Log.Follow:input_type -> segue.FollowRequest
-	11, // 20: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
-	1,  // 21: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
-	1,  // 22: segue.Log.WaitForRelease:input_type -> segue.LogRequest
-	7,  // 23: segue.Log.Append:output_type -> segue.AppendResponse
-	7,  // 24: segue.Log.AppendIf:output_type -> segue.AppendResponse
-	8,  // 25: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
-	8,  // 26: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
-	2,  // 27: segue.Log.GetReadIndex:output_type -> segue.LogEnd
-	12, // 28: segue.Log.Follow:output_type -> segue.LogBatch
-	12, // 29: segue.Log.ReadTail:output_type -> segue.LogBatch
-	2,  // 30: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
-	2,  // 31: segue.Log.WaitForRelease:output_type -> segue.LogEnd
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
+	17, // 1: segue.LogEnd.directory:type_name -> segue.Directory
+	18, // 2: segue.LogRecord.range:type_name -> segue.HashRange
+	3,  // 3: segue.AppendRequest.records:type_name -> segue.LogRecord
+	4,  // 4: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
+	5,  // 5: segue.AppendIfRequest.token:type_name -> segue.AppendToken
+	0,  // 6: segue.AppendResponse.outcome:type_name -> segue.AppendOutcome
+	8,  // 7: segue.AppendResponse.status:type_name -> segue.AppendStatus
+	5,  // 8: segue.AppendStatus.token:type_name -> segue.AppendToken
+	18, // 9: segue.LogSelector.range:type_name -> segue.HashRange
+	9,  // 10: segue.FollowRequest.selectors:type_name -> segue.LogSelector
+	9,  // 11: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
+	3,  // 12: segue.LogBatch.records:type_name -> segue.LogRecord
+	14, // 13: segue.LogAssignment.shards:type_name -> segue.ShardLogState
+	18, // 14: segue.ShardLogState.range:type_name -> segue.HashRange
+	14, // 15: segue.LogReport.shards:type_name -> segue.ShardLogState
+	4,  // 16: segue.Log.Append:input_type -> segue.AppendRequest
+	6,  // 17: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
+	1,  // 18: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
+	1,  // 19: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
+	1,  // 20: segue.Log.GetReadIndex:input_type -> segue.LogRequest
+	10, // 21: segue.Log.Follow:input_type -> segue.FollowRequest
+	11, // 22: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
+	1,  // 23: segue.Log.RunBarrier:input_type -> segue.LogRequest
+	1,  // 24: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
+	1,  // 25: segue.Log.WaitForRelease:input_type -> segue.LogRequest
+	7,  // 26: segue.Log.Append:output_type -> segue.AppendResponse
+	7,  // 27: segue.Log.AppendIf:output_type -> segue.AppendResponse
+	8,  // 28: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
+	8,  // 29: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
+	2,  // 30: segue.Log.GetReadIndex:output_type -> segue.LogEnd
+	12, // 31: segue.Log.Follow:output_type -> segue.LogBatch
+	12, // 32: segue.Log.ReadTail:output_type -> segue.LogBatch
+	2,  // 33: segue.Log.RunBarrier:output_type -> segue.LogEnd
+	2,  // 34: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
+	2,  // 35: segue.Log.WaitForRelease:output_type -> segue.LogEnd
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_log_proto_init() }
@@ -1381,6 +1411,7 @@ func file_seguepb_log_proto_init() {
 		return
 	}
 	file_seguepb_schema_proto_init()
+	file_seguepb_catalog_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -26,6 +26,7 @@ const (
 	Log_GetReadIndex_FullMethodName     = "/segue.Log/GetReadIndex"
 	Log_Follow_FullMethodName           = "/segue.Log/Follow"
 	Log_ReadTail_FullMethodName         = "/segue.Log/ReadTail"
+	Log_RunBarrier_FullMethodName       = "/segue.Log/RunBarrier"
 	Log_RefreshDirectory_FullMethodName = "/segue.Log/RefreshDirectory"
 	Log_WaitForRelease_FullMethodName   = "/segue.Log/WaitForRelease"
 )
@@ -50,7 +51,9 @@ type LogClient interface {
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogBatch], error)
 	// Returns selected records from the owner's memory.
 	ReadTail(ctx context.Context, in *ReadTailRequest, opts ...grpc.CallOption) (*LogBatch, error)
-	// Returns when the log refuses every collection that was dropped before the call.
+	// Returns when every later append and read index reflects the directory and the gate as of the call.
+	RunBarrier(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
+	// RunBarrier, except that an owner without that method only refuses the collections that are not listed.
 	RefreshDirectory(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
 	// Returns when the node does not write the log. The end is a lower bound, or 0.
 	WaitForRelease(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
@@ -143,6 +146,16 @@ func (c *logClient) ReadTail(ctx context.Context, in *ReadTailRequest, opts ...g
 	return out, nil
 }
 
+func (c *logClient) RunBarrier(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogEnd)
+	err := c.cc.Invoke(ctx, Log_RunBarrier_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *logClient) RefreshDirectory(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LogEnd)
@@ -183,7 +196,9 @@ type LogServer interface {
 	Follow(*FollowRequest, grpc.ServerStreamingServer[LogBatch]) error
 	// Returns selected records from the owner's memory.
 	ReadTail(context.Context, *ReadTailRequest) (*LogBatch, error)
-	// Returns when the log refuses every collection that was dropped before the call.
+	// Returns when every later append and read index reflects the directory and the gate as of the call.
+	RunBarrier(context.Context, *LogRequest) (*LogEnd, error)
+	// RunBarrier, except that an owner without that method only refuses the collections that are not listed.
 	RefreshDirectory(context.Context, *LogRequest) (*LogEnd, error)
 	// Returns when the node does not write the log. The end is a lower bound, or 0.
 	WaitForRelease(context.Context, *LogRequest) (*LogEnd, error)
@@ -217,6 +232,9 @@ func (UnimplementedLogServer) Follow(*FollowRequest, grpc.ServerStreamingServer[
 }
 func (UnimplementedLogServer) ReadTail(context.Context, *ReadTailRequest) (*LogBatch, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadTail not implemented")
+}
+func (UnimplementedLogServer) RunBarrier(context.Context, *LogRequest) (*LogEnd, error) {
+	return nil, status.Error(codes.Unimplemented, "method RunBarrier not implemented")
 }
 func (UnimplementedLogServer) RefreshDirectory(context.Context, *LogRequest) (*LogEnd, error) {
 	return nil, status.Error(codes.Unimplemented, "method RefreshDirectory not implemented")
@@ -364,6 +382,24 @@ func _Log_ReadTail_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_RunBarrier_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).RunBarrier(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_RunBarrier_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).RunBarrier(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Log_RefreshDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LogRequest)
 	if err := dec(in); err != nil {
@@ -430,6 +466,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadTail",
 			Handler:    _Log_ReadTail_Handler,
+		},
+		{
+			MethodName: "RunBarrier",
+			Handler:    _Log_RunBarrier_Handler,
 		},
 		{
 			MethodName: "RefreshDirectory",

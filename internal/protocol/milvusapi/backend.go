@@ -24,8 +24,14 @@ type Backend interface {
 
 // CatalogBackend looks up and changes collections.
 type CatalogBackend interface {
-	// FindCollection resolves a collection name or an alias, or returns ErrCollectionNotFound.
+	// FindCollection resolves a collection name or an alias, or returns ErrCollectionNotFound. The result
+	// reflects every catalog change that has returned.
 	FindCollection(ctx context.Context, name string) (*Collection, error)
+	// FindCachedCollection is FindCollection with names that may be 5 s old. A write or a strong read of an
+	// outdated result fails with ErrStaleName.
+	FindCachedCollection(ctx context.Context, name string) (*Collection, error)
+	// RefreshNames makes the cached names current. name is that of the request, or empty.
+	RefreshNames(ctx context.Context, name string) error
 	// GetRouting returns every collection and alias. The caller must not modify the result.
 	GetRouting() *seguepb.Routing
 	CreateCollection(ctx context.Context, request *seguepb.CreateCollectionRequest) error

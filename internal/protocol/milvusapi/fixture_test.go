@@ -32,6 +32,12 @@ type memoryBackend struct {
 	queries     []ReadOptions
 }
 
+func (b *memoryBackend) FindCachedCollection(ctx context.Context, name string) (*Collection, error) {
+	return b.FindCollection(ctx, name)
+}
+
+func (b *memoryBackend) RefreshNames(context.Context, string) error { return nil }
+
 func (b *memoryBackend) FindCollection(_ context.Context, name string) (*Collection, error) {
 	if b.collection.GetName() != name {
 		return nil, NewError(ErrCollectionNotFound, "%q", name)

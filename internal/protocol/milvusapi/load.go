@@ -30,7 +30,7 @@ func getLoadPercent(collection *Collection) int64 {
 
 // findReadable returns the collection of a search or a query.
 func (s *Server) findReadable(ctx context.Context, name string, partitionNames []string) (*Collection, error) {
-	collection, err := s.backend.FindCollection(ctx, name)
+	collection, err := s.backend.FindCachedCollection(ctx, name)
 	if err != nil {
 		return nil, err
 	}

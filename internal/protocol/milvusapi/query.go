@@ -16,6 +16,10 @@ const countFieldName = "count(*)"
 
 // Query returns the rows that match a filter in ascending key order, or their count.
 func (s *Server) Query(ctx context.Context, request *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
+	return callWithCurrentName(ctx, s, s.runQuery, request)
+}
+
+func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
 	switch {
 	case request.GetNamespace() != "":
 		return nil, newUnsupportedError("namespace")

@@ -31,6 +31,10 @@ type searchParameters struct {
 
 // Search returns the rows nearest to each query vector.
 func (s *Server) Search(ctx context.Context, request *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
+	return callWithCurrentName(ctx, s, s.runSearch, request)
+}
+
+func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
 	if err := checkSearchFeatures(request); err != nil {
 		return nil, err
 	}

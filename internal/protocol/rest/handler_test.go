@@ -47,6 +47,12 @@ type memoryBackend struct {
 	lastSearch *milvusapi.SearchRequest
 }
 
+func (b *memoryBackend) FindCachedCollection(ctx context.Context, name string) (*milvusapi.Collection, error) {
+	return b.FindCollection(ctx, name)
+}
+
+func (b *memoryBackend) RefreshNames(context.Context, string) error { return nil }
+
 func (b *memoryBackend) FindCollection(_ context.Context, name string) (*milvusapi.Collection, error) {
 	if name != "c" {
 		return nil, milvusapi.ErrCollectionNotFound

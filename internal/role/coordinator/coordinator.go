@@ -92,10 +92,9 @@ type coordinator struct {
 	keeper       *gate.Keeper
 	registry     registry
 	// newMaintainer creates the maintenance loop of one term.
-	newMaintainer func(*catalog.Mirror, maintenance.Host) (maintainer, error)
-	// refreshLogDirectory returns when a log refuses appends to the collections dropped before the call.
-	refreshLogDirectory func(ctx context.Context, log uint32) error
-	clusterChanges      chan struct{}
+	newMaintainer  func(*catalog.Mirror, maintenance.Host) (maintainer, error)
+	runLogBarrier  logBarrierFunc
+	clusterChanges chan struct{}
 
 	mutex sync.Mutex
 	// term is nil on a standby. loading is not nil from an election until its term has started or failed.
@@ -109,7 +108,7 @@ func New(env *node.Env, config Config) (node.Component, error) {
 		return nil, err
 	}
 	c := newCoordinator(env, config, env.Membership)
-	c.refreshLogDirectory = env.Log.RefreshDirectory
+	c.runLogBarrier = env.Log.RunBarrier
 	c.newMaintainer = func(mirror *catalog.Mirror, host maintenance.Host) (maintainer, error) {
 		return maintenance.New(env, mirror, host, config.Maintenance)
 	}

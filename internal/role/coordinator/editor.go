@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/control/maintenance"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 const (
@@ -27,21 +28,24 @@ const (
 	manifestConcurrency   = 32
 )
 
+// logBarrierFunc is wal.Client.RunBarrier.
+type logBarrierFunc func(ctx context.Context, log uint32) (wal.BarrierResult, error)
+
 // catalogEditor creates, alters and drops collections and aliases, one change at a time. Every mutation
 // function accepts its own result, because it runs again after an ambiguous swap.
 type catalogEditor struct {
-	mirror              *catalog.Mirror
-	scheduler           *scheduler
-	refreshLogDirectory func(ctx context.Context, log uint32) error
+	mirror        *catalog.Mirror
+	scheduler     *scheduler
+	runLogBarrier logBarrierFunc
 	// slot is held during a change, and guards dropPending.
 	slot chan struct{}
 	// dropPending is set while a log may still accept appends to a dropped collection.
 	dropPending bool
 }
 
-func newCatalogEditor(mirror *catalog.Mirror, scheduler *scheduler, refreshLogDirectory func(context.Context, uint32) error) *catalogEditor {
+func newCatalogEditor(mirror *catalog.Mirror, scheduler *scheduler, runLogBarrier logBarrierFunc) *catalogEditor {
 	return &catalogEditor{
-		mirror: mirror, scheduler: scheduler, refreshLogDirectory: refreshLogDirectory, slot: make(chan struct{}, 1),
+		mirror: mirror, scheduler: scheduler, runLogBarrier: runLogBarrier, slot: make(chan struct{}, 1),
 		// The previous leader may have stopped in the middle of a drop.
 		dropPending: mirror.GetDirectory().GetLastCollectionId() > uint64(len(mirror.GetDirectory().GetCollections())),
 	}
@@ -74,7 +78,10 @@ func (e *catalogEditor) finishDrops(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for log := range uint32(len(e.scheduler.logs)) {
-		group.Go(func() error { return e.refreshLogDirectory(ctx, log) })
+		group.Go(func() error {
+			_, err := e.runLogBarrier(ctx, log)
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return status.Errorf(codes.Unavailable, "a log has not confirmed the drop of a collection: %v", err)

@@ -14,9 +14,14 @@ import (
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 func getCode(_ *seguepb.CatalogChange, err error) codes.Code { return status.Code(err) }
+
+func failBarrier(context.Context, uint32) (wal.BarrierResult, error) {
+	return wal.BarrierResult{}, errOutage
+}
 
 func TestCreateCollection(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
@@ -103,13 +108,13 @@ func TestNameIsNotReusedUntilEveryLogRefusesTheDroppedCollection(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 2)
 		dropped, current := c.createCollection("items", 1), c.getTerm()
-		current.editor.refreshLogDirectory = func(context.Context, uint32) error { return errOutage }
+		current.editor.runLogBarrier = failBarrier
 		require.Equal(c, codes.Unavailable, getCode(current.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "items"})))
 		require.Equal(c, codes.Unavailable, getCode(current.CreateCollection(c.ctx, newCreateRequest("items", 1))))
 
 		c.stopNode(current.registration.GetId())
 		require.NotEqual(c, dropped, c.createCollection("items", 1))
-		c.runLocked(func() { require.Equal(c, []uint32{0, 1, 2, 3}, slices.Sorted(slices.Values(c.refreshes))) })
+		c.runLocked(func() { require.Equal(c, []uint32{0, 1, 2, 3}, slices.Sorted(slices.Values(c.barrierLogs))) })
 		require.Equal(c, []uint64{dropped}, c.getTerm().mirror.GetDirectory().GetDroppedCollectionIds())
 	})
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 const (
@@ -42,12 +43,12 @@ type testCluster struct {
 	store   *objstore.Memory
 	config  Config
 
-	mutex     sync.Mutex
-	nodes     map[string]*testNode
-	leaderID  string
-	values    map[string][]byte
-	etcdDown  bool
-	refreshes []uint32
+	mutex       sync.Mutex
+	nodes       map[string]*testNode
+	leaderID    string
+	values      map[string][]byte
+	etcdDown    bool
+	barrierLogs []uint32
 	// extraRegistrations are in etcd and have no stream.
 	extraRegistrations []*seguepb.NodeRegistration
 	incarnation        uint64
@@ -181,9 +182,9 @@ func (c *testCluster) startNode(id string, generation format.Generation, capabil
 		env := &node.Env{Registration: member.registration, Logger: slog.New(slog.DiscardHandler), Catalog: records, Gate: gate.NewKeeper(records, generation)}
 		member.coordinator = newCoordinator(env, c.config, c)
 		member.coordinator.newMaintainer = func(*catalog.Mirror, maintenance.Host) (maintainer, error) { return idleMaintainer{}, nil }
-		member.coordinator.refreshLogDirectory = func(_ context.Context, log uint32) error {
-			c.runLocked(func() { c.refreshes = append(c.refreshes, log) })
-			return nil
+		member.coordinator.runLogBarrier = func(_ context.Context, log uint32) (wal.BarrierResult, error) {
+			c.runLocked(func() { c.barrierLogs = append(c.barrierLogs, log) })
+			return wal.BarrierResult{}, nil
 		}
 	}
 	c.runLocked(func() {

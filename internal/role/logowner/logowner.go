@@ -53,6 +53,7 @@ func newComponent(env *node.Env, config Config, keys wal.KeyValueStore) (*compon
 		Store: env.Store, Catalog: env.Catalog, Keys: keys, Limits: config.Limits, Logger: env.Logger,
 		Connect:           func(address string) (grpc.ClientConnInterface, error) { return env.Peers.GetConnection(address) },
 		IsAssignmentFresh: c.isAssignmentFresh,
+		CheckGate:         env.Gate.Check,
 		NotifyChange:      env.NotifyChange,
 		ObserveCommit:     metrics.observeCommit,
 	})

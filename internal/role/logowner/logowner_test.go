@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -56,6 +57,12 @@ func startNode(t testing.TB, store objstore.Store, config Config) *testNode {
 		Store: store, Catalog: catalog.New(store), Peers: node.NewPeers(),
 	}
 	t.Cleanup(env.Peers.Close)
+	env.Gate = gate.NewKeeper(env.Catalog, 1)
+	_, err = env.Catalog.UpdateCluster(t.Context(), func(cluster *seguepb.ClusterRecord) error {
+		cluster.Gate = gate.New(1)
+		return nil
+	})
+	require.NoError(t, err)
 	mirror, err := catalog.LoadMirror(t.Context(), env.Catalog, 1)
 	require.NoError(t, err)
 	_, err = mirror.UpdateDirectory(t.Context(), func(directory *seguepb.Directory) error {

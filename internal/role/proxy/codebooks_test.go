@@ -54,7 +54,7 @@ func TestSearchCarriesProbesOnceTheCodebookIsLoadedAndNeverWaitsForIt(t *testing
 	collection.Collection.Codebooks = []*seguepb.CodebookReference{{Id: 9, FieldId: 101, Active: true, File: &seguepb.FileReference{
 		Key: "codebook", Kind: uint32(format.KindCodebook), Version: codebook.Version, SizeBytes: uint64(len(data)), Checksum: format.Checksum(data),
 	}}}
-	r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection}})
+	r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection}}, 1)
 
 	_, err = r.Search(t.Context(), collection, makeSearch(0, 5, 3))
 	require.NoError(t, err)

@@ -14,11 +14,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
 	"github.com/segue-db/segue/internal/transport/framed"
 	"github.com/segue-db/segue/internal/transport/readcodec"
 )
@@ -183,6 +188,17 @@ func (mockReadIndexes) ReadIndex(ctx context.Context, log uint32) (uint64, error
 	return 9, ctx.Err()
 }
 
+// newTestEnv returns the environment of a proxy whose only log has no owner, so that an empty bucket answers.
+func newTestEnv(t testing.TB) *node.Env {
+	store := objstore.NewMemory()
+	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers(), Catalog: catalog.New(store)}
+	env.Log = wal.NewClient(wal.ClientConfig{Store: store, Catalog: env.Catalog, Logger: env.Logger})
+	t.Cleanup(env.Log.Close)
+	env.Gate = gate.NewKeeper(env.Catalog, 1)
+	env.Gate.Observe(&seguepb.ClusterRecord{Header: &seguepb.RecordHeader{Revision: 1}, Gate: gate.New(1), LogCount: 1})
+	return env
+}
+
 // newTestReader returns a reader that is connected to every node of collection.
 func newTestReader(t testing.TB, config Config, collection *milvusapi.Collection) *reader {
 	config, err := config.applyDefaults()
@@ -190,7 +206,7 @@ func newTestReader(t testing.TB, config Config, collection *milvusapi.Collection
 	logger := slog.New(slog.DiscardHandler)
 	routes := newRouter(newNodePool(framed.Dialer{}, logger), newCodebookCache(nil, logger))
 	t.Cleanup(routes.closeRoutes)
-	routes.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection}})
+	routes.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection}}, 1)
 	for _, shard := range routes.table.Load().byID[1].shards {
 		for _, listed := range shard.nodes {
 			require.Eventually(t, func() bool { return listed.canAnswer(0) }, testTimeout, time.Millisecond)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -23,7 +22,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/transport/readcodec"
 )
@@ -50,7 +48,8 @@ type memoryPort struct {
 
 func startMemoryPort(t *testing.T, config Config) *memoryPort {
 	port := &memoryPort{listener: bufconn.Listen(1 << 20), registry: prometheus.NewRegistry()}
-	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers(), Metrics: port.registry}
+	env := newTestEnv(t)
+	env.Metrics = port.registry
 	created, err := New(env, config)
 	require.NoError(t, err)
 	proxy := created.(*component)

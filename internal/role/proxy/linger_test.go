@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
@@ -44,7 +42,7 @@ func TestDrainDeliversTheLastResponseToASlowClient(t *testing.T) {
 			t.Parallel()
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
-			env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers()}
+			env := newTestEnv(t)
 			defer env.Peers.Close()
 			created, err := New(env, Config{})
 			require.NoError(t, err)

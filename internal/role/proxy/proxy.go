@@ -17,6 +17,7 @@ import (
 // backend implements milvusapi.Backend.
 type backend struct {
 	*router
+	*nameResolver
 	*leaderClient
 	*reader
 	*writer
@@ -39,8 +40,10 @@ func New(env *node.Env, config Config) (node.Component, error) {
 	}
 	proxyMetrics := newMetrics(env.Metrics)
 	routes := newRouter(newNodePool(env.ReadDialer, env.Logger), newCodebookCache(env.Cache, env.Logger))
+	env.Log.SetNameCache(routes)
 	return &component{env: env, config: config, metrics: proxyMetrics, backend: backend{
 		router:       routes,
+		nameResolver: &nameResolver{router: routes, logs: env.Log, retryTimeout: config.RetryTimeout},
 		leaderClient: &leaderClient{connect: env.GetLeaderConnection, retryTimeout: config.RetryTimeout},
 		reader:       newReader(routes, env.Log, proxyMetrics, config),
 		writer:       newWriter(env.Log, env.Gate.AcquireWriteGeneration, env.Codecs.Records, proxyMetrics, config),
@@ -53,7 +56,7 @@ func (c *component) Register(grpc.ServiceRegistrar) {}
 
 func (c *component) ApplyDirective(directive *seguepb.NodeDirective) {
 	if routing := directive.GetRouting(); routing != nil {
-		c.backend.applyRouting(routing)
+		c.backend.applyRouting(routing, directive.GetEpoch())
 	}
 }
 
@@ -70,6 +73,7 @@ func (c *component) Run(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
+	go c.backend.pollNames(ctx, c.env.Gate.GetCluster().GetLogCount())
 	c.backend.waitForCodebooks(ctx)
 	listener, err := net.Listen("tcp", c.config.PublicListenAddress)
 	if err != nil {

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -26,7 +24,7 @@ func TestPublicPortOpensWithRoutingAndADrainFinishesItsRequests(t *testing.T) {
 	require.NoError(t, err)
 	address := listener.Addr().String()
 	require.NoError(t, listener.Close())
-	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers()}
+	env := newTestEnv(t)
 	defer env.Peers.Close()
 	proxy, err := New(env, Config{PublicListenAddress: address, DrainDelay: time.Millisecond})
 	require.NoError(t, err)

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -16,14 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 func TestDrainFinishesRESTRequestsAndClosesSilentConnections(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers()}
+	env := newTestEnv(t)
 	defer env.Peers.Close()
 	created, err := New(env, Config{})
 	require.NoError(t, err)
@@ -71,7 +69,7 @@ func TestCollectionWithoutReplicasLeavesReadSlotsToOthers(t *testing.T) {
 	healthy, stalled := makeCollection(startNodes(t, 1)), makeCollection(nil)
 	stalled.Name, stalled.Collection.Id = "stalled", 2
 	r := newTestReader(t, Config{MaxConcurrentReads: slotCount, RetryTimeout: time.Minute}, healthy)
-	r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{healthy, stalled}})
+	r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{healthy, stalled}}, 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	var readers sync.WaitGroup
 	defer readers.Wait()

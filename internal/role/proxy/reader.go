@@ -164,9 +164,13 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 		operation.deadline = deadline.Sub(clockOrigin)
 	}
 	var readIndexWait time.Duration
-	if plan.options.Strong && !plan.hasKeys {
-		operation.readIndexes = fetchReadIndexes(ctx, r.logs, target)
+	if plan.options.Strong {
+		operation.readIndexes, err = r.prepareStrongRead(ctx, collection, target)
 		readIndexWait = readClock() - startTime
+	}
+	if err != nil {
+		metrics.recordResult(readIndexWait, err)
+		return err
 	}
 	if plan.search != nil && !plan.search.Exact && !plan.hasKeys {
 		operation.rankCentroids(ctx, target)
@@ -185,6 +189,15 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 		consume(answers)
 	}
 	return err
+}
+
+// prepareStrongRead returns the read indexes of a strong read, or ErrStaleName.
+func (r *reader) prepareStrongRead(ctx context.Context, collection *milvusapi.Collection, target *route) ([]uint64, error) {
+	readIndexes, err := fetchReadIndexes(ctx, r.logs, target.logs, r.config.RetryTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return readIndexes, r.router.checkName(collection)
 }
 
 // getServiceTime returns the longest time that a query node has reported for its work on one of answers.

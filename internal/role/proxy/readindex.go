@@ -1,43 +1,70 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
-// readIndexTimeout is short, because the query nodes request a missing read index themselves.
-const readIndexTimeout = 10 * time.Millisecond
+const (
+	// optionalReadIndexTimeout applies once one log has answered. It is short, because the query nodes request a
+	// missing read index themselves.
+	optionalReadIndexTimeout = 10 * time.Millisecond
+	readIndexRetryDelay      = 50 * time.Millisecond
+)
 
 // readIndexSource is the part of wal.Client that states the end of a log.
 type readIndexSource interface {
+	// ReadIndex also updates the router's names.
 	ReadIndex(ctx context.Context, log uint32) (end uint64, err error)
 }
 
-// fetchReadIndexes returns the read_indexes of a strong read of all shards of target, or nil if that would
-// save no request (journal/read-batching.md).
-func fetchReadIndexes(ctx context.Context, source readIndexSource, target *route) []uint64 {
-	var logs []uint32
-	for _, shard := range target.shards {
-		if !slices.Contains(logs, shard.GetLog()) {
-			logs = append(logs, shard.GetLog())
+// fetchReadIndexes returns read indexes by log number, with 0 for a log that is slow. It fails unless one of
+// logs answers within timeout, so after a success the router's names are current.
+func fetchReadIndexes(ctx context.Context, source readIndexSource, logs []uint32, timeout time.Duration) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	type answer struct {
+		log uint32
+		end uint64
+		err error
+	}
+	answers := make(chan answer, len(logs))
+	for _, log := range logs {
+		go func() {
+			end, err := waitForReadIndex(ctx, source, log)
+			answers <- answer{log, end, err}
+		}()
+	}
+	ends := make([]uint64, slices.Max(logs)+1)
+	for index := range logs {
+		received := <-answers
+		if index == 0 && received.err != nil {
+			return nil, milvusapi.NewError(milvusapi.ErrUnavailable, "no log has returned a read index: %v", received.err)
+		}
+		if index == 0 {
+			defer time.AfterFunc(optionalReadIndexTimeout, cancel).Stop()
+		}
+		ends[received.log] = received.end
+	}
+	return ends, nil
+}
+
+// waitForReadIndex retries until ctx ends, and then returns the first failure.
+func waitForReadIndex(ctx context.Context, source readIndexSource, log uint32) (uint64, error) {
+	var firstError error
+	for {
+		end, err := source.ReadIndex(ctx, log)
+		if err == nil {
+			return end, nil
+		}
+		firstError = cmp.Or(firstError, err)
+		if !syncutil.Sleep(ctx, readIndexRetryDelay) {
+			return 0, firstError
 		}
 	}
-	if len(logs) == len(target.shards) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, readIndexTimeout)
-	defer cancel()
-	ends := make([]uint64, slices.Max(logs)+1)
-	var group sync.WaitGroup
-	for _, log := range logs {
-		group.Go(func() {
-			if end, err := source.ReadIndex(ctx, log); err == nil {
-				ends[log] = end
-			}
-		})
-	}
-	group.Wait()
-	return ends
 }

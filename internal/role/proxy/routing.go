@@ -1,27 +1,25 @@
 package proxy
 
 import (
-	"context"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
-
-// nameMissTimeout is how long an unknown name waits for newer routing. A catalog change returns only
-// after the connected proxies have applied it, so the wait covers just a proxy that is reconnecting.
-const nameMissTimeout = 100 * time.Millisecond
 
 // routingTable is an immutable snapshot of the routing.
 type routingTable struct {
+	// names is the newest known directory. It may list a collection whose route has not arrived.
+	names *seguepb.Directory
+	// source is the coordinator's routing under those names.
 	source *seguepb.Routing
 	// byName includes the aliases.
-	byName map[string]*route
+	byName map[string]*milvusapi.Collection
 	byID   map[uint64]*route
 	// replaced is closed when a newer table is installed.
 	replaced chan struct{}
@@ -32,6 +30,8 @@ type route struct {
 	collection *milvusapi.Collection
 	shards     []shardRoute
 	codebooks  []*codebookEntry
+	// logs has each log of the shards once.
+	logs []uint32
 	// latencies is shared by all the routes of the collection.
 	latencies *[readClassCount]latencyQuantile
 	// overload is shared likewise.
@@ -51,35 +51,53 @@ type shardRoute struct {
 type router struct {
 	table atomic.Pointer[routingTable]
 	// initialized is closed when the first routing has been applied.
-	initialized <-chan struct{}
+	initialized chan struct{}
 
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// received is the coordinator's latest routing.
+	received  *seguepb.Routing
 	nodes     *nodePool
 	codebooks *codebookCache
 	closed    bool
 }
 
 func newRouter(nodes *nodePool, codebooks *codebookCache) *router {
-	empty := &routingTable{replaced: make(chan struct{})}
-	r := &router{nodes: nodes, codebooks: codebooks, initialized: empty.replaced}
-	r.table.Store(empty)
+	r := &router{nodes: nodes, codebooks: codebooks, initialized: make(chan struct{})}
+	r.table.Store(&routingTable{names: extractNames(nil, 0), replaced: make(chan struct{})})
 	return r
 }
 
-func (r *router) applyRouting(routing *seguepb.Routing) {
+// applyRouting installs the routing that the coordinator of epoch has sent.
+func (r *router) applyRouting(routing *seguepb.Routing, epoch uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.received == nil {
+		defer close(r.initialized)
+	}
+	r.received = routing
+	names := extractNames(routing, epoch)
+	if known := r.table.Load().names; wal.IsNewerDirectory(known.GetHeader(), names.GetHeader()) {
+		names = known
+	}
+	r.installTableLocked(names)
+}
+
+func (r *router) installTableLocked(names *seguepb.Directory) {
 	if r.closed {
 		return
 	}
+	routing := renameRoutes(r.received, names)
 	r.codebooks.retainActive(routing)
 	previous := r.table.Load()
-	table := &routingTable{source: routing, byName: map[string]*route{}, byID: map[uint64]*route{}, replaced: make(chan struct{})}
+	table := &routingTable{
+		names: names, source: routing, byName: map[string]*milvusapi.Collection{}, byID: map[uint64]*route{},
+		replaced: make(chan struct{}),
+	}
 	listedNodes := map[*queryNode]bool{}
 	for _, collection := range routing.GetCollections() {
 		collectionID := collection.GetCollection().GetId()
 		built := r.buildRoute(collection, previous.byID[collectionID])
-		table.byID[collectionID], table.byName[collection.GetName()] = built, built
+		table.byID[collectionID], table.byName[collection.GetName()] = built, collection
 		for _, shard := range built.shards {
 			for _, node := range shard.nodes {
 				listedNodes[node] = true
@@ -88,7 +106,7 @@ func (r *router) applyRouting(routing *seguepb.Routing) {
 	}
 	for alias, collectionID := range routing.GetAliases() {
 		if target := table.byID[collectionID]; target != nil && table.byName[alias] == nil {
-			table.byName[alias] = target
+			table.byName[alias] = copyWithNames(target.collection, target.collection.GetName(), alias)
 		}
 	}
 	r.nodes.retainNodes(listedNodes)
@@ -119,6 +137,9 @@ func (r *router) buildRoute(collection *milvusapi.Collection, previous *route) *
 			target.nodes = previous.shards[index].nodes
 		}
 		built.shards = append(built.shards, target)
+		if !slices.Contains(built.logs, shard.GetLog()) {
+			built.logs = append(built.logs, shard.GetLog())
+		}
 	}
 	return built
 }
@@ -132,26 +153,6 @@ func (r *router) closeRoutes() {
 }
 
 func (r *router) GetRouting() *seguepb.Routing { return r.table.Load().source }
-
-func (r *router) FindCollection(ctx context.Context, name string) (*milvusapi.Collection, error) {
-	var timeout <-chan time.Time
-	for {
-		table := r.table.Load()
-		if found := table.byName[name]; found != nil {
-			return found.collection, nil
-		}
-		if timeout == nil {
-			timeout = time.After(nameMissTimeout)
-		}
-		select {
-		case <-table.replaced:
-		case <-timeout:
-			return nil, milvusapi.NewError(milvusapi.ErrCollectionNotFound, "can't find collection %.255q", name)
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-}
 
 // findRoute returns the newest route of a collection.
 func (r *router) findRoute(collection *milvusapi.Collection) (*route, error) {

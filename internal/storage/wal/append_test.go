@@ -306,7 +306,7 @@ func TestDroppedCollectionIsRefusedAfterRefreshAndAfterTakeover(t *testing.T) {
 		first := c.startOwner("a", Limits{UnflushedBytes: 1000})
 		c.appendValues(strings.Repeat("x", 2000))
 		c.setCollections(7)
-		require.NoError(c, c.client.RefreshDirectory(c.ctx, testLog))
+		c.runBarrier()
 		require.ErrorIs(c, <-c.startAppend("y"), ErrCollectionDropped)
 		require.NoError(c, c.client.CheckAppend(c.ctx, testLog), "a dropped collection causes no backpressure")
 
@@ -320,7 +320,7 @@ func TestDroppedCollectionIsRefusedAfterRefreshAndAfterTakeover(t *testing.T) {
 		second := c.addOwner("b", Limits{})
 		c.assignLog(second, first, second)
 		c.setCollections(7)
-		require.NoError(c, c.client.RefreshDirectory(c.ctx, testLog))
+		c.runBarrier()
 		c.assignLog(first, first, second)
 		_, err = c.client.Append(c.ctx, testLog, records)
 		require.ErrorIs(c, err, ErrCollectionDropped)

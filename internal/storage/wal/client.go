@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -50,6 +49,11 @@ type Client struct {
 	// assignmentMutex serializes SetAssignments.
 	assignmentMutex sync.Mutex
 	localServer     atomic.Pointer[Server]
+
+	nameCache atomic.Pointer[NameCache]
+	// namesExpiry is the clock value until which the name cache is fresh.
+	namesExpiry    atomic.Int64
+	directoryReads batcher[struct{}]
 }
 
 // NewClient returns a client without assignments. It sends no request.
@@ -61,7 +65,9 @@ func NewClient(config ClientConfig) *Client {
 		config.Clock = readBootClock
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{config: config, ctx: ctx, cancel: cancel}
+	client := &Client{config: config, ctx: ctx, cancel: cancel}
+	client.directoryReads.execute = client.fetchDirectory
+	return client
 }
 
 // Close cancels the client's background requests.
@@ -82,22 +88,6 @@ func (c *Client) SetAssignments(assignments []*seguepb.LogAssignment) {
 			log.route.Store(newRoute(c.ctx, assignment.GetOwnerAddress()))
 			close(previous.replaced)
 			time.AfterFunc(routeGracePeriod, previous.cancel)
-		}
-	}
-}
-
-// RefreshDirectory returns when the log refuses appends to every collection that was removed from
-// the directory before the call. It retries until ctx ends.
-func (c *Client) RefreshDirectory(ctx context.Context, log uint32) error {
-	state := c.getLog(log)
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		route := state.route.Load()
-		_, err := callOwner(ctx, state, route, controlTimeout, seguepb.LogClient.RefreshDirectory, &seguepb.LogRequest{Log: log})
-		if err == nil {
-			return nil
-		}
-		if !syncutil.SleepOrWake(ctx, delay, route.replaced) {
-			return fmt.Errorf("refresh the directory of log %d: %w", log, errors.Join(ctx.Err(), err))
 		}
 	}
 }

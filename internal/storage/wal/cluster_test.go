@@ -184,6 +184,7 @@ type testOwner struct {
 	grpcServer     *grpc.Server
 	etcdDown       atomic.Bool
 	fresh          atomic.Bool
+	gateCheckCount atomic.Int64
 	rpcInterceptor atomic.Pointer[rpcInterceptor]
 	// callCounts maps a method name to an *atomic.Int64.
 	callCounts  sync.Map
@@ -196,6 +197,7 @@ func (c *testCluster) addOwner(name string, limits Limits) *testOwner {
 	o.Server, err = NewServer(ServerConfig{
 		NodeID: name, Address: name, Store: o.store, Catalog: catalog.New(o.store), Keys: o, Connect: o.connect,
 		IsAssignmentFresh: o.fresh.Load, Limits: limits, Clock: c.readClock, Logger: slog.New(slog.DiscardHandler),
+		CheckGate: func(context.Context) error { o.gateCheckCount.Add(1); return nil },
 	})
 	require.NoError(c, err)
 	o.grpcServer = grpc.NewServer(grpc.MaxRecvMsgSize(MaxMessageBytes),

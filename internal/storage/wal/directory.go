@@ -8,51 +8,90 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
-// directoryView is the set of collections that accept appends. Reads of the directory are serialized,
-// so the view never moves back.
+// directoryView is an owner's copy of the directory. Its reads are serialized, so it never moves back.
 type directoryView struct {
-	reads         batcher[struct{}]
-	collectionIDs atomic.Pointer[map[uint64]bool]
+	reads  batcher[struct{}]
+	latest atomic.Pointer[directoryIndex]
 }
 
-func newDirectoryView(ctx context.Context, records *catalog.Catalog) *directoryView {
+// directoryIndex is one immutable revision of the directory.
+type directoryIndex struct {
+	// names has only the header, the collections and the aliases.
+	names *seguepb.Directory
+	// isWritable has every listed collection, and is false for a dropped one.
+	isWritable map[uint64]bool
+}
+
+func newDirectoryIndex(directory *seguepb.Directory) *directoryIndex {
+	index := &directoryIndex{
+		names: &seguepb.Directory{
+			Header: directory.GetHeader(), Collections: directory.GetCollections(), Aliases: directory.GetAliases(),
+		},
+		isWritable: make(map[uint64]bool, len(directory.GetCollections())),
+	}
+	for name, collectionID := range directory.GetCollections() {
+		index.isWritable[collectionID] = !catalog.IsReservedName(name)
+	}
+	return index
+}
+
+// newDirectoryView returns an empty view. Each refresh also calls checkGate.
+func newDirectoryView(ctx context.Context, records *catalog.Catalog, checkGate func(context.Context) error) *directoryView {
 	view := &directoryView{}
-	view.collectionIDs.Store(new(map[uint64]bool))
+	view.latest.Store(newDirectoryIndex(nil))
+	readDirectory := func(ctx context.Context) error {
+		directory, err := records.ReadDirectory(ctx)
+		if err == nil {
+			view.latest.Store(newDirectoryIndex(directory))
+		}
+		return err
+	}
 	view.reads.execute = func() (struct{}, error) {
 		ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 		defer cancel()
-		directory, err := records.ReadDirectory(ctx)
-		if err == nil {
-			collectionIDs := make(map[uint64]bool, len(directory.GetCollections()))
-			for _, collectionID := range directory.GetCollections() {
-				collectionIDs[collectionID] = true
-			}
-			view.collectionIDs.Store(&collectionIDs)
-		}
-		return struct{}{}, err
+		return struct{}{}, runAll(ctx, readDirectory, checkGate)
 	}
 	return view
 }
 
-// refresh makes the view at least as new as the directory was at the call.
+// refresh makes the view and the process's gate at least as new as the bucket was at the call.
 func (v *directoryView) refresh(ctx context.Context) error {
 	_, err := v.reads.getResult(ctx)
 	return err
 }
 
+// hasCollection reports whether a collection is listed, so that its records are flushed. It may be dropped.
 func (v *directoryView) hasCollection(collectionID uint64) bool {
-	return (*v.collectionIDs.Load())[collectionID]
+	_, isListed := v.latest.Load().isWritable[collectionID]
+	return isListed
 }
 
-// hasCollections reports whether every record's collection exists. It reads the directory before it
-// reports false, because the collection may be new.
-func (v *directoryView) hasCollections(ctx context.Context, records []*seguepb.LogRecord) (bool, error) {
+// acceptsRecords reports whether every record's collection is writable, and has name as its name or alias
+// unless name is empty. It does not block. Admission must call it under term.mutex, so that a barrier finds
+// every append that an older view has accepted.
+func (v *directoryView) acceptsRecords(name string, records []*seguepb.LogRecord) bool {
+	index := v.latest.Load()
 	for _, record := range records {
-		if !v.hasCollection(record.CollectionId) {
-			if err := v.refresh(ctx); err != nil || !v.hasCollection(record.CollectionId) {
-				return false, err
-			}
+		collectionID := record.GetCollectionId()
+		hasName := index.names.GetCollections()[name] == collectionID || index.names.GetAliases()[name] == collectionID
+		if !index.isWritable[collectionID] || name != "" && !hasName {
+			return false
 		}
 	}
-	return true, nil
+	return true
+}
+
+// refreshUnlessAccepted precedes admission. It reads the directory if the view would refuse records, because
+// the proxy may have a newer one.
+func (v *directoryView) refreshUnlessAccepted(ctx context.Context, name string, records []*seguepb.LogRecord) error {
+	if v.acceptsRecords(name, records) {
+		return nil
+	}
+	return v.refresh(ctx)
+}
+
+// hasCollections reports whether every record's collection is writable.
+func (v *directoryView) hasCollections(ctx context.Context, records []*seguepb.LogRecord) (bool, error) {
+	err := v.refreshUnlessAccepted(ctx, "", records)
+	return v.acceptsRecords("", records), err
 }

@@ -74,18 +74,21 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 		fromBucket bool
 	}
 	route := l.route.Load()
+	request := &seguepb.LogRequest{Log: l.bucket.log, KnownDirectory: l.getKnownDirectory()}
 	askOwner := func(ctx context.Context) (answer, error) {
-		response, err := callOwner(ctx, l, l.route.Load(), readIndexTimeout, seguepb.LogClient.GetReadIndex, &seguepb.LogRequest{Log: l.bucket.log})
+		response, err := callOwner(ctx, l, l.route.Load(), readIndexTimeout, seguepb.LogClient.GetReadIndex, request)
+		l.applyNames(response.GetDirectory())
 		return answer{end: response.GetEndSequence()}, err
 	}
 	askBucket := func(ctx context.Context) (answer, error) {
-		// Without a known end the bucket must be listed, and the caller is loading, not answering a read.
-		for (l.waitingReadCount.Load() == 0 || l.feed.getKnownEnd() == 0) && l.config.Clock()-requestedAt < backgroundHedgeDelay {
+		// Without a known end the bucket must be listed, and any caller but a proxy is loading, not answering a read.
+		isLoading := request.KnownDirectory == nil && l.feed.getKnownEnd() == 0
+		for (l.waitingReadCount.Load() == 0 || isLoading) && l.config.Clock()-requestedAt < backgroundHedgeDelay {
 			if !syncutil.SleepOrWake(ctx, requestedAt+backgroundHedgeDelay-l.config.Clock(), l.readArrived) {
 				return answer{}, ctx.Err()
 			}
 		}
-		end, err := l.bucket.findEnd(ctx, l.feed.getKnownEnd())
+		end, err := l.readFromBucket(ctx, request.KnownDirectory != nil)
 		return answer{end: end, fromBucket: true}, err
 	}
 	// The owner is asked again while the bucket is pending, because the bucket may be down.
@@ -109,7 +112,24 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 	route.unresponsive.Store(result.fromBucket)
 	l.recordSample(readIndexSample{requestedAt, result.end, l.config.Clock()})
 	l.feed.announceEnd(result.end)
+	if request.KnownDirectory != nil {
+		// A slower round of another log may lower this, which only causes an earlier read index.
+		l.namesExpiry.Store(int64(requestedAt + MaxStaleness))
+	}
 	return result.end, nil
+}
+
+// readFromBucket returns the log's end, and updates the name cache if needsNames is set.
+func (l *logClient) readFromBucket(ctx context.Context, needsNames bool) (end uint64, err error) {
+	steps := []func(context.Context) error{func(ctx context.Context) (err error) {
+		end, err = l.bucket.findEnd(ctx, l.feed.getKnownEnd())
+		return err
+	}}
+	if needsNames {
+		steps = append(steps, l.ReadNames)
+	}
+	err = runAll(ctx, steps...)
+	return end, err
 }
 
 func (l *logClient) recordSample(sample readIndexSample) {

@@ -74,6 +74,8 @@ type ServerConfig struct {
 	// IsAssignmentFresh reports whether the coordinator would have delivered a changed assignment.
 	// Only then does a fenced owner acquire its log again, or replica lag cause backpressure.
 	IsAssignmentFresh func() bool
+	// CheckGate reads the version gate from the bucket.
+	CheckGate func(context.Context) error
 	// NotifyChange, if set, is called when a report should be sent at once. It must not block.
 	NotifyChange func()
 	// ObserveCommit, if set, receives the size and PUT duration of each data chunk.
@@ -116,8 +118,8 @@ type ownership struct {
 // NewServer returns a server that owns no log.
 func NewServer(config ServerConfig) (*Server, error) {
 	if config.NodeID == "" || config.Address == "" || config.Store == nil || config.Catalog == nil ||
-		config.Keys == nil || config.Connect == nil || config.IsAssignmentFresh == nil {
-		return nil, errors.New("log server: NodeID, Address, Store, Catalog, Keys, Connect and IsAssignmentFresh are required")
+		config.Keys == nil || config.Connect == nil || config.IsAssignmentFresh == nil || config.CheckGate == nil {
+		return nil, errors.New("log server: NodeID, Address, Store, Catalog, Keys, Connect, IsAssignmentFresh and CheckGate are required")
 	}
 	var err error
 	if config.Limits, err = config.Limits.applyDefaults(); err != nil {
@@ -134,7 +136,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Server{
-		config: config, directory: newDirectoryView(ctx, config.Catalog), ctx: ctx, cancel: cancel,
+		config: config, directory: newDirectoryView(ctx, config.Catalog, config.CheckGate), ctx: ctx, cancel: cancel,
 		ownerships: map[uint32]*ownership{},
 	}, nil
 }

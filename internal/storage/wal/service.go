@@ -83,7 +83,7 @@ func (s *Server) GetReadIndex(ctx context.Context, request *seguepb.LogRequest) 
 	if err != nil {
 		return nil, newUnavailableError(request.GetLog(), err)
 	}
-	return &seguepb.LogEnd{EndSequence: end}, nil
+	return &seguepb.LogEnd{EndSequence: end, Directory: s.directory.findNewerNames(request.GetKnownDirectory())}, nil
 }
 
 // Follow implements seguepb.LogServer. A slow receiver blocks only its own goroutine.
@@ -126,21 +126,6 @@ func (s *Server) ReadTail(ctx context.Context, request *seguepb.ReadTailRequest)
 		return nil, err
 	}
 	return term.readSelected(ctx, request.GetSelector(), request.GetFromSequence(), request.GetEndSequence()), nil
-}
-
-// RefreshDirectory implements seguepb.LogServer. The probe shows that every later fence is written
-// after the call, and an owner reads the directory after its fence.
-func (s *Server) RefreshDirectory(ctx context.Context, request *seguepb.LogRequest) (*seguepb.LogEnd, error) {
-	term, err := s.waitForTerm(ctx, request.GetLog(), getEstablishedStage)
-	if err != nil {
-		return nil, err
-	}
-	err = runAll(ctx, s.directory.refresh, term.probeBucket)
-	if err != nil {
-		return nil, newUnavailableError(request.GetLog(), err)
-	}
-	term.pruneMemory()
-	return &seguepb.LogEnd{EndSequence: term.getEnd()}, nil
 }
 
 // WaitForRelease implements seguepb.LogServer.

@@ -1,0 +1,162 @@
+package proxy
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
+const (
+	// namePollInterval is well below wal.MaxStaleness, so that no read waits for names.
+	namePollInterval = time.Second
+	// nameMissTimeout bounds the read of the directory for an unknown name, and then the wait for its route.
+	nameMissTimeout = time.Second
+)
+
+// nameSource is the part of wal.Client that keeps the router's names current.
+type nameSource interface {
+	readIndexSource
+	AreNamesFresh() bool
+	ReadNames(ctx context.Context) error
+}
+
+// nameResolver finds collections by name. It learns of a changed name from the log owners or the bucket, so it
+// needs no coordinator.
+type nameResolver struct {
+	router       *router
+	logs         nameSource
+	retryTimeout time.Duration
+	// polledLog is the log that pollNames asks.
+	polledLog atomic.Uint32
+}
+
+func (n *nameResolver) FindCollection(ctx context.Context, name string) (*milvusapi.Collection, error) {
+	if err := n.RefreshNames(ctx, name); err != nil {
+		return nil, err
+	}
+	return n.lookUpCollection(ctx, name)
+}
+
+func (n *nameResolver) FindCachedCollection(ctx context.Context, name string) (*milvusapi.Collection, error) {
+	if !n.logs.AreNamesFresh() {
+		return n.FindCollection(ctx, name)
+	}
+	return n.lookUpCollection(ctx, name)
+}
+
+// RefreshNames asks the logs of the collection, on which its reads depend anyway.
+func (n *nameResolver) RefreshNames(ctx context.Context, name string) error {
+	table := n.router.table.Load()
+	logs := []uint32{n.polledLog.Load()}
+	if found := table.byID[table.byName[name].GetCollection().GetId()]; found != nil && found.isComplete {
+		logs = found.logs
+	}
+	_, err := fetchReadIndexes(ctx, n.logs, logs, n.retryTimeout)
+	return err
+}
+
+func (n *nameResolver) lookUpCollection(ctx context.Context, name string) (*milvusapi.Collection, error) {
+	if found := n.router.table.Load().byName[name]; found != nil {
+		return found, nil
+	}
+	// A creation has no barrier, so only the bucket knows every new name. Nothing is created while it is down.
+	readContext, cancel := context.WithTimeout(ctx, nameMissTimeout)
+	defer cancel()
+	_ = n.logs.ReadNames(readContext)
+	timeout := time.After(nameMissTimeout)
+	for {
+		table := n.router.table.Load()
+		if found := table.byName[name]; found != nil {
+			return found, nil
+		}
+		if !hasName(table.names, name) {
+			return nil, milvusapi.NewError(milvusapi.ErrCollectionNotFound, "can't find collection %.255q", name)
+		}
+		select {
+		case <-table.replaced:
+		case <-timeout:
+			return nil, milvusapi.NewError(milvusapi.ErrUnavailable, "the proxy has no route to collection %q yet", name)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// pollNames keeps the names fresh until ctx ends. After a failure it asks the next of logCount logs.
+func (n *nameResolver) pollNames(ctx context.Context, logCount uint32) {
+	for delay := time.Duration(0); syncutil.Sleep(ctx, delay); {
+		log := n.polledLog.Load()
+		delay = syncutil.GetTickDelay(namePollInterval)
+		if _, err := n.logs.ReadIndex(ctx, log); err != nil {
+			n.polledLog.Store((log + 1) % logCount)
+			delay = readIndexRetryDelay
+		}
+	}
+}
+
+// GetDirectoryHeader implements wal.NameCache.
+func (r *router) GetDirectoryHeader() *seguepb.RecordHeader { return r.table.Load().names.GetHeader() }
+
+// ApplyDirectory implements wal.NameCache.
+func (r *router) ApplyDirectory(directory *seguepb.Directory) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if wal.IsNewerDirectory(directory.GetHeader(), r.GetDirectoryHeader()) {
+		r.installTableLocked(directory)
+	}
+}
+
+// checkName returns ErrStaleName unless the name that the client has used still belongs to collection.
+func (r *router) checkName(collection *milvusapi.Collection) error {
+	name := milvusapi.GetRequestedName(collection)
+	if r.table.Load().byName[name].GetCollection().GetId() != collection.GetCollection().GetId() {
+		return milvusapi.NewError(milvusapi.ErrStaleName, "%q", name)
+	}
+	return nil
+}
+
+func hasName(names *seguepb.Directory, name string) bool {
+	return names.GetAliases()[name] != 0 || names.GetCollections()[name] != 0 && !catalog.IsReservedName(name)
+}
+
+// extractNames returns the directory from which the coordinator of epoch has made routing.
+func extractNames(routing *seguepb.Routing, epoch uint64) *seguepb.Directory {
+	names := &seguepb.Directory{
+		Header:      &seguepb.RecordHeader{Epoch: epoch, Revision: routing.GetDirectoryRevision()},
+		Collections: make(map[string]uint64, len(routing.GetCollections())),
+		Aliases:     routing.GetAliases(),
+	}
+	for _, collection := range routing.GetCollections() {
+		names.Collections[collection.GetName()] = collection.GetCollection().GetId()
+	}
+	return names
+}
+
+// renameRoutes returns the routes of the collections that clients may use according to names, under those names.
+func renameRoutes(routing *seguepb.Routing, names *seguepb.Directory) *seguepb.Routing {
+	nameByID := make(map[uint64]string, len(names.GetCollections()))
+	for name, collectionID := range names.GetCollections() {
+		if !catalog.IsReservedName(name) {
+			nameByID[collectionID] = name
+		}
+	}
+	renamed := &seguepb.Routing{DirectoryRevision: names.GetHeader().GetRevision(), Aliases: names.GetAliases()}
+	for _, collection := range routing.GetCollections() {
+		if name, isListed := nameByID[collection.GetCollection().GetId()]; isListed {
+			renamed.Collections = append(renamed.Collections, copyWithNames(collection, name, ""))
+		}
+	}
+	return renamed
+}
+
+func copyWithNames(collection *milvusapi.Collection, name, alias string) *milvusapi.Collection {
+	return &milvusapi.Collection{
+		Name: name, Alias: alias, Collection: collection.GetCollection(), Shards: collection.GetShards(),
+	}
+}
