@@ -37,6 +37,12 @@ func addConditionFlags(flags *pflag.FlagSet, conditions *emulator.Conditions) {
 	flags.Var(latencyFlag{conditions}, "latency-ms", "the store's first-byte latency")
 	flags.Float64Var(&conditions.ErrorFraction, "error-fraction", conditions.ErrorFraction, "fraction of the store's requests that get status 503")
 	flags.Float64Var(&conditions.LostResponseFraction, "lost-response-fraction", conditions.LostResponseFraction, "fraction of the store's requests that are applied without a response")
+	flags.Float64Var(&conditions.EmptyResponseFraction, "empty-response-fraction", conditions.EmptyResponseFraction,
+		"fraction of the uploads that get status 200 without a result, and create no object")
+	flags.Float64Var(&conditions.CorruptUploadFraction, "corrupt-upload-fraction", conditions.CorruptUploadFraction,
+		"fraction of the uploads in which one bit is inverted in transit")
+	flags.Float64Var(&conditions.ListingLagSeconds, "listing-lag-seconds", conditions.ListingLagSeconds,
+		"time for which listings miss each write and deletion")
 }
 
 // copyChangedFlags sets, in target, each single-valued flag that the user gave in source.

@@ -3,6 +3,7 @@
 package emulator
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -22,6 +23,12 @@ type Conditions struct {
 	ErrorFraction float64 `json:"error_fraction"`
 	// LostResponseFraction of the requests are applied, and their connection closes without a response.
 	LostResponseFraction float64 `json:"lost_response_fraction"`
+	// EmptyResponseFraction of the requests that create an object get status 200 without a result, and are not applied.
+	EmptyResponseFraction float64 `json:"empty_response_fraction"`
+	// CorruptUploadFraction of the uploads have one bit inverted before the store verifies them.
+	CorruptUploadFraction float64 `json:"corrupt_upload_fraction"`
+	// Listings omit the objects that were written, and include those that were deleted, within ListingLagSeconds.
+	ListingLagSeconds float64 `json:"listing_lag_seconds"`
 	// Outage closes the connection of every request without applying it.
 	Outage bool `json:"outage"`
 }
@@ -42,10 +49,20 @@ func (c Conditions) Validate() error {
 		return fmt.Errorf("latency p50 is %g ms and p99 is %g ms, expected 0 <= p50 <= p99", c.LatencyP50Milliseconds, c.LatencyP99Milliseconds)
 	case c.LatencyP50Milliseconds == 0 && c.LatencyP99Milliseconds > 0:
 		return fmt.Errorf("latency p50 is 0, expected a positive value when p99 is %g ms", c.LatencyP99Milliseconds)
-	case !(c.ErrorFraction >= 0 && c.ErrorFraction <= 1):
-		return fmt.Errorf("error_fraction is %g, expected a value in [0, 1]", c.ErrorFraction)
-	case !(c.LostResponseFraction >= 0 && c.LostResponseFraction <= 1):
-		return fmt.Errorf("lost_response_fraction is %g, expected a value in [0, 1]", c.LostResponseFraction)
+	case !(c.ListingLagSeconds >= 0):
+		return fmt.Errorf("listing_lag_seconds is %g, expected at least 0", c.ListingLagSeconds)
+	}
+	return cmp.Or(
+		checkFraction("error_fraction", c.ErrorFraction),
+		checkFraction("lost_response_fraction", c.LostResponseFraction),
+		checkFraction("empty_response_fraction", c.EmptyResponseFraction),
+		checkFraction("corrupt_upload_fraction", c.CorruptUploadFraction),
+	)
+}
+
+func checkFraction(name string, value float64) error {
+	if !(value >= 0 && value <= 1) {
+		return fmt.Errorf("%s is %g, expected a value in [0, 1]", name, value)
 	}
 	return nil
 }
@@ -72,8 +89,12 @@ type Counters struct {
 	ListCount         uint64 `json:"list_count"`
 	ErrorCount        uint64 `json:"error_count"`
 	LostResponseCount uint64 `json:"lost_response_count"`
-	ReceivedBytes     uint64 `json:"received_bytes"`
-	SentBytes         uint64 `json:"sent_bytes"`
+	// EmptyResponseCount includes EmptyCompletionCount, the completions of multipart uploads.
+	EmptyResponseCount   uint64 `json:"empty_response_count"`
+	EmptyCompletionCount uint64 `json:"empty_completion_count"`
+	CorruptUploadCount   uint64 `json:"corrupt_upload_count"`
+	ReceivedBytes        uint64 `json:"received_bytes"`
+	SentBytes            uint64 `json:"sent_bytes"`
 }
 
 // StoreStatus is the response of the store's control endpoint.

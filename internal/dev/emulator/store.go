@@ -65,7 +65,7 @@ func RunStore(ctx context.Context, config StoreConfig) error {
 	if err != nil {
 		return fmt.Errorf("open store directory %s: %w", config.Directory, err)
 	}
-	err = embedgw.RunVersityGW(ctx, backend, &embedgw.Config{
+	err = embedgw.RunVersityGW(ctx, &laggingBackend{Posix: backend, store: &server}, &embedgw.Config{
 		RootUserAccess:    config.AccessKey,
 		RootUserSecret:    config.SecretKey,
 		Ports:             []string{config.ListenAddress},
@@ -80,6 +80,7 @@ func RunStore(ctx context.Context, config StoreConfig) error {
 			s3api.WithRoute(http.MethodPut, StoreControlPath, server.serveConditions),
 			s3api.WithRoute(http.MethodPut, trapPath, server.traps.serveTrap),
 			s3api.WithMiddleware("/", server.applyConditions),
+			s3api.WithMiddleware("/", server.applyUploadFaults),
 			s3api.WithMiddleware("/", server.traps.applyTraps),
 		},
 	})
@@ -99,6 +100,12 @@ func (s *store) setConditions(conditions Conditions) error {
 	s.link.connectionBytesPerSecond.Store(int64(conditions.ConnectionMiBPerSecond * (1 << 20)))
 	s.link.setRate(int64(conditions.MiBPerSecond * (1 << 20)))
 	return nil
+}
+
+func (s *store) getConditions() Conditions {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.status.Conditions
 }
 
 func (s *store) serveStatus(request fiber.Ctx) error {

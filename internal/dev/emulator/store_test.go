@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,7 +33,11 @@ func getFreeAddress(t testing.TB) string {
 }
 
 func startStore(t testing.TB) (client *objstore.S3, endpoint string) {
-	config := StoreConfig{ListenAddress: getFreeAddress(t), Directory: t.TempDir(), Bucket: "test", AccessKey: "access", SecretKey: "secret"}
+	return startStoreInDirectory(t, t.TempDir())
+}
+
+func startStoreInDirectory(t testing.TB, directory string) (client *objstore.S3, endpoint string) {
+	config := StoreConfig{ListenAddress: getFreeAddress(t), Directory: directory, Bucket: "test", AccessKey: "access", SecretKey: "secret"}
 	endpoint = "http://" + config.ListenAddress
 	var connections []net.Conn
 	var mutex sync.Mutex
@@ -169,4 +175,47 @@ func BenchmarkStore(b *testing.B) {
 			require.NoError(b, err)
 		}
 	})
+}
+
+func listKeys(t *testing.T, client *objstore.S3) (keys []string) {
+	objects, err := client.List(t.Context(), "a/", "", 0)
+	require.NoError(t, err)
+	for _, object := range objects {
+		keys = append(keys, object.Key)
+	}
+	return keys
+}
+
+func TestFaultyUploadCreatesNoObject(t *testing.T) {
+	client, endpoint := startStore(t)
+	for _, conditions := range []Conditions{{EmptyResponseFraction: 1}, {CorruptUploadFraction: 1}} {
+		require.NoError(t, SetStoreConditions(t.Context(), endpoint, conditions))
+		for _, size := range []int{1, 1 << 20} {
+			_, err := client.Put(t.Context(), "a/key", make([]byte, size), objstore.PutOptions{})
+			require.Error(t, err, "%+v", conditions)
+			require.Empty(t, listKeys(t, client))
+		}
+	}
+	status, err := GetStoreStatus(t.Context(), endpoint)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, status.Counters.EmptyResponseCount)
+	require.EqualValues(t, 2, status.Counters.CorruptUploadCount)
+}
+
+func TestLaggingListingMissesRecentWritesAndDeletions(t *testing.T) {
+	directory := t.TempDir()
+	client, endpoint := startStoreInDirectory(t, directory)
+	for _, key := range []string{"a/deleted", "a/kept", "a/new", "b/deleted"} {
+		_, err := client.Put(t.Context(), key, []byte(key), objstore.PutOptions{})
+		require.NoError(t, err)
+		if key != "a/new" {
+			require.NoError(t, os.Chtimes(filepath.Join(directory, "test", key), time.Time{}, time.Now().Add(-2*time.Hour)))
+		}
+	}
+	require.NoError(t, SetStoreConditions(t.Context(), endpoint, Conditions{ListingLagSeconds: 3600}))
+	require.NoError(t, client.Delete(t.Context(), "a/deleted"))
+	require.NoError(t, client.Delete(t.Context(), "b/deleted"))
+	require.Equal(t, []string{"a/deleted", "a/kept"}, listKeys(t, client))
+	require.NoError(t, SetStoreConditions(t.Context(), endpoint, Conditions{}))
+	require.Equal(t, []string{"a/kept", "a/new"}, listKeys(t, client))
 }

@@ -29,6 +29,7 @@ const (
 	RuleMissingRow   Rule = "missing-row"
 	RuleWrongCount   Rule = "wrong-count"
 	RuleWriteOrder   Rule = "write-order"
+	RuleCallOrder    Rule = "call-order"
 	RuleAutoID       Rule = "auto-id"
 	RuleSnapshot     Rule = "snapshot"
 	RuleRowContent   Rule = "row-content"
@@ -53,6 +54,8 @@ type Report struct {
 	ViolationCounts map[Rule]int
 	// Classes counts the requests of each class: writes, strong reads and bounded reads.
 	Classes map[string]*ClassCounts
+	// WrittenRowCount is the number of rows in acknowledged writes.
+	WrittenRowCount int
 	// ObservationCount is the number of slot states that reads returned.
 	ObservationCount int
 	// ExactCountCount is the number of counts for which the history allows only one result.
@@ -128,6 +131,7 @@ func (c *collectionChecker) checkOperations(operations []*Operation) {
 	for _, read := range reads {
 		c.checkDeletedRows(read)
 	}
+	c.checkCallOrder(reads)
 	c.checkSnapshots(reads)
 	for _, slot := range c.slots {
 		if result := c.registers[slot].checkLinearizable(); result != porcupine.Ok {
@@ -141,6 +145,7 @@ func (c *collectionChecker) addWrite(operation *Operation) {
 		w := &write{operation: operation, row: row, appliedBy: maxTime, currentAfter: operation.Call}
 		if operation.Outcome == Succeeded {
 			w.appliedBy = operation.Return
+			c.report.WrittenRowCount++
 		}
 		if operation.Kind == KindPut {
 			c.puts[row.Version] = w
@@ -191,6 +196,13 @@ func (c *collectionChecker) attributeRows(read *Operation) {
 	}
 }
 
+// selectSlots returns the part of the sorted slots that is in the range of read.
+func selectSlots(slots []int64, read *Operation) []int64 {
+	firstIndex, _ := slices.BinarySearch(slots, read.FirstSlot)
+	endIndex, _ := slices.BinarySearch(slots, read.EndSlot)
+	return slots[firstIndex:endIndex]
+}
+
 func (c *collectionChecker) checkRead(read *Operation) {
 	returned := make(map[int64]bool, len(read.Rows))
 	for _, row := range read.Rows {
@@ -209,8 +221,7 @@ func (c *collectionChecker) checkRead(read *Operation) {
 		}
 	}
 	c.report.ObservationCount += len(read.Rows)
-	// A search that returns fewer rows than its limit claims that no other row matches.
-	isComplete := read.Kind == KindScan || read.Kind == KindSearch && int64(len(read.Rows)) < read.Limit
+	isComplete := read.isComplete()
 	if read.Kind == KindSearch && !isComplete {
 		if int64(len(read.Rows)) > read.Limit {
 			c.addViolation(RuleWrongCount, read, "%d rows are returned for the limit %d", len(read.Rows), read.Limit)
@@ -218,9 +229,7 @@ func (c *collectionChecker) checkRead(read *Operation) {
 		return
 	}
 	var minCount, maxCount int64
-	firstIndex, _ := slices.BinarySearch(c.slots, read.FirstSlot)
-	endIndex, _ := slices.BinarySearch(c.slots, read.EndSlot)
-	for _, slot := range c.slots[firstIndex:endIndex] {
+	for _, slot := range selectSlots(c.slots, read) {
 		if returned[slot] {
 			continue
 		}

@@ -57,6 +57,31 @@ func makeSnapshot(read *Operation) *Operation {
 	return editOperation(read, func(o *Operation) { o.Snapshot = "s" })
 }
 
+func makeOrdered(write *Operation) *Operation {
+	return editOperation(write, func(o *Operation) { o.Ordered = true })
+}
+
+func TestOrderedWritesTakeEffectInTheOrderOfTheirCalls(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlier, later *Operation
+		// These are scans after both writes.
+		allowed, forbidden *Operation
+	}{
+		"abandoned put after a delete": {newPut(2, 3, Unknown, 1), newDelete(4, 5, Succeeded), newScan(9, 9), newScan(9, 9, 1)},
+		"abandoned put after a put":    {newPut(2, 3, Unknown, 1), newPut(4, 5, Succeeded, 2), newScan(9, 9, 2), newScan(9, 9, 1)},
+		"abandoned delete after a put": {newDelete(2, 3, Unknown), newPut(4, 5, Succeeded, 2), newScan(9, 9, 2), newScan(9, 9)},
+		"delete concurrent with a put": {newDelete(2, 6, Succeeded), newPut(4, 5, Succeeded, 2), newScan(9, 9, 2), newScan(9, 9)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Empty(t, listSafetyRules([]*Operation{test.earlier, test.later, test.forbidden}))
+			earlier, later := makeOrdered(test.earlier), makeOrdered(test.later)
+			require.Empty(t, listSafetyRules([]*Operation{earlier, later, test.allowed}))
+			require.Equal(t, []Rule{RuleCallOrder}, listSafetyRules([]*Operation{earlier, later, test.forbidden}))
+			require.Empty(t, listSafetyRules([]*Operation{earlier, later, makeBounded(test.forbidden)}))
+		})
+	}
+}
+
 func listSafetyRules(operations []*Operation) []Rule {
 	counts := Check(operations).ViolationCounts
 	delete(counts, RuleLiveness)

@@ -66,6 +66,9 @@ type Operation struct {
 	// Detail names the API call and the endpoint, and the error if there was one.
 	Detail string `json:"detail,omitempty"`
 	Strong bool   `json:"strong,omitempty"`
+	// Ordered is set on a write that must not take effect after a later-called write of the same slot, even if it
+	// was abandoned or is still in progress. Either every write of a slot is ordered, or none is.
+	Ordered bool `json:"ordered,omitempty"`
 	// Snapshot is set on a scan of a restored snapshot. Call and Return are then those of its creation.
 	Snapshot  string `json:"snapshot,omitempty"`
 	FirstSlot int64  `json:"first_slot,omitempty"`
@@ -81,6 +84,11 @@ func (o *Operation) IsWrite() bool { return o.Kind == KindPut || o.Kind == KindD
 // IsRead reports whether the operation is a scan, a search or a count.
 func (o *Operation) IsRead() bool {
 	return o.Kind == KindScan || o.Kind == KindSearch || o.Kind == KindCount
+}
+
+// isComplete reports whether a read claims that no other row matches, as a search below its limit does.
+func (o *Operation) isComplete() bool {
+	return o.Kind == KindScan || o.Kind == KindSearch && int64(len(o.Rows)) < o.Limit
 }
 
 func (o *Operation) String() string {
