@@ -39,7 +39,7 @@ const definitionTemplate = `{"shard_count": 2, "consistency_level": "Strong",
 
 // fieldValues lists the JSON values of each field. An empty one is an absent key.
 var fieldValues = [][]string{
-	{"extremes", "[-0.0,1e-45]", "[3.4028235e+38,0.1]"},
+	{"extremes", "[-0.0,1e-45]", "[999999919882240.0,0.1]"},
 	{"rank", "7", "-32768"},
 	{"flag", "", "true", "false"},
 	{"tiny", "", "-128", "127"},

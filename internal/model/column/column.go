@@ -73,6 +73,15 @@ func (c *Column) Append(value []byte) {
 	}
 }
 
+// AppendBool adds a row to a bool column.
+func (c *Column) AppendBool(value bool) {
+	var encoded [1]byte
+	if value {
+		encoded[0] = 1
+	}
+	c.Append(encoded[:])
+}
+
 // AppendInt64 adds a row to an integer column.
 func (c *Column) AppendInt64(value int64) {
 	var encoded [8]byte

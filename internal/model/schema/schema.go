@@ -48,19 +48,6 @@ func IsVector(field *seguepb.Field) bool {
 	return field.GetType() == seguepb.DataType_DATA_TYPE_FLOAT_VECTOR
 }
 
-// IsIntegerInRange reports whether the integer type dataType can represent value.
-func IsIntegerInRange(dataType seguepb.DataType, value int64) bool {
-	switch dataType {
-	case seguepb.DataType_DATA_TYPE_INT8:
-		return int64(int8(value)) == value
-	case seguepb.DataType_DATA_TYPE_INT16:
-		return int64(int16(value)) == value
-	case seguepb.DataType_DATA_TYPE_INT32:
-		return int64(int32(value)) == value
-	}
-	return true
-}
-
 // NewColumn returns an empty column with the layout of field.
 func NewColumn(field *seguepb.Field) column.Column {
 	width := 8

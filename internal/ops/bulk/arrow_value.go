@@ -3,7 +3,7 @@ package bulk
 import (
 	"errors"
 	"fmt"
-	"math"
+	"math/big"
 	"strconv"
 	"unicode/utf8"
 
@@ -13,6 +13,8 @@ import (
 
 	"github.com/segue-db/segue/internal/ingest/vectorfile"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/jsonvalue"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 func isArrowNumber(dataType arrow.DataType) bool {
@@ -23,8 +25,20 @@ func isArrowNull(values arrow.Array, row int) bool {
 	return values.IsNull(row) || values.DataType().ID() == arrow.NULL
 }
 
+// The highest precisions at which an Int64 and a Double give back every decimal.
+const (
+	maxInt64Digits  = 18
+	maxDoubleDigits = 15
+)
+
+// inferArrowType returns a field type that holds every value of dataType. JSON keeps the digits of any number.
 func inferArrowType(dataType arrow.DataType) schemapb.DataType {
+	decimal, isDecimal := dataType.(arrow.DecimalType)
 	switch id := dataType.ID(); {
+	case isDecimal && decimal.GetScale() == 0 && decimal.GetPrecision() <= maxInt64Digits:
+		return schemapb.DataType_Int64
+	case isDecimal && decimal.GetPrecision() > maxDoubleDigits || id == arrow.UINT64:
+		return schemapb.DataType_JSON
 	case id == arrow.NULL:
 		return schemapb.DataType_None
 	case id == arrow.BOOL:
@@ -65,19 +79,19 @@ func (b *rowBuilder) appendArrowValue(output *target, values arrow.Array, row in
 		switch {
 		case output.field.GetDynamic():
 			return b.addDynamicObject(text)
-		case dataType == typeString || dataType == typeJSON:
+		case dataType == schema.TypeString || dataType == schema.TypeJSON:
 			output.values.Append([]byte(text))
 			return nil
 		}
 	}
 	switch values := values.(type) {
 	case *array.Int64:
-		if isInteger(dataType) {
+		if schema.GetTypeProperties(dataType).IntegerBits > 0 {
 			output.values.AppendInt64(values.Value(row))
-			return checkIntegerRange(dataType, values.Value(row))
+			return nil
 		}
 	case *array.List:
-		if dataType == typeVector && arrow.IsFloating(values.ListValues().DataType().ID()) {
+		if dataType == schema.TypeVector && arrow.IsFloating(values.ListValues().DataType().ID()) {
 			start, end := values.ValueOffsets(row)
 			return appendArrowVector(output, values.ListValues(), int(start), int(end))
 		}
@@ -126,7 +140,7 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 		case !utf8.ValidString(text):
 			return nil, errors.New("the value is not valid UTF-8")
 		case !isJSON:
-			return appendJSONString(output, text), nil
+			return jsonvalue.AppendString(output, text), nil
 		case !isValidJSON(text):
 			return nil, errors.New("the value is not valid JSON")
 		}
@@ -142,11 +156,20 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 	case *array.Boolean:
 		return strconv.AppendBool(output, values.Value(row)), nil
 	case *array.Decimal128:
-		return append(output, values.Value(row).ToString(values.DataType().(*arrow.Decimal128Type).Scale)...), nil
+		return formatDecimal(output, values.Value(row).BigInt(), values.DataType()), nil
+	case *array.Decimal256:
+		return formatDecimal(output, values.Value(row).BigInt(), values.DataType()), nil
 	case *array.Map:
 		start, end := values.ValueOffsets(row)
 		return formatArrowMembers(output, "{}", int(end-start), func(output []byte, index int) ([]byte, error) {
-			output = append(appendJSONString(output, values.Keys().ValueStr(int(start)+index)), ':')
+			key, isText := findArrowText(values.Keys(), int(start)+index)
+			if !isText {
+				key = values.Keys().ValueStr(int(start) + index)
+			}
+			if !utf8.ValidString(key) {
+				return nil, fmt.Errorf("the map key %.64q is not valid UTF-8", key)
+			}
+			output = append(jsonvalue.AppendString(output, key), ':')
 			return formatArrowValue(output, values.Items(), int(start)+index)
 		})
 	case *array.List:
@@ -156,21 +179,31 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 		})
 	case *array.Struct:
 		return formatArrowMembers(output, "{}", values.NumField(), func(output []byte, index int) ([]byte, error) {
-			output = append(appendJSONString(output, values.DataType().(*arrow.StructType).Field(index).Name), ':')
+			output = append(jsonvalue.AppendString(output, values.DataType().(*arrow.StructType).Field(index).Name), ':')
 			return formatArrowValue(output, values.Field(index), row)
 		})
 	}
 	if isArrowNumber(values.DataType()) {
 		return append(output, values.ValueStr(row)...), nil
 	}
-	return appendJSONString(output, values.ValueStr(row)), nil
+	return jsonvalue.AppendString(output, values.ValueStr(row)), nil
+}
+
+// formatDecimal writes every digit, and a whole number as an integer.
+func formatDecimal(output []byte, unscaled *big.Int, dataType arrow.DataType) []byte {
+	scale := dataType.(arrow.DecimalType).GetScale()
+	value := new(big.Rat).SetFrac(unscaled, new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(scale)), nil))
+	if value.IsInt() {
+		return value.Num().Append(output, 10)
+	}
+	return append(output, value.FloatString(int(scale))...)
 }
 
 func formatFiniteFloat(output []byte, value float64) ([]byte, error) {
-	if math.IsNaN(value) || math.IsInf(value, 0) {
-		return nil, fmt.Errorf("the value is %v, expected a finite number", value)
+	if err := schema.CheckFinite(value); err != nil {
+		return nil, err
 	}
-	return formatJSONFloat(output, value, 64), nil
+	return jsonvalue.AppendFloat(output, value, 64), nil
 }
 
 func formatArrowMembers(output []byte, brackets string, count int, formatMember func(output []byte, index int) ([]byte, error)) (_ []byte, err error) {

@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -125,32 +124,9 @@ func newFieldError(field *seguepb.Field, err error) error {
 	return fmt.Errorf("field %q: %w", field.GetName(), err)
 }
 
-func formatType(dataType seguepb.DataType) string {
-	return strings.ToLower(strings.TrimPrefix(dataType.String(), "DATA_TYPE_"))
-}
-
 func checkDimension(field *seguepb.Field, dimension int) error {
 	if dimension != int(field.GetDimension()) {
 		return fmt.Errorf("the dimension is %d, expected %d", dimension, field.GetDimension())
 	}
 	return nil
-}
-
-func isInteger(dataType seguepb.DataType) bool { return typeInt8 <= dataType && dataType <= typeInt64 }
-
-func checkIntegerRange(dataType seguepb.DataType, value int64) error {
-	if !schema.IsIntegerInRange(dataType, value) {
-		return fmt.Errorf("the value %d is outside the range of %s", value, formatType(dataType))
-	}
-	return nil
-}
-
-func appendJSONString(output []byte, text string) []byte {
-	for index := range len(text) {
-		if character := text[index]; character < ' ' || character == '"' || character == '\\' {
-			quoted, _ := json.Marshal(text)
-			return append(output, quoted...)
-		}
-	}
-	return append(append(append(output, '"'), text...), '"')
 }

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"github.com/segue-db/segue/api/seguepb"
 )
 
 // Format is a file format.
@@ -20,21 +18,6 @@ const (
 	JSONLines Format = "jsonl"
 	NumPy     Format = "npy"
 	Fvecs     Format = "fvecs"
-)
-
-// Short names for the field types.
-const (
-	typeBool   = seguepb.DataType_DATA_TYPE_BOOL
-	typeInt8   = seguepb.DataType_DATA_TYPE_INT8
-	typeInt16  = seguepb.DataType_DATA_TYPE_INT16
-	typeInt32  = seguepb.DataType_DATA_TYPE_INT32
-	typeInt64  = seguepb.DataType_DATA_TYPE_INT64
-	typeFloat  = seguepb.DataType_DATA_TYPE_FLOAT
-	typeDouble = seguepb.DataType_DATA_TYPE_DOUBLE
-	typeString = seguepb.DataType_DATA_TYPE_STRING
-	typeJSON   = seguepb.DataType_DATA_TYPE_JSON
-	typeArray  = seguepb.DataType_DATA_TYPE_ARRAY
-	typeVector = seguepb.DataType_DATA_TYPE_FLOAT_VECTOR
 )
 
 var formatsByExtension = map[string]Format{

@@ -90,12 +90,12 @@ func TestABadRowIsReportedByFileRowAndField(t *testing.T) {
 		`"vector":[1,2,3,"4"]`:  `field "vector": component 3 is "4"`,
 		`"vector":null`:         `field "vector": the value is absent or null`,
 		`"vector":[1,2,3,NaN]`:  `invalid JSON at byte`,
-		`"tiny":128`:            `field "tiny": the value 128 is outside the range of int8`,
 		`"large":1.5`:           `field "large": the value 1.5 is not an exact integer`,
-		`"flag":1`:              `field "flag": the value is 1, expected type bool`,
+		`"flag":1`:              `field "flag": the value is 1, expected type Bool`,
 		`"id":2`:                `field "id": the row has two values`,
 		`"tags":["a",null]`:     `field "tags": element 1: the value is null`,
 		`"vector":[1,2,3,4],"text":"12345678901234567"`: `field "text": the string has 17 bytes, and max_length is 16`,
+		`"vector":[1,2,3,4],"tiny":128`:                 `field "tiny": the value 128 is outside the range of Int8`,
 		`"vector":[1,2,3,4],"weights":[1,2,3]`:          `field "weights": the array has 3 elements`,
 	} {
 		text := bulktest.FormatRows(0, 50, 1, false) + "\n{" + required + "," + members + "}\n" + bulktest.FormatRows(200, 300, 1, false) + "invalid\n"

@@ -85,7 +85,7 @@ func (s *memoryService) Upsert(_ context.Context, request *milvuspb.UpsertReques
 	if err := s.checkFault(); err != nil {
 		return nil, err
 	}
-	rows, err := milvusapi.DecodeRows(s.schema, request.GetFieldsData(), int(request.GetNumRows()))
+	rows, err := milvusapi.ConvertRows(s.schema, request.GetFieldsData(), int(request.GetNumRows()))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for row := range rows.Len() {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -161,7 +162,7 @@ func (i *importer) prepareCollection(ctx context.Context) (err error) {
 	}
 	var fields []string
 	for _, field := range i.collection.schema.GetFields() {
-		fields = append(fields, field.GetName()+" "+formatType(field.GetType()))
+		fields = append(fields, field.GetName()+" "+schema.GetTypeProperties(field.GetType()).Name)
 	}
 	i.client.reportNotice("created collection %s (%s)", name, strings.Join(fields, ", "))
 	return nil
@@ -298,16 +299,11 @@ func waitForWrite(ctx context.Context, write pendingWrite) error {
 
 // encodeRequest applies the cluster's validation, so that an error has the row number in the file.
 func (i *importer) encodeRequest(decoded decodedChunk) (*milvuspb.UpsertRequest, error) {
-	fieldsData, err := milvusapi.EncodeRows(i.collection.schema, decoded.rows)
-	if err == nil {
-		_, err = milvusapi.DecodeRows(i.collection.schema, fieldsData, len(decoded.rowNumbers))
+	if invalid := schema.CheckRows(i.collection.schema, decoded.rows); invalid != nil {
+		return nil, &RowError{decoded.rowNumbers[invalid.Row], fmt.Errorf("field %q: %w", invalid.FieldName, invalid.Err)}
 	}
+	fieldsData, err := milvusapi.EncodeRows(i.collection.schema, decoded.rows)
 	if err != nil {
-		for row, rowNumber := range decoded.rowNumbers {
-			if err := milvusapi.CheckRow(i.collection.schema, decoded.rows, row); err != nil {
-				return nil, &RowError{rowNumber, err}
-			}
-		}
 		return nil, err
 	}
 	return &milvuspb.UpsertRequest{

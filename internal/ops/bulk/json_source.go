@@ -17,6 +17,9 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/segue-db/segue/internal/model/jsonvalue"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 const (
@@ -164,9 +167,12 @@ func (s *jsonSource) decodeLine(builder *rowBuilder, text string) error {
 		case output == nil && name == key.Str:
 			builder.addDynamicMember(key.Raw, ":", value.Raw)
 		case output == nil:
-			builder.addDynamicMember(string(appendJSONString(nil, name)), ":", value.Raw)
-		case value.Type == gjson.Null && (s.definition == nil || output.field.GetType() != typeJSON || output.field.GetDynamic()):
+			builder.addDynamicMember(string(jsonvalue.AppendString(nil, name)), ":", value.Raw)
+		case value.Type == gjson.Null && (s.definition == nil || output.field.GetType() != schema.TypeJSON || output.field.GetDynamic()):
 			// An export omits the key of a null, so its null in a JSON field is the JSON value.
+		case value.Type == gjson.String && s.definition == nil && output.field.GetType() == schema.TypeJSON && !output.field.GetDynamic():
+			// As in a REST insert. The string of an export is the JSON value itself.
+			output.values.Append(jsonvalue.UnwrapDocument([]byte(value.Raw)))
 		default:
 			if err := builder.appendJSONValue(output, value.Raw); err != nil {
 				return newFieldError(output.field, err)

@@ -11,92 +11,73 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/jsonvalue"
+	"github.com/segue-db/segue/internal/model/schema"
 )
-
-// maxExactInteger bounds the integers that a float64 represents without gaps.
-const maxExactInteger = 1 << 53
 
 // appendJSONValue converts the valid JSON text of one value to the type of output's field.
 func (b *rowBuilder) appendJSONValue(output *target, text string) error {
 	switch field := output.field; {
-	case field.GetDynamic() && text[0] == '"':
-		return b.addDynamicObject(gjson.Parse(text).Str)
 	case field.GetDynamic():
-		return b.addDynamicObject(text)
-	case field.GetType() == typeJSON:
+		return b.addDynamicObject(string(jsonvalue.UnwrapDocument([]byte(text))))
+	case field.GetType() == schema.TypeJSON:
 		output.values.Append([]byte(text))
 		return nil
-	case field.GetType() == typeVector:
+	case field.GetType() == schema.TypeVector:
 		return appendJSONVector(output, text)
-	case field.GetType() == typeArray:
+	case field.GetType() == schema.TypeArray:
 		return appendJSONArray(output, text)
 	}
 	return appendJSONScalar(output.values, output.field.GetType(), text)
 }
 
 func newTypeError(text string, dataType seguepb.DataType) error {
-	return fmt.Errorf("the value is %.64s, expected type %s", text, formatType(dataType))
+	return fmt.Errorf("the value is %.64s, expected type %s", text, schema.GetTypeProperties(dataType).Name)
 }
 
+// appendJSONScalar converts a value. schema.CheckRows checks its limits.
 func appendJSONScalar(values *column.Column, dataType seguepb.DataType, text string) error {
 	isNumber := text[0] == '-' || '0' <= text[0] && text[0] <= '9'
 	switch {
-	case dataType == typeBool && text == "true":
-		values.Append([]byte{1})
-	case dataType == typeBool && text == "false":
-		values.Append([]byte{0})
-	case dataType == typeString && text[0] == '"':
-		values.Append([]byte(gjson.Parse(text).Str))
-	case isInteger(dataType) && isNumber:
-		value, err := strconv.ParseInt(text, 10, 64)
-		if err != nil {
-			// pandas stores an integer column with nulls as floats.
-			number, _ := strconv.ParseFloat(text, 64)
-			if number != math.Trunc(number) || math.Abs(number) >= maxExactInteger {
-				return fmt.Errorf("the value %.64s is not an exact integer in the range of %s", text, formatType(dataType))
-			}
-			value = int64(number)
-		}
+	case dataType == schema.TypeBool && (text == "true" || text == "false"):
+		values.AppendBool(text == "true")
+		return nil
+	case dataType == schema.TypeString && text[0] == '"':
+		value, err := jsonvalue.ParseString([]byte(text))
+		values.Append(value)
+		return err
+	case schema.GetTypeProperties(dataType).IntegerBits > 0 && isNumber:
+		value, err := jsonvalue.ParseInt64(text)
 		values.AppendInt64(value)
-		return checkIntegerRange(dataType, value)
-	case (dataType == typeFloat || dataType == typeDouble) && isNumber:
-		value, err := strconv.ParseFloat(text, getFloatBits(dataType))
+		return err
+	case dataType == schema.TypeDouble && isNumber:
+		value, err := jsonvalue.ParseDouble(text)
+		values.AppendFloat64(value)
+		return err
+	case dataType == schema.TypeFloat && isNumber:
+		value, err := strconv.ParseFloat(text, 32)
 		if err != nil {
-			return fmt.Errorf("the value %.64s is outside the range of %s", text, formatType(dataType))
+			return fmt.Errorf("the value %.64s is outside the range of Float", text)
 		}
 		values.AppendFloat64(value)
-	default:
-		return newTypeError(text, dataType)
+		return nil
 	}
-	return nil
+	return newTypeError(text, dataType)
 }
 
-func getFloatBits(dataType seguepb.DataType) int {
-	if dataType == typeFloat {
-		return 32
-	}
-	return 64
-}
-
-// appendJSONArray checks each element, and stores the canonical text of the array.
 func appendJSONArray(output *target, text string) error {
 	if text[0] != '[' {
-		return newTypeError(text, typeArray)
+		return newTypeError(text, schema.TypeArray)
 	}
-	elementType := output.field.GetElementType()
-	elements, canonical := column.Column{}, []byte{'['}
+	elements := schema.NewColumn(schema.GetElementField(output.field))
 	for index, element := range gjson.Parse(text).Array() {
-		elements.Data, elements.Offsets = elements.Data[:0], elements.Offsets[:0]
-		if err := appendJSONScalar(&elements, elementType, element.Raw); err != nil {
+		if err := appendJSONScalar(&elements, output.field.GetElementType(), element.Raw); err != nil {
 			return fmt.Errorf("element %d: %w", index, err)
 		}
-		if index > 0 {
-			canonical = append(canonical, ',')
-		}
-		canonical = formatJSONValue(canonical, elementType, &elements, 0)
 	}
-	output.values.Append(append(canonical, ']'))
-	return nil
+	encoded, err := schema.FormatArray(output.field, &elements)
+	output.values.Append(encoded)
+	return err
 }
 
 func appendJSONVector(output *target, text string) error {
@@ -150,33 +131,16 @@ func cutShortDecimal(text string) (value float32, rest string, isParsed bool) {
 // formatJSONValue appends the JSON text of a row that is not null. Each float parses back to the same bits.
 func formatJSONValue(output []byte, dataType seguepb.DataType, values *column.Column, row int) []byte {
 	switch dataType {
-	case typeBool:
-		return strconv.AppendBool(output, values.Data[row] != 0)
-	case typeFloat, typeDouble:
-		return formatJSONFloat(output, values.Float64(row), getFloatBits(dataType))
-	case typeString:
-		return appendJSONString(output, string(values.Bytes(row)))
-	case typeJSON, typeArray:
+	case schema.TypeJSON, schema.TypeArray:
 		return appendSingleLine(output, string(values.Bytes(row)))
-	case typeVector:
+	case schema.TypeVector:
 		separator := byte('[')
 		for _, value := range column.Cast[float32](values.Bytes(row)) {
-			output, separator = formatJSONFloat(append(output, separator), float64(value), 32), ','
+			output, separator = jsonvalue.AppendFloat(append(output, separator), float64(value), 32), ','
 		}
 		return append(output, ']')
 	}
-	return strconv.AppendInt(output, values.Int64(row), 10)
-}
-
-// formatJSONFloat always writes a fraction or an exponent, so that other programs read a float, and keep the sign of -0.
-func formatJSONFloat(output []byte, value float64, bits int) []byte {
-	if value == math.Trunc(value) && math.Abs(value) < 1e15 {
-		if value == 0 && math.Signbit(value) {
-			output = append(output, '-')
-		}
-		return append(strconv.AppendInt(output, int64(value), 10), ".0"...)
-	}
-	return strconv.AppendFloat(output, value, 'g', -1, bits)
+	return schema.AppendScalarJSON(output, dataType, values, row)
 }
 
 // appendSingleLine appends JSON text. A line break in it is white space, since a string cannot hold one.

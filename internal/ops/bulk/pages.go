@@ -76,6 +76,6 @@ func (c *client) readPage(ctx context.Context, source *collection, keys keyRange
 	if rowCount == 0 {
 		return nil, false, err
 	}
-	rows, err = milvusapi.DecodeRows(source.schema, fieldsData, rowCount)
+	rows, err = milvusapi.ConvertRows(source.schema, fieldsData, rowCount)
 	return rows, rowCount == limit, err
 }

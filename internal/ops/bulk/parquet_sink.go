@@ -50,9 +50,9 @@ func newParquetSink(output io.Writer, collectionSchema *seguepb.Schema, definiti
 // getLeafType returns the type of a field's values, or of the elements of its lists.
 func getLeafType(field *seguepb.Field) seguepb.DataType {
 	switch field.GetType() {
-	case typeVector:
-		return typeFloat
-	case typeArray:
+	case schema.TypeVector:
+		return schema.TypeFloat
+	case schema.TypeArray:
 		return field.GetElementType()
 	}
 	return field.GetType()
@@ -62,17 +62,17 @@ func newParquetNode(field *seguepb.Field) (parquetschema.Node, error) {
 	var logicalType parquetschema.LogicalType = parquetschema.NoLogicalType{}
 	physicalType := parquet.Types.Int64
 	switch leafType := getLeafType(field); leafType {
-	case typeBool:
+	case schema.TypeBool:
 		physicalType = parquet.Types.Boolean
-	case typeInt8, typeInt16, typeInt32:
-		physicalType, logicalType = parquet.Types.Int32, parquetschema.NewIntLogicalType(8<<(leafType-typeInt8), true)
-	case typeFloat:
+	case schema.TypeInt8, schema.TypeInt16, schema.TypeInt32:
+		physicalType, logicalType = parquet.Types.Int32, parquetschema.NewIntLogicalType(int8(schema.GetTypeProperties(leafType).IntegerBits), true)
+	case schema.TypeFloat:
 		physicalType = parquet.Types.Float
-	case typeDouble:
+	case schema.TypeDouble:
 		physicalType = parquet.Types.Double
-	case typeString:
+	case schema.TypeString:
 		physicalType, logicalType = parquet.Types.ByteArray, parquetschema.StringLogicalType{}
-	case typeJSON:
+	case schema.TypeJSON:
 		physicalType, logicalType = parquet.Types.ByteArray, parquetschema.JSONLogicalType{}
 	}
 	repetition := parquet.Repetitions.Required
@@ -119,7 +119,7 @@ func flattenColumn(field *seguepb.Field, values *column.Column) (leaf leafColumn
 		switch {
 		case values.IsNull(row):
 			addLevels(0, 0)
-		case field.GetType() != typeArray:
+		case field.GetType() != schema.TypeArray:
 			addLevels(presentLevel, 0)
 			leaf.values.AppendRow(values, row)
 		default:

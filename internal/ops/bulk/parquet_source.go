@@ -17,6 +17,8 @@ import (
 	parquetschema "github.com/apache/arrow-go/v18/parquet/schema"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/tidwall/gjson"
+
+	"github.com/segue-db/segue/internal/model/jsonvalue"
 )
 
 const (
@@ -210,7 +212,7 @@ func (s *parquetSource) readChunk(byteCount int) (_ chunk, err error) {
 		if arrays[index], err = readArray(reader, rowCount); err != nil {
 			return chunk{}, fmt.Errorf("rows %d to %d: column %q: %w", firstRow+1, s.nextRow, s.columns[index].name, err)
 		}
-		if s.columns[index].dataType == schemapb.DataType_JSON && !arrow.IsNested(arrays[index].DataType().ID()) {
+		if s.columns[index].dataType == schemapb.DataType_JSON && arrow.IsBaseBinary(arrays[index].DataType().ID()) {
 			arrays[index] = jsonArray{arrays[index]}
 		}
 	}
@@ -254,7 +256,7 @@ func (s *parquetSource) decodeRow(builder *rowBuilder, arrays []arrow.Array, row
 			return fmt.Errorf("field %q: %w", described.name, err)
 		}
 		if output == nil {
-			builder.addDynamicMember(string(appendJSONString(nil, described.name)), ":", string(text))
+			builder.addDynamicMember(string(jsonvalue.AppendString(nil, described.name)), ":", string(text))
 		}
 	}
 	return nil

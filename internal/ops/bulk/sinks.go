@@ -8,6 +8,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/ingest/vectorfile"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
@@ -31,7 +32,7 @@ func (s *jsonSink) encodeRows(rows column.Batch) (func() error, error) {
 					text = appendSingleLine(append(text, ','), members)
 				}
 			} else if !values.IsNull(row) {
-				text = append(appendJSONString(append(text, separator), field.GetName()), ':')
+				text = append(jsonvalue.AppendString(append(text, separator), field.GetName()), ':')
 				text, separator = formatJSONValue(text, field.GetType(), values, row), ','
 			}
 		}

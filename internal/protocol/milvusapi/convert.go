@@ -1,9 +1,6 @@
 package milvusapi
 
 import (
-	"errors"
-	"strings"
-
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -18,11 +15,6 @@ func DecodeSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, error) {
 	return decodeSchema(source)
 }
 
-// DecodeRows validates Milvus columns and returns them in the order of schema.NewBatch.
-func DecodeRows(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData, rowCount int) (column.Batch, error) {
-	return decodeRows(collectionSchema, fieldsData, rowCount)
-}
-
 // EncodeRows returns the Milvus form of rows, which it may alias.
 func EncodeRows(collectionSchema *seguepb.Schema, rows column.Batch) (fieldsData []*schemapb.FieldData, err error) {
 	fieldsData = make([]*schemapb.FieldData, len(rows))
@@ -32,16 +24,4 @@ func EncodeRows(collectionSchema *seguepb.Schema, rows column.Batch) (fieldsData
 		}
 	}
 	return fieldsData, nil
-}
-
-// CheckRow returns the reason for which a write of one row is refused, without a row number.
-func CheckRow(collectionSchema *seguepb.Schema, rows column.Batch, row int) error {
-	fieldsData, err := EncodeRows(collectionSchema, rows.Select([]uint32{uint32(row)}))
-	if err == nil {
-		_, err = decodeRows(collectionSchema, fieldsData, 1)
-	}
-	if err == nil {
-		return nil
-	}
-	return errors.New(strings.NewReplacer(ErrInvalid.Error()+": ", "", "row 0: ", "", "row 0 ", "the row ").Replace(err.Error()))
 }

@@ -1,22 +1,31 @@
 package milvusapi
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
-	"math"
-	"unicode/utf8"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
-// decodeRows validates the columns of a write and returns them in the order of schema.NewBatch.
-// An absent automatic key leaves the first column empty. Vector columns alias fieldsData.
+// decodeRows converts and validates the columns of a write.
 func decodeRows(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData, rowCount int) (column.Batch, error) {
+	rows, err := ConvertRows(collectionSchema, fieldsData, rowCount)
+	if err != nil {
+		return nil, err
+	}
+	if invalid := schema.CheckRows(collectionSchema, rows); invalid != nil {
+		return nil, newInvalidError("%v", invalid)
+	}
+	return rows, nil
+}
+
+// ConvertRows returns Milvus columns in the order of schema.NewBatch, without schema.CheckRows.
+// An absent automatic key leaves the first column empty. Vector columns alias fieldsData.
+func ConvertRows(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData, rowCount int) (column.Batch, error) {
 	if rowCount < 1 || rowCount > MaxWriteRows {
 		return nil, newInvalidError("num_rows is %d, outside [1, %d]", rowCount, MaxWriteRows)
 	}
@@ -40,9 +49,6 @@ func decodeRows(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldDa
 		}
 		var err error
 		rows[index], err = decodeColumn(field, data, rowCount)
-		if err == nil && field.GetDynamic() {
-			err = checkDynamicRows(collectionSchema, &rows[index])
-		}
 		if totalBytes += len(rows[index].Data); err == nil {
 			err = checkWriteBytes(totalBytes)
 		}
@@ -110,7 +116,7 @@ func decodeColumn(field *seguepb.Field, data *schemapb.FieldData, rowCount int) 
 		switch {
 		case isValid:
 			if err := source.appendValue(&decoded, nextValue); err != nil {
-				return decoded, fmt.Errorf("row %d: %w", row, err)
+				return decoded, newInvalidError("row %d: %v", row, err)
 			}
 		case field.DefaultValue != nil:
 			decoded.Append(field.DefaultValue)
@@ -145,185 +151,75 @@ func decodeVectors(field *seguepb.Field, data *schemapb.FieldData, rowCount int)
 			return decoded, newInvalidError("row %d is null, and the field is not nullable", row)
 		}
 	}
-	if index := findNonFinite(values); index >= 0 {
-		return decoded, newInvalidError("row %d: component %d is %v, expected a finite number", index/dimension, index%dimension, values[index])
-	}
 	decoded.Data = column.Cast[byte](values)
 	return decoded, nil
-}
-
-// findNonFinite returns the index of the first NaN or infinity, or -1.
-func findNonFinite(values []float32) int {
-	const exponentMask = 0x7f800000
-	for index, bits := range column.Cast[uint32](values) {
-		if bits&exponentMask == exponentMask {
-			return index
-		}
-	}
-	return -1
 }
 
 // valueSource gives access to the values of a request that have the type of a field.
 type valueSource struct {
 	count int
-	// appendValue validates the value at index and appends it to target.
+	// appendValue appends the value at index to target.
 	appendValue func(target *column.Column, index int) error
 }
 
-func newSource[Value any](values []Value, appendValue func(*column.Column, Value) error) valueSource {
-	return valueSource{len(values), func(target *column.Column, index int) error { return appendValue(target, values[index]) }}
+func newSource[Value any](values []Value, appendValue func(*column.Column, Value)) valueSource {
+	return valueSource{len(values), func(target *column.Column, index int) error {
+		appendValue(target, values[index])
+		return nil
+	}}
 }
 
 func newValueSource(field *seguepb.Field, scalars *schemapb.ScalarField) (valueSource, error) {
 	switch field.GetType() {
 	case typeBool:
-		return newSource(scalars.GetBoolData().GetData(), func(target *column.Column, value bool) error {
-			encoded := [1]byte{}
-			if value {
-				encoded[0] = 1
-			}
-			target.Append(encoded[:])
-			return nil
-		}), nil
+		return newSource(scalars.GetBoolData().GetData(), (*column.Column).AppendBool), nil
 	case typeInt8, typeInt16, typeInt32:
-		return newSource(scalars.GetIntData().GetData(), func(target *column.Column, value int32) error {
+		return newSource(scalars.GetIntData().GetData(), func(target *column.Column, value int32) {
 			target.AppendInt64(int64(value))
-			return checkIntegerRange(field.GetType(), value)
 		}), nil
 	case typeInt64:
-		return newSource(scalars.GetLongData().GetData(), func(target *column.Column, value int64) error {
-			target.AppendInt64(value)
-			return nil
-		}), nil
+		return newSource(scalars.GetLongData().GetData(), (*column.Column).AppendInt64), nil
 	case typeFloat:
-		return newSource(scalars.GetFloatData().GetData(), appendFloat), nil
+		return newSource(scalars.GetFloatData().GetData(), func(target *column.Column, value float32) {
+			target.AppendFloat64(float64(value))
+		}), nil
 	case typeDouble:
-		return newSource(scalars.GetDoubleData().GetData(), appendFloat), nil
+		return newSource(scalars.GetDoubleData().GetData(), (*column.Column).AppendFloat64), nil
 	case typeString:
-		return newSource(scalars.GetStringData().GetData(), func(target *column.Column, value string) error {
+		return newSource(scalars.GetStringData().GetData(), func(target *column.Column, value string) {
 			target.Append([]byte(value))
-			return checkString(field, value)
 		}), nil
 	case typeJSON:
-		return newSource(scalars.GetJsonData().GetData(), func(target *column.Column, value []byte) error {
-			target.Append(value)
-			return checkJSON(value)
-		}), nil
+		return newSource(scalars.GetJsonData().GetData(), (*column.Column).Append), nil
 	case typeArray:
-		return newSource(scalars.GetArrayData().GetData(), func(target *column.Column, value *schemapb.ScalarField) error {
-			text, err := formatArray(field, value)
+		arrays := scalars.GetArrayData().GetData()
+		return valueSource{len(arrays), func(target *column.Column, index int) error {
+			text, err := formatArray(field, arrays[index])
 			target.Append(text)
 			return err
-		}), nil
+		}}, nil
 	}
 	return valueSource{}, newUnsupportedError("data type %s", field.GetType())
 }
 
-func appendFloat[Float float32 | float64](target *column.Column, value Float) error {
-	target.AppendFloat64(float64(value))
-	return checkFinite(value)
-}
-
-func checkFinite[Float float32 | float64](value Float) error {
-	if math.IsNaN(float64(value)) || math.IsInf(float64(value), 0) {
-		return newInvalidError("the value is %v, expected a finite number", value)
-	}
-	return nil
-}
-
-func checkIntegerRange(dataType seguepb.DataType, value int32) error {
-	if !schema.IsIntegerInRange(dataType, int64(value)) {
-		return newInvalidError("the value %d is outside the range of %s", value, milvusTypes[dataType])
-	}
-	return nil
-}
-
-func checkString(field *seguepb.Field, value string) error {
-	if len(value) > int(field.GetMaxLength()) {
-		return newInvalidError("the string has %d bytes, and max_length is %d", len(value), field.GetMaxLength())
-	}
-	if !utf8.ValidString(value) {
-		return newInvalidError("the string is not valid UTF-8")
-	}
-	return nil
-}
-
-func checkJSON(value []byte) error {
-	switch {
-	case len(value) > maxJSONBytes:
-		return newInvalidError("the JSON value has %d bytes, and the limit is %d", len(value), maxJSONBytes)
-	case !utf8.Valid(value):
-		return newInvalidError("the JSON value is not valid UTF-8")
-	case !json.Valid(value):
-		return newInvalidError("the value is not valid JSON")
-	}
-	return nil
-}
-
-// formatArray validates the elements of one row and returns their JSON text.
+// formatArray returns the column encoding of one row of an array field.
 func formatArray(field *seguepb.Field, array *schemapb.ScalarField) ([]byte, error) {
-	elementType := field.GetElementType()
-	switch data := array.GetData().(type) {
-	case nil:
-		return []byte("[]"), nil
-	case *schemapb.ScalarField_BoolData:
-		return formatElements(field, elementType == typeBool, data.BoolData.GetData(), func(bool) error { return nil })
-	case *schemapb.ScalarField_IntData:
-		hasType := elementType == typeInt8 || elementType == typeInt16 || elementType == typeInt32
-		return formatElements(field, hasType, data.IntData.GetData(), func(value int32) error { return checkIntegerRange(elementType, value) })
-	case *schemapb.ScalarField_LongData:
-		return formatElements(field, elementType == typeInt64, data.LongData.GetData(), func(int64) error { return nil })
-	case *schemapb.ScalarField_FloatData:
-		return formatElements(field, elementType == typeFloat, data.FloatData.GetData(), checkFinite)
-	case *schemapb.ScalarField_DoubleData:
-		return formatElements(field, elementType == typeDouble, data.DoubleData.GetData(), checkFinite)
-	case *schemapb.ScalarField_StringData:
-		return formatElements(field, elementType == typeString, data.StringData.GetData(), func(value string) error { return checkString(field, value) })
+	elementField := schema.GetElementField(field)
+	source, err := newValueSource(elementField, array)
+	if err != nil {
+		return nil, err
 	}
-	return nil, newInvalidError("the array elements must have type %s", milvusTypes[elementType])
-}
-
-func formatElements[Value any](field *seguepb.Field, hasElementType bool, values []Value, checkValue func(Value) error) ([]byte, error) {
-	switch {
-	case len(values) == 0:
-		return []byte("[]"), nil
-	case !hasElementType:
-		return nil, newInvalidError("the array elements must have type %s", milvusTypes[field.GetElementType()])
-	case len(values) > int(field.GetMaxCapacity()):
-		return nil, newInvalidError("the array has %d elements, and max_capacity is %d", len(values), field.GetMaxCapacity())
+	// An empty list of any type is a tag and a length of zero.
+	const emptyListBytes = 2
+	if source.count == 0 && proto.Size(array) > emptyListBytes {
+		return nil, fmt.Errorf("the array elements must have type %s", milvusTypes[field.GetElementType()])
 	}
-	for index, value := range values {
-		if err := checkValue(value); err != nil {
-			return nil, fmt.Errorf("element %d: %w", index, err)
+	elements := schema.NewColumn(elementField)
+	elements.Data = make([]byte, 0, source.count*elements.Width)
+	for index := range source.count {
+		if err := source.appendValue(&elements, index); err != nil {
+			return nil, err
 		}
 	}
-	return marshalJSON(values)
-}
-
-// marshalJSON is json.Marshal without the escaping of HTML characters.
-func marshalJSON(value any) ([]byte, error) {
-	var text bytes.Buffer
-	encoder := json.NewEncoder(&text)
-	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(value)
-	return bytes.TrimSuffix(text.Bytes(), []byte("\n")), err
-}
-
-// checkDynamicRows checks that each row is an object in which no key is the name of a field.
-func checkDynamicRows(collectionSchema *seguepb.Schema, values *column.Column) error {
-	for row := range values.Len() {
-		if string(values.Bytes(row)) == "{}" {
-			continue
-		}
-		var object map[string]json.RawMessage
-		if json.Unmarshal(values.Bytes(row), &object) != nil || object == nil {
-			return newInvalidError("row %d is not a JSON object", row)
-		}
-		for key := range object {
-			if schema.FindFieldByName(collectionSchema, key) != nil {
-				return newInvalidError("row %d: the dynamic key %q is the name of a field", row, key)
-			}
-		}
-	}
-	return nil
+	return schema.FormatArray(field, &elements)
 }

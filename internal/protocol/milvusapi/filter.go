@@ -3,12 +3,15 @@ package milvusapi
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
@@ -44,9 +47,10 @@ func decodeTemplate(template *schemapb.TemplateValue) (any, error) {
 		return value.FloatVal, nil
 	case *schemapb.TemplateValue_StringVal:
 		return value.StringVal, nil
+	case *schemapb.TemplateValue_ArrayVal:
+		return decodeTemplateArray(value.ArrayVal)
 	}
-	// pymilvus sends an empty list as a value without a type.
-	return decodeTemplateArray(template.GetArrayVal())
+	return nil, errors.New("the value has no type, expected a boolean, a number, a string or a list")
 }
 
 func decodeTemplateArray(array *schemapb.TemplateArrayValue) (any, error) {
@@ -64,6 +68,7 @@ func decodeTemplateArray(array *schemapb.TemplateArrayValue) (any, error) {
 	case *schemapb.TemplateArrayValue_JsonData:
 		return convertElements(data.JsonData.GetData(), decodeJSONTemplate)
 	}
+	// The SDKs send an empty list without an element type. checkKnownFields has refused an unknown one.
 	return []any{}, nil
 }
 
@@ -80,6 +85,9 @@ func convertElements[Element any](elements []Element, convert func(Element) (any
 
 // decodeJSONTemplate converts JSON text to a template value of package filter. Integers stay exact.
 func decodeJSONTemplate(text []byte) (any, error) {
+	if err := jsonvalue.Check(text); err != nil {
+		return nil, err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
 	var value any
@@ -97,7 +105,10 @@ func convertJSONValue(value any) (any, error) {
 		if integer, err := typed.Int64(); err == nil {
 			return integer, nil
 		}
-		return typed.Float64()
+		if unsigned, err := strconv.ParseUint(typed.String(), 10, 64); err == nil {
+			return unsigned, nil
+		}
+		return jsonvalue.ParseDouble(typed.String())
 	case []any:
 		return convertElements(typed, convertJSONValue)
 	}

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
@@ -60,16 +59,6 @@ func checkRequest(ctx context.Context, request any) error {
 	switch request.(type) {
 	case *milvuspb.SearchRequest, *milvuspb.QueryRequest, *milvuspb.InsertRequest, *milvuspb.UpsertRequest, *milvuspb.DeleteRequest:
 		return checkKnownFields(request.(proto.Message))
-	}
-	return nil
-}
-
-// checkKnownFields refuses the fields of a newer protocol, since they could change the result.
-func checkKnownFields(message proto.Message) error {
-	reflected := message.ProtoReflect()
-	if unknown := reflected.GetUnknown(); len(unknown) > 0 {
-		number, _, _ := protowire.ConsumeTag(unknown)
-		return newUnsupportedError("field number %d of %s is not in Milvus protocol %s", number, reflected.Descriptor().Name(), protocolVersion)
 	}
 	return nil
 }

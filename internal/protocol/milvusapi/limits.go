@@ -15,7 +15,6 @@ const (
 	maxShardCount       = 256
 	maxDimension        = 32768
 	maxStringBytes      = 65535
-	maxJSONBytes        = 65536
 	maxArrayCapacity    = 4096
 	maxAttributeBytes   = 16 << 10
 	maxOutputFieldCount = 1024

@@ -1,13 +1,14 @@
 package milvusapi
 
 import (
-	"encoding/json"
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/tidwall/gjson"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
@@ -107,12 +108,10 @@ func (p *projection) encodeRows(rows column.Batch) ([]*schemapb.FieldData, error
 		if totalBytes += len(values.Data); totalBytes > MaxResultBytes {
 			return nil, newInvalidError("the result exceeds the limit of %d bytes; lower limit or name fewer output_fields", MaxResultBytes)
 		}
-		var err error
 		if field.GetDynamic() && len(p.dynamicKeys) > 0 {
-			if values, err = selectKeys(values, p.dynamicKeys); err != nil {
-				return nil, fmt.Errorf("field %q: %w", field.GetName(), err)
-			}
+			values = selectKeys(values, p.dynamicKeys)
 		}
+		var err error
 		if fieldsData[index], err = encodeColumn(field, values); err != nil {
 			return nil, err
 		}
@@ -121,23 +120,17 @@ func (p *projection) encodeRows(rows column.Batch) ([]*schemapb.FieldData, error
 }
 
 // selectKeys returns a copy of a column of JSON objects that has only the given keys.
-func selectKeys(objects *column.Column, keys []string) (*column.Column, error) {
+func selectKeys(objects *column.Column, keys []string) *column.Column {
 	selected := &column.Column{FieldID: objects.FieldID}
+	var text []byte
 	for row := range objects.Len() {
-		var object map[string]json.RawMessage
-		if err := json.Unmarshal(objects.Bytes(row), &object); err != nil {
-			return nil, err
-		}
-		for key := range object {
-			if !slices.Contains(keys, key) {
-				delete(object, key)
+		text = append(text[:0], '{')
+		for key, value := range gjson.ParseBytes(objects.Bytes(row)).ForEach {
+			if slices.Contains(keys, key.Str) {
+				text = append(append(append(append(text, key.Raw...), ':'), value.Raw...), ',')
 			}
 		}
-		text, err := marshalJSON(object)
-		if err != nil {
-			return nil, err
-		}
-		selected.Append(text)
+		selected.Append(append(bytes.TrimSuffix(text, []byte(",")), '}'))
 	}
-	return selected, nil
+	return selected
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
@@ -198,7 +199,11 @@ func decodeDefaultValue(field *seguepb.Field, value *schemapb.ValueField) ([]byt
 		case field.GetType() == typeFloat:
 			scalars = wrapFloat32s([]float32{float32(data.LongData)})
 		case field.GetType() == typeDouble:
-			scalars = wrapFloat64s([]float64{float64(data.LongData)})
+			double, err := jsonvalue.ParseDouble(strconv.FormatInt(data.LongData, 10))
+			if err != nil {
+				return nil, newInvalidError("%v", err)
+			}
+			scalars = wrapFloat64s([]float64{double})
 		case field.GetType() != typeInt64 && int64(narrowed) == data.LongData:
 			scalars = wrapInt32s([]int32{narrowed})
 		default:
@@ -220,6 +225,9 @@ func decodeDefaultValue(field *seguepb.Field, value *schemapb.ValueField) ([]byt
 	decoded, err := decodeColumn(field, &schemapb.FieldData{Field: &schemapb.FieldData_Scalars{Scalars: scalars}}, 1)
 	if err != nil {
 		return nil, err
+	}
+	if err := schema.CheckValue(field, &decoded, 0); err != nil {
+		return nil, newInvalidError("%v", err)
 	}
 	// The result is not nil for an empty string, since nil means that the field has no default.
 	return append([]byte{}, decoded.Bytes(0)...), nil

@@ -256,6 +256,9 @@ func decodeQueryVectors(field *seguepb.Field, encodedGroup []byte) ([]float32, e
 	if err := proto.Unmarshal(encodedGroup, group); err != nil || len(group.GetPlaceholders()) != 1 {
 		return nil, newInvalidError("placeholder_group must hold exactly one placeholder")
 	}
+	if err := checkKnownFields(group); err != nil {
+		return nil, err
+	}
 	placeholder, dimension := group.GetPlaceholders()[0], int(field.GetDimension())
 	if placeholder.GetType() != commonpb.PlaceholderType_FloatVector {
 		return nil, newInvalidError("the query vectors have type %s, but field %q has type FloatVector", placeholder.GetType(), field.GetName())
@@ -274,8 +277,10 @@ func decodeQueryVectors(field *seguepb.Field, encodedGroup []byte) ([]float32, e
 		encoded = slices.Concat(values...)
 	}
 	vectors := column.Cast[float32](encoded)
-	if index := findNonFinite(vectors); index >= 0 {
-		return nil, newInvalidError("query vector %d: component %d is %v, expected a finite number", index/dimension, index%dimension, vectors[index])
+	for index := range values {
+		if err := schema.CheckVector(vectors[index*dimension:][:dimension]); err != nil {
+			return nil, newInvalidError("query vector %d: %v", index, err)
+		}
 	}
 	return vectors, nil
 }

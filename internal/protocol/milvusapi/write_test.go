@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 func findFieldData(fieldsData []*schemapb.FieldData, name string) *schemapb.FieldData {
@@ -66,8 +67,8 @@ func TestInvalidRowNamesItsFieldAndNothingIsWritten(t *testing.T) {
 		"string is not valid UTF-8":         makeScalars("label", wrapStrings([]string{"a", "\xff"})),
 		"not valid JSON":                    makeJSON("details", `{}`, `{"a":}`),
 		"JSON value is not valid UTF-8":     makeJSON("details", `{}`, "\"\xff\""),
-		"the limit is 65536":                makeJSON("details", `{}`, `"`+strings.Repeat("a", maxJSONBytes)+`"`),
-		"row 1 is not a JSON object":        makeJSON("$meta", `{}`, `null`),
+		"the limit is 65536":                makeJSON("details", `{}`, `"`+strings.Repeat("a", schema.MaxJSONBytes)+`"`),
+		"row 1: the value is not a JSON":    makeJSON("$meta", `{}`, `null`),
 		`key "price" is the name of a`:      makeJSON("$meta", `{}`, `{"price":1}`),
 		"max_capacity is 2":                 makeArrays(wrapFloat32s(nil), wrapFloat32s([]float32{1, 2, 3})),
 		"elements must have type Float":     makeArrays(wrapFloat32s(nil), wrapInt64s([]int64{1})),

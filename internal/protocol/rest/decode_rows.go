@@ -8,6 +8,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -234,7 +235,7 @@ func (s *scanner) readScalar(scalars *schemapb.ScalarField) error {
 		return err
 	case *schemapb.ScalarField_JsonData:
 		value, err := s.skipValue()
-		data.JsonData.Data = append(data.JsonData.Data, value)
+		data.JsonData.Data = append(data.JsonData.Data, jsonvalue.UnwrapDocument(value))
 		return err
 	}
 	return newInvalidError("the field's type takes no value here")
@@ -263,8 +264,8 @@ func decodeDefaultValue(dataType schemapb.DataType, text json.RawMessage) (*sche
 		value.Data = &schemapb.ValueField_DoubleData{DoubleData: data.DoubleData.Data[0]}
 	case *schemapb.ScalarField_StringData:
 		value.Data = &schemapb.ValueField_StringData{StringData: data.StringData.Data[0]}
-	default:
-		value.Data = &schemapb.ValueField_BytesData{BytesData: text}
+	case *schemapb.ScalarField_JsonData:
+		value.Data = &schemapb.ValueField_BytesData{BytesData: data.JsonData.Data[0]}
 	}
 	return value, nil
 }

@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/segue-db/segue/internal/model/jsonvalue"
 )
 
 // flushBytes is the size at which a response is sent in parts, so that its text is never whole in memory.
@@ -59,22 +61,7 @@ func (e *encoder) writeInt64(value int64) {
 }
 
 // writeString writes value, which is valid UTF-8.
-func (e *encoder) writeString(value string) {
-	const hexDigits = "0123456789abcdef"
-	text, start := append(e.text, '"'), 0
-	for index := range len(value) {
-		character := value[index]
-		if character >= ' ' && character != '"' && character != '\\' {
-			continue
-		}
-		if text, start = append(text, value[start:index]...), index+1; character < ' ' {
-			text = append(text, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15])
-		} else {
-			text = append(text, '\\', character)
-		}
-	}
-	e.text = append(append(text, value[start:]...), '"')
-}
+func (e *encoder) writeString(value string) { e.text = jsonvalue.AppendString(e.text, value) }
 
 // writeKey starts a member of an open object.
 func (e *encoder) writeKey(name string) {

@@ -15,6 +15,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
+	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -154,7 +157,7 @@ func (h *Handler) executeCall(c *call, writer http.ResponseWriter, request *http
 	if err := milvusapi.CheckDatabase(request.Header.Get("Db-Name")); err != nil {
 		return nil, err
 	}
-	ctx := request.Context()
+	ctx := forwardHeaders(request)
 	if text := request.Header.Get("Request-Timeout"); text != "" {
 		seconds, err := strconv.ParseFloat(text, 64)
 		if err != nil || !(seconds > 0 && seconds <= 1e6) {
@@ -173,6 +176,14 @@ func (h *Handler) executeCall(c *call, writer http.ResponseWriter, request *http
 		return nil, err
 	}
 	return handle(ctx, c)
+}
+
+// forwardHeaders returns the context of request, with the headers that identify a write as its gRPC metadata.
+func forwardHeaders(request *http.Request) context.Context {
+	headers := metadata.MD{}
+	headers.Set("idempotency-key", request.Header.Values("Idempotency-Key")...)
+	headers.Set("client-request-id", request.Header.Values("Client-Request-Id")...)
+	return metadata.NewIncomingContext(request.Context(), headers)
 }
 
 // readBody reserves memory before it allocates it: at once for a declared length, and otherwise by doubling.
@@ -243,7 +254,13 @@ func (c *call) splitBody(body []byte) error {
 	if err := input.checkEnd(); err != nil {
 		return err
 	}
-	return c.reservation.Grow(memoryPerParameterByte * len(c.parameters))
+	if err := c.reservation.Grow(memoryPerParameterByte * len(c.parameters)); err != nil {
+		return err
+	}
+	if err := jsonvalue.Check(c.parameters); err != nil {
+		return fmt.Errorf("%w: %w", errMalformed, err)
+	}
+	return nil
 }
 
 type object = map[string]any

@@ -3,11 +3,12 @@ package rest
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"math/bits"
 	"strconv"
 	"unicode/utf8"
+
+	"github.com/segue-db/segue/internal/model/jsonvalue"
 )
 
 // scanner reads JSON text in place. It exists because encoding/json spends most of a request on the
@@ -130,11 +131,11 @@ func (s *scanner) readString() ([]byte, error) {
 	if isLiteral {
 		return quoted[1 : len(quoted)-1], nil
 	}
-	var decoded string
-	if err := json.Unmarshal(quoted, &decoded); err != nil {
+	decoded, err := jsonvalue.ParseString(quoted)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}
-	return []byte(decoded), nil
+	return decoded, nil
 }
 
 // isStructural marks the bytes that skipValue must examine inside an array or an object.
@@ -220,9 +221,12 @@ func (s *scanner) readFloat64() (float64, error) {
 	s.peekByte()
 	text := s.text[s.position:]
 	length := scanNumber(text).length
-	value, err := strconv.ParseFloat(string(text[:length]), 64)
+	if length == 0 {
+		return 0, s.newSyntaxError("a number")
+	}
+	value, err := jsonvalue.ParseDouble(string(text[:length]))
 	if err != nil {
-		return 0, s.newSyntaxError("a finite 64-bit number")
+		return 0, newInvalidError("%v", err)
 	}
 	s.position += length
 	return value, nil
