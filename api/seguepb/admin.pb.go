@@ -242,6 +242,103 @@ func (x *SetConversionRequest) GetLimitBytesPerSecond() uint64 {
 	return 0
 }
 
+type RepairRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Apply         bool                   `protobuf:"varint,1,opt,name=apply,proto3" json:"apply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairRequest) Reset() {
+	*x = RepairRequest{}
+	mi := &file_seguepb_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairRequest) ProtoMessage() {}
+
+func (x *RepairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
+func (*RepairRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RepairRequest) GetApply() bool {
+	if x != nil {
+		return x.Apply
+	}
+	return false
+}
+
+type RepairResult struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Repaired []*Damage              `protobuf:"bytes,1,rep,name=repaired,proto3" json:"repaired,omitempty"`
+	// Without apply, this is the plan.
+	Remaining     []*Damage `protobuf:"bytes,2,rep,name=remaining,proto3" json:"remaining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairResult) Reset() {
+	*x = RepairResult{}
+	mi := &file_seguepb_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairResult) ProtoMessage() {}
+
+func (x *RepairResult) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairResult.ProtoReflect.Descriptor instead.
+func (*RepairResult) Descriptor() ([]byte, []int) {
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RepairResult) GetRepaired() []*Damage {
+	if x != nil {
+		return x.Repaired
+	}
+	return nil
+}
+
+func (x *RepairResult) GetRemaining() []*Damage {
+	if x != nil {
+		return x.Remaining
+	}
+	return nil
+}
+
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -253,7 +350,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_seguepb_admin_proto_msgTypes[5]
+	mi := &file_seguepb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +362,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[5]
+	mi := &file_seguepb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +375,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotRequest) GetName() string {
@@ -307,7 +404,7 @@ type SnapshotStatus struct {
 
 func (x *SnapshotStatus) Reset() {
 	*x = SnapshotStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[6]
+	mi := &file_seguepb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +416,7 @@ func (x *SnapshotStatus) String() string {
 func (*SnapshotStatus) ProtoMessage() {}
 
 func (x *SnapshotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[6]
+	mi := &file_seguepb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +429,7 @@ func (x *SnapshotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStatus.ProtoReflect.Descriptor instead.
 func (*SnapshotStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotStatus) GetName() string {
@@ -372,7 +469,7 @@ type SnapshotList struct {
 
 func (x *SnapshotList) Reset() {
 	*x = SnapshotList{}
-	mi := &file_seguepb_admin_proto_msgTypes[7]
+	mi := &file_seguepb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +481,7 @@ func (x *SnapshotList) String() string {
 func (*SnapshotList) ProtoMessage() {}
 
 func (x *SnapshotList) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[7]
+	mi := &file_seguepb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +494,7 @@ func (x *SnapshotList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotList.ProtoReflect.Descriptor instead.
 func (*SnapshotList) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotList) GetSnapshots() []*SnapshotStatus {
@@ -422,7 +519,7 @@ type DroppedCollectionRequest struct {
 
 func (x *DroppedCollectionRequest) Reset() {
 	*x = DroppedCollectionRequest{}
-	mi := &file_seguepb_admin_proto_msgTypes[8]
+	mi := &file_seguepb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +531,7 @@ func (x *DroppedCollectionRequest) String() string {
 func (*DroppedCollectionRequest) ProtoMessage() {}
 
 func (x *DroppedCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[8]
+	mi := &file_seguepb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +544,7 @@ func (x *DroppedCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DroppedCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DroppedCollectionRequest) GetName() string {
@@ -493,7 +590,7 @@ type DroppedCollectionStatus struct {
 
 func (x *DroppedCollectionStatus) Reset() {
 	*x = DroppedCollectionStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[9]
+	mi := &file_seguepb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +602,7 @@ func (x *DroppedCollectionStatus) String() string {
 func (*DroppedCollectionStatus) ProtoMessage() {}
 
 func (x *DroppedCollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[9]
+	mi := &file_seguepb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +615,7 @@ func (x *DroppedCollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedCollectionStatus.ProtoReflect.Descriptor instead.
 func (*DroppedCollectionStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DroppedCollectionStatus) GetName() string {
@@ -566,7 +663,7 @@ type DroppedCollectionList struct {
 
 func (x *DroppedCollectionList) Reset() {
 	*x = DroppedCollectionList{}
-	mi := &file_seguepb_admin_proto_msgTypes[10]
+	mi := &file_seguepb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +675,7 @@ func (x *DroppedCollectionList) String() string {
 func (*DroppedCollectionList) ProtoMessage() {}
 
 func (x *DroppedCollectionList) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[10]
+	mi := &file_seguepb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +688,7 @@ func (x *DroppedCollectionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedCollectionList.ProtoReflect.Descriptor instead.
 func (*DroppedCollectionList) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DroppedCollectionList) GetCollections() []*DroppedCollectionStatus {
@@ -617,7 +714,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[11]
+	mi := &file_seguepb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +726,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[11]
+	mi := &file_seguepb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +739,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeStatus) GetRegistration() *NodeRegistration {
@@ -727,7 +824,7 @@ type StorageStatus struct {
 
 func (x *StorageStatus) Reset() {
 	*x = StorageStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[12]
+	mi := &file_seguepb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +836,7 @@ func (x *StorageStatus) String() string {
 func (*StorageStatus) ProtoMessage() {}
 
 func (x *StorageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[12]
+	mi := &file_seguepb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +849,7 @@ func (x *StorageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageStatus.ProtoReflect.Descriptor instead.
 func (*StorageStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StorageStatus) GetSegmentCounts() map[uint32]uint64 {
@@ -869,14 +966,15 @@ type ClusterStatus struct {
 	ConversionPaused              bool   `protobuf:"varint,10,opt,name=conversion_paused,json=conversionPaused,proto3" json:"conversion_paused,omitempty"`
 	ConversionLimitBytesPerSecond uint64 `protobuf:"varint,11,opt,name=conversion_limit_bytes_per_second,json=conversionLimitBytesPerSecond,proto3" json:"conversion_limit_bytes_per_second,omitempty"`
 	// The logs that refuse writes for lagging replicas or compaction debt.
-	RefusingLogCount uint32 `protobuf:"varint,12,opt,name=refusing_log_count,json=refusingLogCount,proto3" json:"refusing_log_count,omitempty"`
+	RefusingLogCount uint32    `protobuf:"varint,12,opt,name=refusing_log_count,json=refusingLogCount,proto3" json:"refusing_log_count,omitempty"`
+	Damages          []*Damage `protobuf:"bytes,20,rep,name=damages,proto3" json:"damages,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[13]
+	mi := &file_seguepb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +986,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[13]
+	mi := &file_seguepb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +999,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -988,11 +1086,18 @@ func (x *ClusterStatus) GetRefusingLogCount() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetDamages() []*Damage {
+	if x != nil {
+		return x.Damages
+	}
+	return nil
+}
+
 var File_seguepb_admin_proto protoreflect.FileDescriptor
 
 const file_seguepb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13seguepb/admin.proto\x12\x05segue\x1a\x15seguepb/control.proto\"\x12\n" +
+	"\x13seguepb/admin.proto\x12\x05segue\x1a\x15seguepb/control.proto\x1a\x14seguepb/damage.proto\"\x12\n" +
 	"\x10GetStatusRequest\"1\n" +
 	"\x16FinalizeUpgradeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\x16\n" +
@@ -1004,7 +1109,12 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x06paused\x18\x01 \x01(\bH\x00R\x06paused\x88\x01\x01\x128\n" +
 	"\x16limit_bytes_per_second\x18\x02 \x01(\x04H\x01R\x13limitBytesPerSecond\x88\x01\x01B\t\n" +
 	"\a_pausedB\x19\n" +
-	"\x17_limit_bytes_per_second\"N\n" +
+	"\x17_limit_bytes_per_second\"%\n" +
+	"\rRepairRequest\x12\x14\n" +
+	"\x05apply\x18\x01 \x01(\bR\x05apply\"f\n" +
+	"\fRepairResult\x12)\n" +
+	"\brepaired\x18\x01 \x03(\v2\r.segue.DamageR\brepaired\x12+\n" +
+	"\tremaining\x18\x02 \x03(\v2\r.segue.DamageR\tremaining\"N\n" +
 	"\x0fSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcollection_name\x18\x02 \x01(\tR\x0ecollectionName\"\x94\x01\n" +
@@ -1061,7 +1171,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13BytesByVersionEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9e\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc7\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1076,14 +1186,16 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x11conversion_paused\x18\n" +
 	" \x01(\bR\x10conversionPaused\x12H\n" +
 	"!conversion_limit_bytes_per_second\x18\v \x01(\x04R\x1dconversionLimitBytesPerSecond\x12,\n" +
-	"\x12refusing_log_count\x18\f \x01(\rR\x10refusingLogCount2\xc9\x06\n" +
+	"\x12refusing_log_count\x18\f \x01(\rR\x10refusingLogCount\x12'\n" +
+	"\adamages\x18\x14 \x03(\v2\r.segue.DamageR\adamages2\xfe\x06\n" +
 	"\x05Admin\x12:\n" +
 	"\tGetStatus\x12\x17.segue.GetStatusRequest\x1a\x14.segue.ClusterStatus\x12F\n" +
 	"\x0fFinalizeUpgrade\x12\x1d.segue.FinalizeUpgradeRequest\x1a\x14.segue.ClusterStatus\x12B\n" +
 	"\rCancelUpgrade\x12\x1b.segue.CancelUpgradeRequest\x1a\x14.segue.ClusterStatus\x12<\n" +
 	"\n" +
 	"DrainNodes\x12\x18.segue.DrainNodesRequest\x1a\x14.segue.ClusterStatus\x12B\n" +
-	"\rSetConversion\x12\x1b.segue.SetConversionRequest\x1a\x14.segue.ClusterStatus\x12=\n" +
+	"\rSetConversion\x12\x1b.segue.SetConversionRequest\x1a\x14.segue.ClusterStatus\x123\n" +
+	"\x06Repair\x12\x14.segue.RepairRequest\x1a\x13.segue.RepairResult\x12=\n" +
 	"\x0eCreateSnapshot\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12<\n" +
 	"\rListSnapshots\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12>\n" +
 	"\x0fRestoreSnapshot\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12;\n" +
@@ -1104,63 +1216,71 @@ func file_seguepb_admin_proto_rawDescGZIP() []byte {
 	return file_seguepb_admin_proto_rawDescData
 }
 
-var file_seguepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_seguepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_seguepb_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: segue.GetStatusRequest
 	(*FinalizeUpgradeRequest)(nil),   // 1: segue.FinalizeUpgradeRequest
 	(*CancelUpgradeRequest)(nil),     // 2: segue.CancelUpgradeRequest
 	(*DrainNodesRequest)(nil),        // 3: segue.DrainNodesRequest
 	(*SetConversionRequest)(nil),     // 4: segue.SetConversionRequest
-	(*SnapshotRequest)(nil),          // 5: segue.SnapshotRequest
-	(*SnapshotStatus)(nil),           // 6: segue.SnapshotStatus
-	(*SnapshotList)(nil),             // 7: segue.SnapshotList
-	(*DroppedCollectionRequest)(nil), // 8: segue.DroppedCollectionRequest
-	(*DroppedCollectionStatus)(nil),  // 9: segue.DroppedCollectionStatus
-	(*DroppedCollectionList)(nil),    // 10: segue.DroppedCollectionList
-	(*NodeStatus)(nil),               // 11: segue.NodeStatus
-	(*StorageStatus)(nil),            // 12: segue.StorageStatus
-	(*ClusterStatus)(nil),            // 13: segue.ClusterStatus
-	nil,                              // 14: segue.StorageStatus.SegmentCountsEntry
-	nil,                              // 15: segue.StorageStatus.BytesByVersionEntry
-	(*NodeRegistration)(nil),         // 16: segue.NodeRegistration
+	(*RepairRequest)(nil),            // 5: segue.RepairRequest
+	(*RepairResult)(nil),             // 6: segue.RepairResult
+	(*SnapshotRequest)(nil),          // 7: segue.SnapshotRequest
+	(*SnapshotStatus)(nil),           // 8: segue.SnapshotStatus
+	(*SnapshotList)(nil),             // 9: segue.SnapshotList
+	(*DroppedCollectionRequest)(nil), // 10: segue.DroppedCollectionRequest
+	(*DroppedCollectionStatus)(nil),  // 11: segue.DroppedCollectionStatus
+	(*DroppedCollectionList)(nil),    // 12: segue.DroppedCollectionList
+	(*NodeStatus)(nil),               // 13: segue.NodeStatus
+	(*StorageStatus)(nil),            // 14: segue.StorageStatus
+	(*ClusterStatus)(nil),            // 15: segue.ClusterStatus
+	nil,                              // 16: segue.StorageStatus.SegmentCountsEntry
+	nil,                              // 17: segue.StorageStatus.BytesByVersionEntry
+	(*Damage)(nil),                   // 18: segue.Damage
+	(*NodeRegistration)(nil),         // 19: segue.NodeRegistration
 }
 var file_seguepb_admin_proto_depIdxs = []int32{
-	6,  // 0: segue.SnapshotList.snapshots:type_name -> segue.SnapshotStatus
-	9,  // 1: segue.DroppedCollectionList.collections:type_name -> segue.DroppedCollectionStatus
-	16, // 2: segue.NodeStatus.registration:type_name -> segue.NodeRegistration
-	14, // 3: segue.StorageStatus.segment_counts:type_name -> segue.StorageStatus.SegmentCountsEntry
-	15, // 4: segue.StorageStatus.bytes_by_version:type_name -> segue.StorageStatus.BytesByVersionEntry
-	11, // 5: segue.ClusterStatus.nodes:type_name -> segue.NodeStatus
-	12, // 6: segue.ClusterStatus.storage:type_name -> segue.StorageStatus
-	0,  // 7: segue.Admin.GetStatus:input_type -> segue.GetStatusRequest
-	1,  // 8: segue.Admin.FinalizeUpgrade:input_type -> segue.FinalizeUpgradeRequest
-	2,  // 9: segue.Admin.CancelUpgrade:input_type -> segue.CancelUpgradeRequest
-	3,  // 10: segue.Admin.DrainNodes:input_type -> segue.DrainNodesRequest
-	4,  // 11: segue.Admin.SetConversion:input_type -> segue.SetConversionRequest
-	5,  // 12: segue.Admin.CreateSnapshot:input_type -> segue.SnapshotRequest
-	5,  // 13: segue.Admin.ListSnapshots:input_type -> segue.SnapshotRequest
-	5,  // 14: segue.Admin.RestoreSnapshot:input_type -> segue.SnapshotRequest
-	5,  // 15: segue.Admin.DropSnapshot:input_type -> segue.SnapshotRequest
-	8,  // 16: segue.Admin.ListDroppedCollections:input_type -> segue.DroppedCollectionRequest
-	8,  // 17: segue.Admin.UndropCollection:input_type -> segue.DroppedCollectionRequest
-	8,  // 18: segue.Admin.PurgeCollection:input_type -> segue.DroppedCollectionRequest
-	13, // 19: segue.Admin.GetStatus:output_type -> segue.ClusterStatus
-	13, // 20: segue.Admin.FinalizeUpgrade:output_type -> segue.ClusterStatus
-	13, // 21: segue.Admin.CancelUpgrade:output_type -> segue.ClusterStatus
-	13, // 22: segue.Admin.DrainNodes:output_type -> segue.ClusterStatus
-	13, // 23: segue.Admin.SetConversion:output_type -> segue.ClusterStatus
-	7,  // 24: segue.Admin.CreateSnapshot:output_type -> segue.SnapshotList
-	7,  // 25: segue.Admin.ListSnapshots:output_type -> segue.SnapshotList
-	7,  // 26: segue.Admin.RestoreSnapshot:output_type -> segue.SnapshotList
-	7,  // 27: segue.Admin.DropSnapshot:output_type -> segue.SnapshotList
-	10, // 28: segue.Admin.ListDroppedCollections:output_type -> segue.DroppedCollectionList
-	10, // 29: segue.Admin.UndropCollection:output_type -> segue.DroppedCollectionList
-	10, // 30: segue.Admin.PurgeCollection:output_type -> segue.DroppedCollectionList
-	19, // [19:31] is the sub-list for method output_type
-	7,  // [7:19] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	18, // 0: segue.RepairResult.repaired:type_name -> segue.Damage
+	18, // 1: segue.RepairResult.remaining:type_name -> segue.Damage
+	8,  // 2: segue.SnapshotList.snapshots:type_name -> segue.SnapshotStatus
+	11, // 3: segue.DroppedCollectionList.collections:type_name -> segue.DroppedCollectionStatus
+	19, // 4: segue.NodeStatus.registration:type_name -> segue.NodeRegistration
+	16, // 5: segue.StorageStatus.segment_counts:type_name -> segue.StorageStatus.SegmentCountsEntry
+	17, // 6: segue.StorageStatus.bytes_by_version:type_name -> segue.StorageStatus.BytesByVersionEntry
+	13, // 7: segue.ClusterStatus.nodes:type_name -> segue.NodeStatus
+	14, // 8: segue.ClusterStatus.storage:type_name -> segue.StorageStatus
+	18, // 9: segue.ClusterStatus.damages:type_name -> segue.Damage
+	0,  // 10: segue.Admin.GetStatus:input_type -> segue.GetStatusRequest
+	1,  // 11: segue.Admin.FinalizeUpgrade:input_type -> segue.FinalizeUpgradeRequest
+	2,  // 12: segue.Admin.CancelUpgrade:input_type -> segue.CancelUpgradeRequest
+	3,  // 13: segue.Admin.DrainNodes:input_type -> segue.DrainNodesRequest
+	4,  // 14: segue.Admin.SetConversion:input_type -> segue.SetConversionRequest
+	5,  // 15: segue.Admin.Repair:input_type -> segue.RepairRequest
+	7,  // 16: segue.Admin.CreateSnapshot:input_type -> segue.SnapshotRequest
+	7,  // 17: segue.Admin.ListSnapshots:input_type -> segue.SnapshotRequest
+	7,  // 18: segue.Admin.RestoreSnapshot:input_type -> segue.SnapshotRequest
+	7,  // 19: segue.Admin.DropSnapshot:input_type -> segue.SnapshotRequest
+	10, // 20: segue.Admin.ListDroppedCollections:input_type -> segue.DroppedCollectionRequest
+	10, // 21: segue.Admin.UndropCollection:input_type -> segue.DroppedCollectionRequest
+	10, // 22: segue.Admin.PurgeCollection:input_type -> segue.DroppedCollectionRequest
+	15, // 23: segue.Admin.GetStatus:output_type -> segue.ClusterStatus
+	15, // 24: segue.Admin.FinalizeUpgrade:output_type -> segue.ClusterStatus
+	15, // 25: segue.Admin.CancelUpgrade:output_type -> segue.ClusterStatus
+	15, // 26: segue.Admin.DrainNodes:output_type -> segue.ClusterStatus
+	15, // 27: segue.Admin.SetConversion:output_type -> segue.ClusterStatus
+	6,  // 28: segue.Admin.Repair:output_type -> segue.RepairResult
+	9,  // 29: segue.Admin.CreateSnapshot:output_type -> segue.SnapshotList
+	9,  // 30: segue.Admin.ListSnapshots:output_type -> segue.SnapshotList
+	9,  // 31: segue.Admin.RestoreSnapshot:output_type -> segue.SnapshotList
+	9,  // 32: segue.Admin.DropSnapshot:output_type -> segue.SnapshotList
+	12, // 33: segue.Admin.ListDroppedCollections:output_type -> segue.DroppedCollectionList
+	12, // 34: segue.Admin.UndropCollection:output_type -> segue.DroppedCollectionList
+	12, // 35: segue.Admin.PurgeCollection:output_type -> segue.DroppedCollectionList
+	23, // [23:36] is the sub-list for method output_type
+	10, // [10:23] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_admin_proto_init() }
@@ -1169,6 +1289,7 @@ func file_seguepb_admin_proto_init() {
 		return
 	}
 	file_seguepb_control_proto_init()
+	file_seguepb_damage_proto_init()
 	file_seguepb_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1176,7 +1297,7 @@ func file_seguepb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_admin_proto_rawDesc), len(file_seguepb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Admin_CancelUpgrade_FullMethodName          = "/segue.Admin/CancelUpgrade"
 	Admin_DrainNodes_FullMethodName             = "/segue.Admin/DrainNodes"
 	Admin_SetConversion_FullMethodName          = "/segue.Admin/SetConversion"
+	Admin_Repair_FullMethodName                 = "/segue.Admin/Repair"
 	Admin_CreateSnapshot_FullMethodName         = "/segue.Admin/CreateSnapshot"
 	Admin_ListSnapshots_FullMethodName          = "/segue.Admin/ListSnapshots"
 	Admin_RestoreSnapshot_FullMethodName        = "/segue.Admin/RestoreSnapshot"
@@ -46,6 +47,8 @@ type AdminClient interface {
 	// Requests drain permits and returns at once with each node's state.
 	DrainNodes(ctx context.Context, in *DrainNodesRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 	SetConversion(ctx context.Context, in *SetConversionRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
+	// Audits the bucket, and applies the remedies if the request says so.
+	Repair(ctx context.Context, in *RepairRequest, opts ...grpc.CallOption) (*RepairResult, error)
 	CreateSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotList, error)
 	ListSnapshots(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotList, error)
 	RestoreSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotList, error)
@@ -109,6 +112,16 @@ func (c *adminClient) SetConversion(ctx context.Context, in *SetConversionReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
 	err := c.cc.Invoke(ctx, Admin_SetConversion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Repair(ctx context.Context, in *RepairRequest, opts ...grpc.CallOption) (*RepairResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RepairResult)
+	err := c.cc.Invoke(ctx, Admin_Repair_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -198,6 +211,8 @@ type AdminServer interface {
 	// Requests drain permits and returns at once with each node's state.
 	DrainNodes(context.Context, *DrainNodesRequest) (*ClusterStatus, error)
 	SetConversion(context.Context, *SetConversionRequest) (*ClusterStatus, error)
+	// Audits the bucket, and applies the remedies if the request says so.
+	Repair(context.Context, *RepairRequest) (*RepairResult, error)
 	CreateSnapshot(context.Context, *SnapshotRequest) (*SnapshotList, error)
 	ListSnapshots(context.Context, *SnapshotRequest) (*SnapshotList, error)
 	RestoreSnapshot(context.Context, *SnapshotRequest) (*SnapshotList, error)
@@ -231,6 +246,9 @@ func (UnimplementedAdminServer) DrainNodes(context.Context, *DrainNodesRequest) 
 }
 func (UnimplementedAdminServer) SetConversion(context.Context, *SetConversionRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetConversion not implemented")
+}
+func (UnimplementedAdminServer) Repair(context.Context, *RepairRequest) (*RepairResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method Repair not implemented")
 }
 func (UnimplementedAdminServer) CreateSnapshot(context.Context, *SnapshotRequest) (*SnapshotList, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
@@ -360,6 +378,24 @@ func _Admin_SetConversion_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).SetConversion(ctx, req.(*SetConversionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Repair_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RepairRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Repair(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Repair_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Repair(ctx, req.(*RepairRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -516,6 +552,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetConversion",
 			Handler:    _Admin_SetConversion_Handler,
+		},
+		{
+			MethodName: "Repair",
+			Handler:    _Admin_Repair_Handler,
 		},
 		{
 			MethodName: "CreateSnapshot",
