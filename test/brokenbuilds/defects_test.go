@@ -63,8 +63,8 @@ var defects = []defect{
 	},
 	{
 		name: "collector-ignores-snapshot-pins", path: "internal/control/gc/gc.go",
-		original:      "p.markContents(p.referenced, contents)",
-		replacement:   "_ = contents",
+		original:      "if reference.Use != catalog.UseNone {",
+		replacement:   "if reference.Use == catalog.UseQuery {",
 		expectedRules: []history.Rule{history.RuleSnapshot},
 	},
 	{

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -26,13 +25,7 @@ type Input struct {
 	Tasks   []*seguepb.Task
 	// Epoch is the caller's.
 	Epoch uint64
-	// Collection may be nil if Dropped is set.
-	Collection *seguepb.CollectionRecord
-	Dropped    bool
-	// Manifests has every manifest in the bucket, also those of split parents, by shard ID.
-	Manifests map[uint32]*seguepb.Manifest
-	// Snapshots are the directory's snapshots of the collection.
-	Snapshots []*seguepb.Snapshot
+	catalog.CollectionRecords
 	// Pins has the lowest pinned revision of each shard that has a reader.
 	Pins map[uint32]uint64
 	// GraceTimes is the last Plan.GraceTimes of this collector or of an earlier leader's.
@@ -114,6 +107,7 @@ func (c *Collector) Plan(input Input, now time.Time) Plan {
 	if c.firstPlanTime.IsZero() {
 		c.firstPlanTime = now
 	}
+	p.markReferences()
 	p.markTasks()
 	p.markManifests()
 	p.planCodebooks()
@@ -160,14 +154,22 @@ func (p *planner) isPinned(shardID uint32, revision uint64) bool {
 	return isPinned
 }
 
-func (p *planner) markContents(keys map[string]bool, contents *seguepb.ShardContents) {
-	for _, file := range catalog.ListFiles(contents) {
-		keys[file.GetKey()] = true
-	}
-	for _, segment := range contents.GetSegments() {
-		for _, index := range segment.GetIndexes() {
-			p.usedCodebooks[index.GetCodebookId()] = true
+func (p *planner) markReference(keys map[string]bool, reference catalog.Reference) {
+	keys[reference.File.GetKey()] = true
+	p.usedCodebooks[reference.CodebookID] = true
+}
+
+func (p *planner) markReferences() {
+	for _, reference := range p.IndexReferences() {
+		if reference.Use != catalog.UseNone {
+			p.markReference(p.referenced, reference)
 		}
+	}
+}
+
+func (p *planner) markContents(keys map[string]bool, contents *seguepb.ShardContents) {
+	for _, reference := range catalog.ListContentsReferences(contents, catalog.UseNone) {
+		p.markReference(keys, reference)
 	}
 }
 
@@ -188,11 +190,7 @@ func (p *planner) markManifests() {
 		isSplitting = isSplitting || !p.Dropped && p.Manifests[shard.GetId()].GetSealed()
 	}
 	for shardID, manifest := range p.Manifests {
-		for _, contents := range manifest.GetSnapshots() {
-			p.markContents(p.referenced, contents)
-		}
-		if !p.Dropped && schema.FindShard(p.Collection, shardID) != nil {
-			p.markContents(p.referenced, manifest.GetContents())
+		if p.IsLiveShard(shardID) {
 			continue
 		}
 		_, hasReader := p.Pins[shardID]
@@ -222,11 +220,6 @@ func (p *planner) hasCodebookExpired(codebook *seguepb.CodebookReference) bool {
 
 func (p *planner) planCodebooks() {
 	isAbandoned := p.Dropped && len(p.Snapshots)+len(p.Pins)+len(p.Tasks) == 0
-	for _, snapshot := range p.Snapshots {
-		for _, codebook := range snapshot.GetCollection().GetCodebooks() {
-			p.referenced[codebook.GetFile().GetKey()], p.usedCodebooks[codebook.GetId()] = true, true
-		}
-	}
 	revisions := map[uint64]map[uint32]uint64{}
 	for _, codebook := range p.Collection.GetCodebooks() {
 		codebookID := codebook.GetId()
@@ -234,7 +227,7 @@ func (p *planner) planCodebooks() {
 		if isAbandoned {
 			p.hasCodebookExpired(codebook) // Its grace period runs with those of the manifests.
 		}
-		if p.usedCodebooks[codebookID] || codebook.GetActive() && !p.Dropped {
+		if p.usedCodebooks[codebookID] {
 			continue
 		}
 		p.continueGracePeriod(garbageID{codebookID: codebookID})

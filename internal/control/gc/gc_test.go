@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -20,14 +21,16 @@ func newContents(key string, codebookID uint64) *seguepb.ShardContents {
 }
 
 func newInput() Input {
-	return Input{
+	input := Input{
 		Epoch: 5, Listing: map[string]uint64{liveKey: 1, retiredKey: 1, orphanKey: 1, "record": 1},
-		Collection: &seguepb.CollectionRecord{Shards: []*seguepb.Shard{{Id: 2}}},
-		Manifests: map[uint32]*seguepb.Manifest{2: {
-			Header: &seguepb.RecordHeader{Revision: 9}, Contents: newContents(liveKey, 1), RetiredFiles: []*seguepb.RetiredFile{{Key: retiredKey, Revision: 8}},
-		}},
 		Pins: map[uint32]uint64{2: 8},
 	}
+	input.Collection = &seguepb.CollectionRecord{Shards: []*seguepb.Shard{{Id: 2}}}
+	input.Manifests = map[uint32]*seguepb.Manifest{2: {
+		Header: &seguepb.RecordHeader{Revision: 9}, Contents: newContents(liveKey, 1),
+		RetiredFiles: []*seguepb.RetiredFile{{Key: retiredKey, Revision: 8}},
+	}}
+	return input
 }
 
 func TestFileIsDeletedOnlyWhenItCanNeverBeReferencedAgain(t *testing.T) {
@@ -80,6 +83,9 @@ func TestChildOfAnUnfinishedSplitIsKept(t *testing.T) {
 func TestCodebookIsRemovedWhenNoManifestTaskOrReaderUsesIt(t *testing.T) {
 	collector, input := Collector{}, newInput()
 	input.Collection.Codebooks = []*seguepb.CodebookReference{{Id: 1}, {Id: 2}, {Id: 3, Active: true}}
+	for index, codebook := range input.Collection.Codebooks {
+		codebook.File = &seguepb.FileReference{Key: fmt.Sprint("data/5-c-", index)}
+	}
 	planRemovals := func() []uint64 { return collector.Plan(input, time.Now()).RemovedCodebookIDs }
 	input.Pins[2] = 9
 	require.Empty(t, planRemovals(), "a task may have started after the tasks were copied")

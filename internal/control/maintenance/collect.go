@@ -197,11 +197,9 @@ func (m *Manager) listCollection(ctx context.Context, collection *collectionStat
 
 // readCollectionState fills a gc.Input in the order that package gc requires.
 func (m *Manager) readCollectionState(ctx context.Context, collection *collectionState) (gc.Input, error) {
-	input := gc.Input{
-		Listing: collection.garbage.listing, Epoch: m.mirror.Epoch(), Manifests: map[uint32]*seguepb.Manifest{}, Pins: map[uint32]uint64{},
-	}
+	input := gc.Input{Listing: collection.garbage.listing, Epoch: m.mirror.Epoch(), Pins: map[uint32]uint64{}}
 	m.mutex.Lock()
-	input.Dropped, input.GraceTimes = collection.dropped, m.graceTimes[collection.id].GetStartUnixMs()
+	input.GraceTimes = m.graceTimes[collection.id].GetStartUnixMs()
 	for _, attempt := range collection.attempts {
 		input.Tasks = append(input.Tasks, attempt.task)
 	}
@@ -209,11 +207,10 @@ func (m *Manager) readCollectionState(ctx context.Context, collection *collectio
 	if err := m.mirror.ResolvePendingSwaps(ctx, collection.id); err != nil {
 		return input, err
 	}
+	input.CollectionRecords = catalog.NewCollectionRecords(m.mirror.GetDirectory(), collection.id)
 	snapshotIDs := map[string]bool{}
-	for _, snapshot := range m.mirror.GetDirectory().GetSnapshots() {
-		if snapshot.GetCollection().GetId() == collection.id {
-			input.Snapshots, snapshotIDs[snapshot.GetId()] = append(input.Snapshots, snapshot), true
-		}
+	for _, snapshot := range input.Snapshots {
+		snapshotIDs[snapshot.GetId()] = true
 	}
 	input.Collection = m.mirror.GetCollection(collection.id)
 	for _, shard := range input.Collection.GetShards() {

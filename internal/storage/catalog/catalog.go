@@ -24,16 +24,21 @@ type Catalog struct {
 func New(store objstore.Store) *Catalog { return &Catalog{store} }
 
 var (
-	clusterLocation   = location{ClusterKey, format.KindCluster}
-	directoryLocation = location{DirectoryKey, format.KindDirectory}
+	clusterLocation   = location{key: ClusterKey, kind: format.KindCluster}
+	directoryLocation = location{key: DirectoryKey, kind: format.KindDirectory}
+	autoIDLocation    = location{key: AutoIDKey, kind: format.KindCounter}
 )
 
 func locateCollection(collectionID uint64) location {
-	return location{FormatCollectionKey(collectionID), format.KindCollection}
+	return location{key: FormatCollectionKey(collectionID), kind: format.KindCollection, collectionID: collectionID}
 }
 
 func locateManifest(collectionID uint64, shardID uint32) location {
-	return location{FormatManifestKey(collectionID, shardID), format.KindManifest}
+	return location{FormatManifestKey(collectionID, shardID), format.KindManifest, collectionID, shardID}
+}
+
+func locateTrimPoint(log uint32) location {
+	return location{key: FormatTrimKey(log), kind: format.KindCounter}
 }
 
 func readExisting[R Record](ctx context.Context, c *Catalog, at location) (record R, err error) {
@@ -41,14 +46,11 @@ func readExisting[R Record](ctx context.Context, c *Catalog, at location) (recor
 	if err != nil {
 		return record, err
 	}
-	if stored.etag == "" {
-		return record, fmt.Errorf("%s: %w", at.key, objstore.ErrNotFound)
-	}
 	return stored.record.(R), nil
 }
 
 func update[R Record](ctx context.Context, c *Catalog, at location, mutate func(R) error) (record R, err error) {
-	stored, err := c.load(ctx, at)
+	stored, err := c.loadOrEmpty(ctx, at)
 	if err != nil {
 		return record, err
 	}
@@ -81,7 +83,7 @@ func (c *Catalog) AcquireEpoch(ctx context.Context) (*seguepb.ClusterRecord, err
 
 // ReadDirectory returns the directory, which is empty in a new cluster.
 func (c *Catalog) ReadDirectory(ctx context.Context) (*seguepb.Directory, error) {
-	stored, err := c.load(ctx, directoryLocation)
+	stored, err := c.loadOrEmpty(ctx, directoryLocation)
 	directory, _ := stored.record.(*seguepb.Directory)
 	return directory, err
 }
@@ -98,7 +100,7 @@ func (c *Catalog) ReadManifest(ctx context.Context, collectionID uint64, shardID
 
 // ReadTrimPoint returns the first untrimmed sequence of a log, which is at least 1.
 func (c *Catalog) ReadTrimPoint(ctx context.Context, log uint32) (uint64, error) {
-	stored, err := c.load(ctx, location{FormatTrimKey(log), format.KindCounter})
+	stored, err := c.loadOrEmpty(ctx, locateTrimPoint(log))
 	counter, _ := stored.record.(*seguepb.CounterRecord)
 	return max(counter.GetValue(), 1), err
 }
@@ -106,7 +108,7 @@ func (c *Catalog) ReadTrimPoint(ctx context.Context, log uint32) (uint64, error)
 // RaiseTrimPoint stores sequence as a log's trim point unless that is already as high, and returns
 // the stored value.
 func (c *Catalog) RaiseTrimPoint(ctx context.Context, log uint32, sequence uint64) (uint64, error) {
-	counter, err := update(ctx, c, location{FormatTrimKey(log), format.KindCounter}, func(counter *seguepb.CounterRecord) error {
+	counter, err := update(ctx, c, locateTrimPoint(log), func(counter *seguepb.CounterRecord) error {
 		if counter.GetValue() >= sequence {
 			return ErrUnchanged
 		}
@@ -119,7 +121,7 @@ func (c *Catalog) RaiseTrimPoint(ctx context.Context, log uint32, sequence uint6
 // AllocateIDs reserves the positive IDs [first, first+count) for automatic primary keys. Each call
 // costs a swap, so callers reserve large blocks.
 func (c *Catalog) AllocateIDs(ctx context.Context, count int64) (first int64, err error) {
-	counter, err := update(ctx, c, location{AutoIDKey, format.KindCounter}, func(counter *seguepb.CounterRecord) error {
+	counter, err := update(ctx, c, autoIDLocation, func(counter *seguepb.CounterRecord) error {
 		if counter.Value == 0 {
 			// Clusters start 2^18 IDs apart for each millisecond between their first calls, so a cluster
 			// does not allocate the IDs of rows that were imported from another.

@@ -18,6 +18,8 @@ const (
 	AutoIDKey         = "auto-id"
 	LogsPrefix        = "logs/"
 	CollectionsPrefix = "collections/"
+	// ShadowsPrefix precedes the key of a record in the key of its shadow, a second copy for repairs.
+	ShadowsPrefix = "shadows/"
 )
 
 // FormatLogPrefix returns the prefix of a log's chunks.
@@ -39,6 +41,16 @@ func FormatTrimKey(log uint32) string { return fmt.Sprintf("trim/%d", log) }
 // FormatCollectionPrefix returns the prefix of all objects of a collection.
 func FormatCollectionPrefix(collectionID uint64) string {
 	return fmt.Sprintf("%s%d/", CollectionsPrefix, collectionID)
+}
+
+// ParseCollectionID returns the collection of a key, or 0.
+func ParseCollectionID(key string) uint64 {
+	name, _, _ := strings.Cut(strings.TrimPrefix(key, CollectionsPrefix), "/")
+	collectionID, err := strconv.ParseUint(name, 10, 64)
+	if err != nil || !strings.HasPrefix(key, FormatCollectionPrefix(collectionID)) {
+		return 0
+	}
+	return collectionID
 }
 
 // FormatCollectionKey returns the key of a collection's record.

@@ -203,7 +203,7 @@ func (m *Mirror) update(ctx context.Context, collectionID uint64, at location, m
 		return nil, ctx.Err()
 	}
 	if entry.stored.Load() == nil {
-		stored, err := m.catalog.load(ctx, at)
+		stored, err := m.catalog.loadOrEmpty(ctx, at)
 		if err != nil {
 			return nil, err
 		}

@@ -75,21 +75,37 @@ type storedRecord struct {
 type location struct {
 	key  string
 	kind format.Kind
+	// collectionID is 0 outside collections. shardID is set for a manifest.
+	collectionID uint64
+	shardID      uint32
 }
 
+func (l location) locateShadow() location {
+	l.key = ShadowsPrefix + l.key
+	return l
+}
+
+// load reads a record. With objstore.ErrNotFound and format.ErrCorrupt it returns an empty record, which a
+// swap can replace.
 func (c *Catalog) load(ctx context.Context, at location) (storedRecord, error) {
 	data, etag, err := objstore.Read(ctx, c.store, at.key)
-	if errors.Is(err, objstore.ErrNotFound) {
-		return storedRecord{record: newRecord(at.kind)}, nil
+	var record Record
+	if err == nil {
+		record, err = DecodeRecord(at.kind, data)
 	}
 	if err != nil {
-		return storedRecord{}, err
-	}
-	record, err := DecodeRecord(at.kind, data)
-	if err != nil {
-		return storedRecord{}, fmt.Errorf("%s: %w", at.key, err)
+		return storedRecord{newRecord(at.kind), etag}, fmt.Errorf("%s: %w", at.key, err)
 	}
 	return storedRecord{record, etag}, nil
+}
+
+// loadOrEmpty is load for a record that its first update creates.
+func (c *Catalog) loadOrEmpty(ctx context.Context, at location) (storedRecord, error) {
+	stored, err := c.load(ctx, at)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return stored, nil
+	}
+	return stored, err
 }
 
 // swap applies mutate to a copy of current and stores it, reloading and repeating after a conflict.
@@ -123,7 +139,7 @@ func (c *Catalog) swap(ctx context.Context, at location, current storedRecord, e
 		}
 		if errors.Is(err, objstore.ErrPreconditionFailed) {
 			var reloaded storedRecord
-			if reloaded, err = c.load(ctx, at); err == nil {
+			if reloaded, err = c.loadOrEmpty(ctx, at); err == nil {
 				current = reloaded
 				continue
 			}

@@ -1,3 +1,4 @@
+// Package inspect reads a bucket directly, without a running cluster. It never writes.
 package inspect
 
 import (
@@ -18,16 +19,19 @@ import (
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
-const (
-	checkConcurrency = 16
-	checkBufferBytes = 8 << 20
-)
+const checkConcurrency = 16
 
 // Problem is an object that the cluster needs and cannot read.
 type Problem struct {
 	Key     string `json:"key"`
 	Missing bool   `json:"missing"`
 	Error   string `json:"error"`
+}
+
+// isDamaged reports whether err is a property of an object, and not a failure of the store.
+func isDamaged(err error) bool {
+	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) ||
+		errors.Is(err, format.ErrUnsupportedVersion)
 }
 
 func newProblem(key string, err error) Problem {
@@ -68,28 +72,21 @@ func CheckBucket(ctx context.Context, store objstore.Store) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the directory: %w", err)
 	}
-	collectionIDs := slices.AppendSeq(slices.Clone(directory.GetDroppedCollectionIds()), maps.Values(directory.GetCollections()))
-	for _, snapshot := range directory.GetSnapshots() {
-		collectionIDs = append(collectionIDs, snapshot.GetCollection().GetId())
-	}
-	slices.Sort(collectionIDs)
-	referencesByID := map[uint64]*references{}
-	for _, id := range slices.Compact(collectionIDs) {
-		if referencesByID[id], err = readReferences(ctx, store, directory, id); err != nil {
-			return nil, err
-		}
-	}
+	keysByID := map[uint64][]string{}
 	for _, object := range objects {
-		r := referencesByID[parseCollectionID(object.Key)]
-		if r == nil || !r.dropped && !r.known[object.Key] && r.required[object.Key] == nil {
-			c.result.UnreferencedKeys = append(c.result.UnreferencedKeys, object.Key)
-		}
+		collectionID := catalog.ParseCollectionID(object.Key)
+		keysByID[collectionID] = append(keysByID[collectionID], object.Key)
 	}
-	for id, r := range referencesByID {
-		if err := c.checkCollection(ctx, id, r); err != nil {
+	for _, collectionID := range catalog.ListCollectionIDs(directory) {
+		if err := c.checkCollection(ctx, directory, collectionID, keysByID[collectionID]); err != nil {
 			return nil, err
 		}
+		delete(keysByID, collectionID)
 	}
+	for _, keys := range keysByID {
+		c.result.UnreferencedKeys = append(c.result.UnreferencedKeys, keys...)
+	}
+	slices.Sort(c.result.UnreferencedKeys)
 	for log := range cluster.GetLogCount() {
 		if err := c.checkLog(ctx, log); err != nil {
 			return nil, fmt.Errorf("check log %d: %w", log, err)
@@ -97,14 +94,6 @@ func CheckBucket(ctx context.Context, store objstore.Store) (*Result, error) {
 	}
 	slices.SortFunc(c.result.Problems, func(left, right Problem) int { return strings.Compare(left.Key, right.Key) })
 	return &c.result, nil
-}
-
-// parseCollectionID returns the collection of a key, or 0.
-func parseCollectionID(key string) (collectionID uint64) {
-	if _, err := fmt.Sscanf(key, catalog.CollectionsPrefix+"%d/", &collectionID); err != nil {
-		return 0
-	}
-	return collectionID
 }
 
 // verifyAll runs verify for each key, and returns the damaged objects.
@@ -133,51 +122,40 @@ func (c *checker) verifyAll(ctx context.Context, keys []string, verify func(cont
 	return problems, err
 }
 
-func (c *checker) checkCollection(ctx context.Context, collectionID uint64, r *references) error {
-	problems, err := c.verifyAll(ctx, slices.Collect(maps.Keys(r.required)), func(ctx context.Context, key string) (uint64, error) {
-		return r.required[key].GetSizeBytes(), c.verifyFile(ctx, r.required[key])
+// checkCollection verifies a collection, of which a listing has found storedKeys.
+func (c *checker) checkCollection(
+	ctx context.Context, directory *seguepb.Directory, collectionID uint64, storedKeys []string,
+) error {
+	records, damages, err := c.catalog.CheckCollection(ctx, directory, collectionID)
+	if err != nil {
+		return err
+	}
+	if !records.Dropped {
+		c.result.UnreferencedKeys = append(c.result.UnreferencedKeys, records.SelectUnreferenced(storedKeys)...)
+	}
+	references := records.IndexReferences()
+	maps.DeleteFunc(references, func(_ string, reference catalog.Reference) bool { return reference.Use == catalog.UseNone })
+	problems, err := c.verifyAll(ctx, slices.Collect(maps.Keys(references)), func(ctx context.Context, key string) (uint64, error) {
+		return references[key].File.GetSizeBytes(), catalog.VerifyFile(ctx, c.store, references[key].File)
 	})
-	if err != nil || len(problems)+len(r.problems) == 0 {
+	if err != nil || len(problems)+len(damages) == 0 {
 		return err
 	}
-	directory, err := c.catalog.ReadDirectory(ctx)
-	if err != nil {
+	if directory, err = c.catalog.ReadDirectory(ctx); err != nil {
 		return err
 	}
-	current, err := readReferences(ctx, c.store, directory, collectionID)
-	if err != nil {
+	if records, damages, err = c.catalog.CheckCollection(ctx, directory, collectionID); err != nil {
 		return err
 	}
-	problems = slices.DeleteFunc(problems, func(problem Problem) bool { return problem.Missing && current.required[problem.Key] == nil })
-	c.result.Problems = slices.Concat(c.result.Problems, problems, current.problems)
+	references = records.IndexReferences()
+	problems = slices.DeleteFunc(problems, func(problem Problem) bool {
+		return problem.Missing && references[problem.Key].Use == catalog.UseNone
+	})
+	for _, damage := range damages {
+		problems = append(problems, Problem{Key: damage.Key, Missing: damage.Missing, Error: damage.Problem})
+	}
+	c.result.Problems = append(c.result.Problems, problems...)
 	return nil
-}
-
-// verifyFile compares a file with the size and the checksum of its reference, in bounded memory.
-func (c *checker) verifyFile(ctx context.Context, file *seguepb.FileReference) error {
-	kind := format.Kind(file.GetKind())
-	// The extra byte detects an object that is longer than its reference.
-	buffer := make([]byte, min(file.GetSizeBytes(), checkBufferBytes)+1)
-	var checksum uint32
-	var offset uint64
-	for {
-		byteCount, err := objstore.ReadRange(ctx, c.store, file.GetKey(), int64(offset), buffer)
-		if err != nil {
-			return err
-		}
-		if byteCount == len(buffer) && offset+uint64(byteCount) <= file.GetSizeBytes() {
-			// The last byte is read again, so no range starts at the end of the object.
-			checksum, offset = format.UpdateChecksum(checksum, buffer[:byteCount-1]), offset+uint64(byteCount-1)
-			continue
-		}
-		if offset+uint64(byteCount) != file.GetSizeBytes() {
-			return format.NewCorruptError(kind, "the size differs from the referenced %d bytes", file.GetSizeBytes())
-		}
-		if checksum = format.UpdateChecksum(checksum, buffer[:byteCount]); checksum != file.GetChecksum() {
-			return format.NewCorruptError(kind, "the checksum is %08x, expected %08x", checksum, file.GetChecksum())
-		}
-		return nil
-	}
 }
 
 // checkLog verifies that the chunks from the trim point to the last listed one are present and intact.

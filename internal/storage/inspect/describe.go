@@ -163,12 +163,13 @@ func DescribeKey(ctx context.Context, codecs codec.Set, store objstore.Store, ke
 	if err != nil {
 		return nil, err
 	}
-	r, err := readReferences(ctx, store, directory, parseCollectionID(key))
+	records, _, err := catalog.New(store).CheckCollection(ctx, directory, catalog.ParseCollectionID(key))
 	if err != nil {
 		return nil, err
 	}
-	entry, file := r.segments[key], r.required[key]
-	if entry == nil || file == nil || r.collection == nil {
+	reference := records.IndexReferences()[key]
+	entry, file := reference.Segment, reference.File
+	if entry == nil || reference.Use == catalog.UseNone || records.Collection == nil {
 		return description, nil
 	}
 	if format.Checksum(data) != file.GetChecksum() {
@@ -179,9 +180,9 @@ func DescribeKey(ctx context.Context, codecs codec.Set, store objstore.Store, ke
 		return nil, err
 	}
 	if format.Kind(file.GetKind()) == format.KindIndex {
-		return description, verifyIndex(ctx, codecs, store, r.collection, entry, file, data)
+		return description, verifyIndex(ctx, codecs, store, records.Collection, entry, file, data)
 	}
-	return description, verifySegment(ctx, codecs, store, r.collection, entry, file.GetVersion())
+	return description, verifySegment(ctx, codecs, store, records.Collection, entry, file.GetVersion())
 }
 
 func verifySegment(ctx context.Context, codecs codec.Set, store objstore.Store, collection *seguepb.CollectionRecord, entry *seguepb.Segment, version format.Version) error {

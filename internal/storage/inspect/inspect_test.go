@@ -57,7 +57,7 @@ func newTestBucket(t *testing.T) (*objstore.Memory, *catalog.Mirror) {
 	}
 	_, err = mirror.UpdateManifest(ctx, 1, 0, func(manifest *seguepb.Manifest) error {
 		manifest.Contents = newContents(liveKey, 100)
-		manifest.Snapshots = map[string]*seguepb.ShardContents{"snapshot": newContents(snapshotKey, 2*checkBufferBytes)}
+		manifest.Snapshots = map[string]*seguepb.ShardContents{"snapshot": newContents(snapshotKey, 2*catalog.VerifyBufferBytes)}
 		manifest.RetiredFiles = []*seguepb.RetiredFile{{Key: retiredKey}}
 		return nil
 	})
@@ -89,7 +89,7 @@ func TestCheckBucketFindsEachKindOfDamage(t *testing.T) {
 		"missing snapshot file": {snapshotKey, nil},
 		"changed byte":          {liveKey, append(bytes.Repeat([]byte{7}, 99), 8)},
 		"truncated file":        {liveKey, bytes.Repeat([]byte{7}, 99)},
-		"extended file":         {snapshotKey, bytes.Repeat([]byte{7}, 2*checkBufferBytes+1)},
+		"extended file":         {snapshotKey, bytes.Repeat([]byte{7}, 2*catalog.VerifyBufferBytes+1)},
 		"missing manifest":      {catalog.FormatManifestKey(1, 0), nil},
 		"corrupt record":        {catalog.FormatCollectionKey(1), []byte("corrupt")},
 		"gap in the log":        {catalog.FormatChunkKey(0, 2), nil},

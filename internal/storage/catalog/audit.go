@@ -1,0 +1,116 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// DamageKind selects the remedy of a Damage.
+type DamageKind int
+
+// The kinds of damage.
+const (
+	// DamageRecord is a record that is missing, corrupt or older than a known copy.
+	DamageRecord DamageKind = iota + 1
+	// DamageFlushSequence is a manifest whose flush sequence is below its log's trim point.
+	DamageFlushSequence
+	// DamageSnapshotReference is a manifest without the reference of a complete snapshot.
+	DamageSnapshotReference
+	// DamageCodebookEntry is a collection record without a codebook that a manifest uses.
+	DamageCodebookEntry
+	// DamageFile is an immutable file that is missing or corrupt.
+	DamageFile
+)
+
+// Damage is an object that contradicts the records. Package audit repairs it.
+type Damage struct {
+	Kind    DamageKind
+	Key     string
+	Problem string
+	// Missing is set if the object does not exist.
+	Missing bool
+
+	// Copy is the latest intact version of a damaged record, or nil.
+	Copy Record
+	// ShardID is set for a manifest, and SnapshotName for DamageSnapshotReference.
+	ShardID      uint32
+	SnapshotName string
+	// Reference is set for DamageFile. For DamageCodebookEntry it is an index that uses the codebook.
+	Reference Reference
+}
+
+// AuditRecords returns the contradictions between the records of a collection and the trim points, which are
+// indexed by log and were read before the records. It ignores absent records, which their reader reports.
+func AuditRecords(records CollectionRecords, trimPoints map[uint32]uint64) []Damage {
+	return slices.Concat(auditShards(records, trimPoints), auditSnapshots(records))
+}
+
+func auditShards(records CollectionRecords, trimPoints map[uint32]uint64) (damages []Damage) {
+	reportedCodebooks := map[uint64]bool{0: true}
+	for _, codebook := range records.Collection.GetCodebooks() {
+		reportedCodebooks[codebook.GetId()] = true
+	}
+	for _, shard := range records.Collection.GetShards() {
+		manifest := records.Manifests[shard.GetId()]
+		if manifest == nil || records.Dropped {
+			continue
+		}
+		flushSequence, trimPoint := max(manifest.GetContents().GetFlushSequence(), 1), trimPoints[shard.GetLog()]
+		if flushSequence < trimPoint {
+			damages = append(damages, Damage{
+				Kind: DamageFlushSequence, Key: FormatManifestKey(records.ID, shard.GetId()), ShardID: shard.GetId(),
+				Problem: fmt.Sprintf("the manifest is outdated: its flush sequence %d is below the trim point %d of log %d",
+					flushSequence, trimPoint, shard.GetLog()),
+			})
+		}
+		for _, reference := range ListContentsReferences(manifest.GetContents(), UseQuery) {
+			if reportedCodebooks[reference.CodebookID] {
+				continue
+			}
+			reportedCodebooks[reference.CodebookID] = true
+			damages = append(damages, Damage{
+				Kind: DamageCodebookEntry, Key: FormatCollectionKey(records.ID), Reference: reference,
+				Problem: fmt.Sprintf("the record is outdated: it lacks codebook %d, which shard %d uses",
+					reference.CodebookID, shard.GetId()),
+			})
+		}
+	}
+	return damages
+}
+
+func auditSnapshots(records CollectionRecords) (damages []Damage) {
+	for _, name := range slices.Sorted(maps.Keys(records.Snapshots)) {
+		snapshot := records.Snapshots[name]
+		index := slices.IndexFunc(snapshot.GetCollection().GetShards(), func(shard *seguepb.Shard) bool {
+			manifest := records.Manifests[shard.GetId()]
+			return manifest != nil && manifest.GetSnapshots()[snapshot.GetId()] == nil
+		})
+		if index < 0 || !snapshot.GetComplete() {
+			continue
+		}
+		shardID := snapshot.GetCollection().GetShards()[index].GetId()
+		damages = append(damages, Damage{
+			Kind: DamageSnapshotReference, Key: FormatManifestKey(records.ID, shardID), ShardID: shardID, SnapshotName: name,
+			Problem: fmt.Sprintf("the manifest or the directory is outdated: the manifest lacks snapshot %q", name),
+		})
+	}
+	return damages
+}
+
+// ListPossibleShardIDs returns every shard ID that can have a manifest: those of the record, of its split
+// parents, of the children of an unfinished split, and of the snapshots. So no reader depends on a listing.
+func (r CollectionRecords) ListPossibleShardIDs() []uint32 {
+	const childCount = 2
+	shardIDs, lastID := r.ListRequiredShardIDs(), uint32(0)
+	for _, shard := range r.Collection.GetShards() {
+		lastID = max(lastID, shard.GetId())
+	}
+	for shardID := range lastID + childCount + 1 {
+		shardIDs = append(shardIDs, shardID)
+	}
+	slices.Sort(shardIDs)
+	return slices.Compact(shardIDs)
+}
