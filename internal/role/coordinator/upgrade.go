@@ -65,13 +65,24 @@ func (s *scheduler) listBlockersLocked(registrations []*seguepb.NodeRegistration
 	}
 	blockers := slices.Sorted(maps.Keys(nodeBlockers))
 	shardCount := 0
-	s.visitRoutedShardsLocked(func(key placement.ShardKey, servingCount, expectedCount int) {
+	leader := s.nodes[s.leaderID]
+	isStandalone := leader != nil && leader.hasCapability(placement.CapabilityQuery)
+	s.visitRoutedShardsLocked(func(key placement.ShardKey, servingCount, assignedCount int) {
+		// Placement forgets a dead node, so the assignment does not show that a replica is lost.
+		expectedCount := s.getReplicaCount(s.collections[key.CollectionID])
+		if isStandalone {
+			expectedCount = assignedCount
+		}
 		if servingCount >= expectedCount {
 			return
 		}
 		if shardCount++; shardCount <= maxShardBlockers {
-			blockers = append(blockers, fmt.Sprintf("shard %d of collection %q has %d of %d serving replicas (assigned to: %s)",
-				key.ShardID, s.collections[key.CollectionID].name, servingCount, expectedCount, strings.Join(s.replicas[key], ", ")))
+			blocker := fmt.Sprintf("shard %d of collection %q has %d of %d serving replicas (assigned to: %s)", key.ShardID,
+				s.collections[key.CollectionID].name, servingCount, expectedCount, strings.Join(s.replicas[key], ", "))
+			if assignedCount < expectedCount {
+				blocker += ": start a query node, or lower the replica count"
+			}
+			blockers = append(blockers, blocker)
 		}
 	})
 	if shardCount > maxShardBlockers {

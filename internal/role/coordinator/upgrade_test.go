@@ -74,6 +74,29 @@ func TestFinalizeNamesItsBlockers(t *testing.T) {
 	})
 }
 
+func TestFinalizeRefusesALostReplicaAfterTheCrashGracePeriod(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(2, 2)
+		c.createCollection("items", 1)
+		c.stopNode("query-1")
+		for _, delay := range []time.Duration{25 * time.Second, 5 * time.Minute} {
+			time.Sleep(delay)
+			requireRefusal(c, c.finalizeUpgrade(false), "has 1 of 2 serving replicas (assigned to: query-0): start a query node")
+		}
+		c.startNode("query-2", 2, node.CapabilityQuery)
+		c.waitUntil("the replica is replaced", func() bool { return len(c.getStatus().GetFinalizeBlockers()) == 0 })
+		require.NoError(c, c.finalizeUpgrade(false))
+	})
+}
+
+func TestFinalizeAcceptsTheSingleReplicaOfAStandaloneNode(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNode("standalone-0", 2, node.CapabilityCoordinate, node.CapabilityQuery, node.CapabilityLog, node.CapabilityProxy)
+		c.createCollection("items", 1)
+		require.NoError(c, c.finalizeUpgrade(false))
+	})
+}
+
 func TestFinalizeRefusesAClusterOfOldNodes(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 1)
