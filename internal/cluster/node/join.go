@@ -85,6 +85,9 @@ func (p *process) openCluster(ctx context.Context) error {
 	if gate.GetMinReaderGeneration(cluster.GetGate()) > env.Registration.GetGeneration() {
 		return env.Gate.Check(ctx)
 	}
+	if err := gate.CheckLowerBound(cluster, env.Registration); err != nil {
+		return err
+	}
 	return p.bindEtcd(ctx)
 }
 
@@ -93,12 +96,20 @@ func (p *process) bindEtcd(ctx context.Context) error {
 }
 
 // checkRegistration runs after each registration. Reading the gate only then ensures that a
-// finalization either lists this node or is seen by it.
+// finalization or a restore either lists this node or is seen by it.
 func (p *process) checkRegistration(ctx context.Context) error {
 	if err := p.bindEtcd(ctx); err != nil {
 		return err
 	}
-	return p.env.Gate.Check(ctx)
+	return p.checkGate(ctx)
+}
+
+// checkGate reads the cluster record, and returns gate.ErrRefused if this binary is too old or too new for it.
+func (p *process) checkGate(ctx context.Context) error {
+	if err := p.env.Gate.Check(ctx); err != nil {
+		return err
+	}
+	return gate.CheckLowerBound(p.env.Gate.GetCluster(), p.env.Registration)
 }
 
 // pollCluster returns when the cluster record excludes this process. The gate check needs no etcd, so it
@@ -121,7 +132,7 @@ func (p *process) pollCluster(ctx context.Context) error {
 		case <-notAdmitted:
 		case <-time.After(syncutil.GetTickDelay(interval)):
 		}
-		err := env.Gate.Check(ctx)
+		err := p.checkGate(ctx)
 		if err == nil {
 			err = p.binding.reviewClaim(ctx)
 		}

@@ -119,16 +119,21 @@ func (f *fixture) interceptStore(intercept func(*http.Request)) {
 	f.config.S3.Endpoint = server.URL
 }
 
-// commitAtRegistration commits the gate just before the first read of the cluster record that finds
-// the node registered but not yet checked. A node that read the gate only before it registered misses it.
+// commitAtRegistration commits the gate in runAtRegistration, once.
 func (f *fixture) commitAtRegistration(isArmed *atomic.Bool) {
+	f.runAtRegistration(func() bool { return isArmed.Swap(false) }, f.commitGeneration2)
+}
+
+// runAtRegistration runs change, if isDue, just before each read of the cluster record that finds the node
+// registered but not yet checked. A node that read the record only before it registered misses the change.
+func (f *fixture) runAtRegistration(isDue func() bool, change func()) {
 	f.interceptStore(func(request *http.Request) {
-		if !isArmed.Load() || request.Method != http.MethodGet || !strings.HasSuffix(request.URL.Path, "/"+catalog.ClusterKey) {
+		if request.Method != http.MethodGet || !strings.HasSuffix(request.URL.Path, "/"+catalog.ClusterKey) {
 			return
 		}
 		nodes, _ := f.registry.ListNodes(request.Context())
-		if slices.ContainsFunc(nodes, func(node *seguepb.NodeRegistration) bool { return !node.GetGateChecked() }) && isArmed.Swap(false) {
-			f.commitGeneration2()
+		if slices.ContainsFunc(nodes, func(node *seguepb.NodeRegistration) bool { return !node.GetGateChecked() }) && isDue() {
+			change()
 		}
 	})
 }
