@@ -83,6 +83,7 @@ func (p *Peers) Close() {
 // NewServer returns a server with the settings of the internal port.
 func NewServer(options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(refuseUnknownFields),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(4 * windowBytes),

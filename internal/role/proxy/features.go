@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 // canAnswer reports whether the node is connected and has the required features. They are those of the
@@ -26,4 +27,13 @@ func (r *read) describeMissingFeatures(shardIndex int) string {
 		}
 	}
 	return ""
+}
+
+// getCollection returns the collection that the table lists under name, unless this binary does not know its schema.
+func (t *routingTable) getCollection(name string) (*milvusapi.Collection, error) {
+	collection := t.byName[name]
+	if err := t.byID[collection.GetCollection().GetId()].schemaError; err != nil {
+		return nil, err
+	}
+	return collection, nil
 }

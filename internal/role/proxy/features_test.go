@@ -58,3 +58,12 @@ func TestReadGoesOnlyToNodesWithItsFeatures(t *testing.T) {
 	require.Equal(t, requestCount, nodes[1].requestCount.Load())
 	requireExactCount(t, r, collection)
 }
+
+func TestCollectionWithAnUnknownFieldTypeIsRefused(t *testing.T) {
+	collection := makeCollection(startNodes(t, 1))
+	collection.Collection.Schema.Fields[1].Type = 77
+	names := &nameResolver{router: newTestReader(t, Config{}, collection).router}
+	_, err := names.lookUpCollection(t.Context(), collection.GetName())
+	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+	require.ErrorContains(t, err, "DataType 77 is not supported")
+}

@@ -62,8 +62,8 @@ func (n *nameResolver) RefreshNames(ctx context.Context, name string) error {
 }
 
 func (n *nameResolver) lookUpCollection(ctx context.Context, name string) (*milvusapi.Collection, error) {
-	if found := n.router.table.Load().byName[name]; found != nil {
-		return found, nil
+	if table := n.router.table.Load(); table.byName[name] != nil {
+		return table.getCollection(name)
 	}
 	// A creation has no barrier, so only the bucket knows every new name. Nothing is created while it is down.
 	readContext, cancel := context.WithTimeout(ctx, nameMissTimeout)
@@ -72,8 +72,8 @@ func (n *nameResolver) lookUpCollection(ctx context.Context, name string) (*milv
 	timeout := time.After(nameMissTimeout)
 	for {
 		table := n.router.table.Load()
-		if found := table.byName[name]; found != nil {
-			return found, nil
+		if table.byName[name] != nil {
+			return table.getCollection(name)
 		}
 		if !hasName(table.names, name) {
 			return nil, milvusapi.NewError(milvusapi.ErrCollectionNotFound, "can't find collection %.255q", name)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -38,6 +39,8 @@ type route struct {
 	overload *overloadController
 	// isComplete reports that the shards partition the hash space. Reads and writes require it.
 	isComplete bool
+	// schemaError is set if this binary does not know a part of the schema, and so cannot encode or decode its rows.
+	schemaError error
 }
 
 type shardRoute struct {
@@ -118,6 +121,11 @@ func (r *router) installTableLocked(names *seguepb.Directory) {
 func (r *router) buildRoute(collection *milvusapi.Collection, previous *route) *route {
 	record := collection.GetCollection()
 	built := &route{collection: collection, codebooks: r.codebooks.listActive(record), isComplete: coversHashSpace(record.GetShards())}
+	if previous != nil && previous.collection.GetCollection().GetSchema() == record.GetSchema() {
+		built.schemaError = previous.schemaError
+	} else if err := feature.CheckKnown(record.GetSchema()); err != nil {
+		built.schemaError = milvusapi.NewError(milvusapi.ErrUnavailable, "the schema of collection %d: %v", record.GetId(), err)
+	}
 	if previous != nil {
 		built.latencies, built.overload = previous.latencies, previous.overload
 	} else {

@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -59,6 +60,9 @@ type replica struct {
 
 func startReplica(ctx context.Context, env *node.Env, codebooks *shard.CodebookCache, assignment *seguepb.ReplicaAssignment) (*replica, error) {
 	collection := assignment.GetCollection()
+	if err := feature.CheckKnown(collection.GetSchema()); err != nil {
+		return nil, err
+	}
 	description := schema.FindShard(collection, assignment.GetShardId())
 	rows, err := shard.NewReplica(shard.Config{
 		Schema: collection.GetSchema(), Shard: description, Codecs: env.Codecs, Files: env.Cache, Codebooks: codebooks,

@@ -45,5 +45,5 @@ func TestUnknownFieldIsRefusedInEveryNestedMessage(t *testing.T) {
 }
 
 func TestUnknownFeatureIsRefused(t *testing.T) {
-	require.ErrorIs(t, decodeAndCheck(t, &seguepb.ReadRequest{RequiredFeatures: 1 << 63}), ErrUnsupported)
+	require.ErrorIs(t, decodeAndCheck(t, &seguepb.ReadRequest{RequiredFeatures: 1 << 63}), feature.ErrUnsupported)
 }
