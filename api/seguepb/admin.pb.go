@@ -504,33 +504,26 @@ func (x *SnapshotList) GetSnapshots() []*SnapshotStatus {
 	return nil
 }
 
-// Selects dropped collections by name, by ID, or by both.
-type DroppedCollectionRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	CollectionId uint64                 `protobuf:"varint,2,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
-	// UndropCollection: the name to restore; empty selects the name before the drop.
-	NewName string `protobuf:"bytes,3,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
-	// PurgeCollection: the request may select several collections.
-	All           bool `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"`
+type ListDroppedCollectionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DroppedCollectionRequest) Reset() {
-	*x = DroppedCollectionRequest{}
+func (x *ListDroppedCollectionsRequest) Reset() {
+	*x = ListDroppedCollectionsRequest{}
 	mi := &file_seguepb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DroppedCollectionRequest) String() string {
+func (x *ListDroppedCollectionsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DroppedCollectionRequest) ProtoMessage() {}
+func (*ListDroppedCollectionsRequest) ProtoMessage() {}
 
-func (x *DroppedCollectionRequest) ProtoReflect() protoreflect.Message {
+func (x *ListDroppedCollectionsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_seguepb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -542,37 +535,61 @@ func (x *DroppedCollectionRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DroppedCollectionRequest.ProtoReflect.Descriptor instead.
-func (*DroppedCollectionRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListDroppedCollectionsRequest.ProtoReflect.Descriptor instead.
+func (*ListDroppedCollectionsRequest) Descriptor() ([]byte, []int) {
 	return file_seguepb_admin_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *DroppedCollectionRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
+type UndropCollectionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DroppedCollectionRequest) GetCollectionId() uint64 {
+func (x *UndropCollectionRequest) Reset() {
+	*x = UndropCollectionRequest{}
+	mi := &file_seguepb_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndropCollectionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndropCollectionRequest) ProtoMessage() {}
+
+func (x *UndropCollectionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndropCollectionRequest.ProtoReflect.Descriptor instead.
+func (*UndropCollectionRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UndropCollectionRequest) GetCollectionId() uint64 {
 	if x != nil {
 		return x.CollectionId
 	}
 	return 0
 }
 
-func (x *DroppedCollectionRequest) GetNewName() string {
+func (x *UndropCollectionRequest) GetName() string {
 	if x != nil {
-		return x.NewName
+		return x.Name
 	}
 	return ""
-}
-
-func (x *DroppedCollectionRequest) GetAll() bool {
-	if x != nil {
-		return x.All
-	}
-	return false
 }
 
 type DroppedCollectionStatus struct {
@@ -590,7 +607,7 @@ type DroppedCollectionStatus struct {
 
 func (x *DroppedCollectionStatus) Reset() {
 	*x = DroppedCollectionStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[11]
+	mi := &file_seguepb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +619,7 @@ func (x *DroppedCollectionStatus) String() string {
 func (*DroppedCollectionStatus) ProtoMessage() {}
 
 func (x *DroppedCollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[11]
+	mi := &file_seguepb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +632,7 @@ func (x *DroppedCollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedCollectionStatus.ProtoReflect.Descriptor instead.
 func (*DroppedCollectionStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DroppedCollectionStatus) GetName() string {
@@ -663,7 +680,7 @@ type DroppedCollectionList struct {
 
 func (x *DroppedCollectionList) Reset() {
 	*x = DroppedCollectionList{}
-	mi := &file_seguepb_admin_proto_msgTypes[12]
+	mi := &file_seguepb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +692,7 @@ func (x *DroppedCollectionList) String() string {
 func (*DroppedCollectionList) ProtoMessage() {}
 
 func (x *DroppedCollectionList) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[12]
+	mi := &file_seguepb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +705,7 @@ func (x *DroppedCollectionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedCollectionList.ProtoReflect.Descriptor instead.
 func (*DroppedCollectionList) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DroppedCollectionList) GetCollections() []*DroppedCollectionStatus {
@@ -714,7 +731,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[13]
+	mi := &file_seguepb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +743,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[13]
+	mi := &file_seguepb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +756,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeStatus) GetRegistration() *NodeRegistration {
@@ -824,7 +841,7 @@ type StorageStatus struct {
 
 func (x *StorageStatus) Reset() {
 	*x = StorageStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[14]
+	mi := &file_seguepb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +853,7 @@ func (x *StorageStatus) String() string {
 func (*StorageStatus) ProtoMessage() {}
 
 func (x *StorageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[14]
+	mi := &file_seguepb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +866,7 @@ func (x *StorageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageStatus.ProtoReflect.Descriptor instead.
 func (*StorageStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StorageStatus) GetSegmentCounts() map[uint32]uint64 {
@@ -974,7 +991,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[15]
+	mi := &file_seguepb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1003,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[15]
+	mi := &file_seguepb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1016,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -1125,12 +1142,11 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"C\n" +
 	"\fSnapshotList\x123\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x15.segue.SnapshotStatusR\tsnapshots\"\x80\x01\n" +
-	"\x18DroppedCollectionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x19\n" +
-	"\bnew_name\x18\x03 \x01(\tR\anewName\x12\x10\n" +
-	"\x03all\x18\x04 \x01(\bR\x03all\"\xbd\x01\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x15.segue.SnapshotStatusR\tsnapshots\"\x1f\n" +
+	"\x1dListDroppedCollectionsRequest\"R\n" +
+	"\x17UndropCollectionRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xbd\x01\n" +
 	"\x17DroppedCollectionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12&\n" +
@@ -1187,7 +1203,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	" \x01(\bR\x10conversionPaused\x12H\n" +
 	"!conversion_limit_bytes_per_second\x18\v \x01(\x04R\x1dconversionLimitBytesPerSecond\x12,\n" +
 	"\x12refusing_log_count\x18\f \x01(\rR\x10refusingLogCount\x12'\n" +
-	"\adamages\x18\x14 \x03(\v2\r.segue.DamageR\adamages2\xfe\x06\n" +
+	"\adamages\x18\x14 \x03(\v2\r.segue.DamageR\adamages2\xeb\x06\n" +
 	"\x05Admin\x12:\n" +
 	"\tGetStatus\x12\x17.segue.GetStatusRequest\x1a\x14.segue.ClusterStatus\x12F\n" +
 	"\x0fFinalizeUpgrade\x12\x1d.segue.FinalizeUpgradeRequest\x1a\x14.segue.ClusterStatus\x12B\n" +
@@ -1199,10 +1215,10 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x0eCreateSnapshot\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12<\n" +
 	"\rListSnapshots\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12>\n" +
 	"\x0fRestoreSnapshot\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12;\n" +
-	"\fDropSnapshot\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12W\n" +
-	"\x16ListDroppedCollections\x12\x1f.segue.DroppedCollectionRequest\x1a\x1c.segue.DroppedCollectionList\x12Q\n" +
-	"\x10UndropCollection\x12\x1f.segue.DroppedCollectionRequest\x1a\x1c.segue.DroppedCollectionList\x12P\n" +
-	"\x0fPurgeCollection\x12\x1f.segue.DroppedCollectionRequest\x1a\x1c.segue.DroppedCollectionListB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\fDropSnapshot\x12\x16.segue.SnapshotRequest\x1a\x13.segue.SnapshotList\x12\\\n" +
+	"\x16ListDroppedCollections\x12$.segue.ListDroppedCollectionsRequest\x1a\x1c.segue.DroppedCollectionList\x12H\n" +
+	"\x10UndropCollection\x12\x1e.segue.UndropCollectionRequest\x1a\x14.segue.CatalogChange\x12A\n" +
+	"\x0fPurgeCollection\x12\x18.segue.CollectionRequest\x1a\x14.segue.CatalogChangeB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_admin_proto_rawDescOnce sync.Once
@@ -1216,40 +1232,43 @@ func file_seguepb_admin_proto_rawDescGZIP() []byte {
 	return file_seguepb_admin_proto_rawDescData
 }
 
-var file_seguepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_seguepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_seguepb_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),         // 0: segue.GetStatusRequest
-	(*FinalizeUpgradeRequest)(nil),   // 1: segue.FinalizeUpgradeRequest
-	(*CancelUpgradeRequest)(nil),     // 2: segue.CancelUpgradeRequest
-	(*DrainNodesRequest)(nil),        // 3: segue.DrainNodesRequest
-	(*SetConversionRequest)(nil),     // 4: segue.SetConversionRequest
-	(*RepairRequest)(nil),            // 5: segue.RepairRequest
-	(*RepairResult)(nil),             // 6: segue.RepairResult
-	(*SnapshotRequest)(nil),          // 7: segue.SnapshotRequest
-	(*SnapshotStatus)(nil),           // 8: segue.SnapshotStatus
-	(*SnapshotList)(nil),             // 9: segue.SnapshotList
-	(*DroppedCollectionRequest)(nil), // 10: segue.DroppedCollectionRequest
-	(*DroppedCollectionStatus)(nil),  // 11: segue.DroppedCollectionStatus
-	(*DroppedCollectionList)(nil),    // 12: segue.DroppedCollectionList
-	(*NodeStatus)(nil),               // 13: segue.NodeStatus
-	(*StorageStatus)(nil),            // 14: segue.StorageStatus
-	(*ClusterStatus)(nil),            // 15: segue.ClusterStatus
-	nil,                              // 16: segue.StorageStatus.SegmentCountsEntry
-	nil,                              // 17: segue.StorageStatus.BytesByVersionEntry
-	(*Damage)(nil),                   // 18: segue.Damage
-	(*NodeRegistration)(nil),         // 19: segue.NodeRegistration
+	(*GetStatusRequest)(nil),              // 0: segue.GetStatusRequest
+	(*FinalizeUpgradeRequest)(nil),        // 1: segue.FinalizeUpgradeRequest
+	(*CancelUpgradeRequest)(nil),          // 2: segue.CancelUpgradeRequest
+	(*DrainNodesRequest)(nil),             // 3: segue.DrainNodesRequest
+	(*SetConversionRequest)(nil),          // 4: segue.SetConversionRequest
+	(*RepairRequest)(nil),                 // 5: segue.RepairRequest
+	(*RepairResult)(nil),                  // 6: segue.RepairResult
+	(*SnapshotRequest)(nil),               // 7: segue.SnapshotRequest
+	(*SnapshotStatus)(nil),                // 8: segue.SnapshotStatus
+	(*SnapshotList)(nil),                  // 9: segue.SnapshotList
+	(*ListDroppedCollectionsRequest)(nil), // 10: segue.ListDroppedCollectionsRequest
+	(*UndropCollectionRequest)(nil),       // 11: segue.UndropCollectionRequest
+	(*DroppedCollectionStatus)(nil),       // 12: segue.DroppedCollectionStatus
+	(*DroppedCollectionList)(nil),         // 13: segue.DroppedCollectionList
+	(*NodeStatus)(nil),                    // 14: segue.NodeStatus
+	(*StorageStatus)(nil),                 // 15: segue.StorageStatus
+	(*ClusterStatus)(nil),                 // 16: segue.ClusterStatus
+	nil,                                   // 17: segue.StorageStatus.SegmentCountsEntry
+	nil,                                   // 18: segue.StorageStatus.BytesByVersionEntry
+	(*Damage)(nil),                        // 19: segue.Damage
+	(*NodeRegistration)(nil),              // 20: segue.NodeRegistration
+	(*CollectionRequest)(nil),             // 21: segue.CollectionRequest
+	(*CatalogChange)(nil),                 // 22: segue.CatalogChange
 }
 var file_seguepb_admin_proto_depIdxs = []int32{
-	18, // 0: segue.RepairResult.repaired:type_name -> segue.Damage
-	18, // 1: segue.RepairResult.remaining:type_name -> segue.Damage
+	19, // 0: segue.RepairResult.repaired:type_name -> segue.Damage
+	19, // 1: segue.RepairResult.remaining:type_name -> segue.Damage
 	8,  // 2: segue.SnapshotList.snapshots:type_name -> segue.SnapshotStatus
-	11, // 3: segue.DroppedCollectionList.collections:type_name -> segue.DroppedCollectionStatus
-	19, // 4: segue.NodeStatus.registration:type_name -> segue.NodeRegistration
-	16, // 5: segue.StorageStatus.segment_counts:type_name -> segue.StorageStatus.SegmentCountsEntry
-	17, // 6: segue.StorageStatus.bytes_by_version:type_name -> segue.StorageStatus.BytesByVersionEntry
-	13, // 7: segue.ClusterStatus.nodes:type_name -> segue.NodeStatus
-	14, // 8: segue.ClusterStatus.storage:type_name -> segue.StorageStatus
-	18, // 9: segue.ClusterStatus.damages:type_name -> segue.Damage
+	12, // 3: segue.DroppedCollectionList.collections:type_name -> segue.DroppedCollectionStatus
+	20, // 4: segue.NodeStatus.registration:type_name -> segue.NodeRegistration
+	17, // 5: segue.StorageStatus.segment_counts:type_name -> segue.StorageStatus.SegmentCountsEntry
+	18, // 6: segue.StorageStatus.bytes_by_version:type_name -> segue.StorageStatus.BytesByVersionEntry
+	14, // 7: segue.ClusterStatus.nodes:type_name -> segue.NodeStatus
+	15, // 8: segue.ClusterStatus.storage:type_name -> segue.StorageStatus
+	19, // 9: segue.ClusterStatus.damages:type_name -> segue.Damage
 	0,  // 10: segue.Admin.GetStatus:input_type -> segue.GetStatusRequest
 	1,  // 11: segue.Admin.FinalizeUpgrade:input_type -> segue.FinalizeUpgradeRequest
 	2,  // 12: segue.Admin.CancelUpgrade:input_type -> segue.CancelUpgradeRequest
@@ -1260,22 +1279,22 @@ var file_seguepb_admin_proto_depIdxs = []int32{
 	7,  // 17: segue.Admin.ListSnapshots:input_type -> segue.SnapshotRequest
 	7,  // 18: segue.Admin.RestoreSnapshot:input_type -> segue.SnapshotRequest
 	7,  // 19: segue.Admin.DropSnapshot:input_type -> segue.SnapshotRequest
-	10, // 20: segue.Admin.ListDroppedCollections:input_type -> segue.DroppedCollectionRequest
-	10, // 21: segue.Admin.UndropCollection:input_type -> segue.DroppedCollectionRequest
-	10, // 22: segue.Admin.PurgeCollection:input_type -> segue.DroppedCollectionRequest
-	15, // 23: segue.Admin.GetStatus:output_type -> segue.ClusterStatus
-	15, // 24: segue.Admin.FinalizeUpgrade:output_type -> segue.ClusterStatus
-	15, // 25: segue.Admin.CancelUpgrade:output_type -> segue.ClusterStatus
-	15, // 26: segue.Admin.DrainNodes:output_type -> segue.ClusterStatus
-	15, // 27: segue.Admin.SetConversion:output_type -> segue.ClusterStatus
+	10, // 20: segue.Admin.ListDroppedCollections:input_type -> segue.ListDroppedCollectionsRequest
+	11, // 21: segue.Admin.UndropCollection:input_type -> segue.UndropCollectionRequest
+	21, // 22: segue.Admin.PurgeCollection:input_type -> segue.CollectionRequest
+	16, // 23: segue.Admin.GetStatus:output_type -> segue.ClusterStatus
+	16, // 24: segue.Admin.FinalizeUpgrade:output_type -> segue.ClusterStatus
+	16, // 25: segue.Admin.CancelUpgrade:output_type -> segue.ClusterStatus
+	16, // 26: segue.Admin.DrainNodes:output_type -> segue.ClusterStatus
+	16, // 27: segue.Admin.SetConversion:output_type -> segue.ClusterStatus
 	6,  // 28: segue.Admin.Repair:output_type -> segue.RepairResult
 	9,  // 29: segue.Admin.CreateSnapshot:output_type -> segue.SnapshotList
 	9,  // 30: segue.Admin.ListSnapshots:output_type -> segue.SnapshotList
 	9,  // 31: segue.Admin.RestoreSnapshot:output_type -> segue.SnapshotList
 	9,  // 32: segue.Admin.DropSnapshot:output_type -> segue.SnapshotList
-	12, // 33: segue.Admin.ListDroppedCollections:output_type -> segue.DroppedCollectionList
-	12, // 34: segue.Admin.UndropCollection:output_type -> segue.DroppedCollectionList
-	12, // 35: segue.Admin.PurgeCollection:output_type -> segue.DroppedCollectionList
+	13, // 33: segue.Admin.ListDroppedCollections:output_type -> segue.DroppedCollectionList
+	22, // 34: segue.Admin.UndropCollection:output_type -> segue.CatalogChange
+	22, // 35: segue.Admin.PurgeCollection:output_type -> segue.CatalogChange
 	23, // [23:36] is the sub-list for method output_type
 	10, // [10:23] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1297,7 +1316,7 @@ func file_seguepb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_admin_proto_rawDesc), len(file_seguepb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -53,11 +53,11 @@ type AdminClient interface {
 	ListSnapshots(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotList, error)
 	RestoreSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotList, error)
 	DropSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotList, error)
-	ListDroppedCollections(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error)
-	// Restores the most recently dropped of the selected collections, and returns it once it is served.
-	UndropCollection(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error)
-	// Hands the selected collections to garbage collection, and returns them.
-	PurgeCollection(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error)
+	ListDroppedCollections(ctx context.Context, in *ListDroppedCollectionsRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error)
+	// Returns when the collection is served.
+	UndropCollection(ctx context.Context, in *UndropCollectionRequest, opts ...grpc.CallOption) (*CatalogChange, error)
+	// Hands a dropped collection to garbage collection.
+	PurgeCollection(ctx context.Context, in *CollectionRequest, opts ...grpc.CallOption) (*CatalogChange, error)
 }
 
 type adminClient struct {
@@ -168,7 +168,7 @@ func (c *adminClient) DropSnapshot(ctx context.Context, in *SnapshotRequest, opt
 	return out, nil
 }
 
-func (c *adminClient) ListDroppedCollections(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error) {
+func (c *adminClient) ListDroppedCollections(ctx context.Context, in *ListDroppedCollectionsRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DroppedCollectionList)
 	err := c.cc.Invoke(ctx, Admin_ListDroppedCollections_FullMethodName, in, out, cOpts...)
@@ -178,9 +178,9 @@ func (c *adminClient) ListDroppedCollections(ctx context.Context, in *DroppedCol
 	return out, nil
 }
 
-func (c *adminClient) UndropCollection(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error) {
+func (c *adminClient) UndropCollection(ctx context.Context, in *UndropCollectionRequest, opts ...grpc.CallOption) (*CatalogChange, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(DroppedCollectionList)
+	out := new(CatalogChange)
 	err := c.cc.Invoke(ctx, Admin_UndropCollection_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -188,9 +188,9 @@ func (c *adminClient) UndropCollection(ctx context.Context, in *DroppedCollectio
 	return out, nil
 }
 
-func (c *adminClient) PurgeCollection(ctx context.Context, in *DroppedCollectionRequest, opts ...grpc.CallOption) (*DroppedCollectionList, error) {
+func (c *adminClient) PurgeCollection(ctx context.Context, in *CollectionRequest, opts ...grpc.CallOption) (*CatalogChange, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(DroppedCollectionList)
+	out := new(CatalogChange)
 	err := c.cc.Invoke(ctx, Admin_PurgeCollection_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -217,11 +217,11 @@ type AdminServer interface {
 	ListSnapshots(context.Context, *SnapshotRequest) (*SnapshotList, error)
 	RestoreSnapshot(context.Context, *SnapshotRequest) (*SnapshotList, error)
 	DropSnapshot(context.Context, *SnapshotRequest) (*SnapshotList, error)
-	ListDroppedCollections(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error)
-	// Restores the most recently dropped of the selected collections, and returns it once it is served.
-	UndropCollection(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error)
-	// Hands the selected collections to garbage collection, and returns them.
-	PurgeCollection(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error)
+	ListDroppedCollections(context.Context, *ListDroppedCollectionsRequest) (*DroppedCollectionList, error)
+	// Returns when the collection is served.
+	UndropCollection(context.Context, *UndropCollectionRequest) (*CatalogChange, error)
+	// Hands a dropped collection to garbage collection.
+	PurgeCollection(context.Context, *CollectionRequest) (*CatalogChange, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -262,13 +262,13 @@ func (UnimplementedAdminServer) RestoreSnapshot(context.Context, *SnapshotReques
 func (UnimplementedAdminServer) DropSnapshot(context.Context, *SnapshotRequest) (*SnapshotList, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropSnapshot not implemented")
 }
-func (UnimplementedAdminServer) ListDroppedCollections(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error) {
+func (UnimplementedAdminServer) ListDroppedCollections(context.Context, *ListDroppedCollectionsRequest) (*DroppedCollectionList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListDroppedCollections not implemented")
 }
-func (UnimplementedAdminServer) UndropCollection(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error) {
+func (UnimplementedAdminServer) UndropCollection(context.Context, *UndropCollectionRequest) (*CatalogChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method UndropCollection not implemented")
 }
-func (UnimplementedAdminServer) PurgeCollection(context.Context, *DroppedCollectionRequest) (*DroppedCollectionList, error) {
+func (UnimplementedAdminServer) PurgeCollection(context.Context, *CollectionRequest) (*CatalogChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method PurgeCollection not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
@@ -473,7 +473,7 @@ func _Admin_DropSnapshot_Handler(srv interface{}, ctx context.Context, dec func(
 }
 
 func _Admin_ListDroppedCollections_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(DroppedCollectionRequest)
+	in := new(ListDroppedCollectionsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -485,13 +485,13 @@ func _Admin_ListDroppedCollections_Handler(srv interface{}, ctx context.Context,
 		FullMethod: Admin_ListDroppedCollections_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).ListDroppedCollections(ctx, req.(*DroppedCollectionRequest))
+		return srv.(AdminServer).ListDroppedCollections(ctx, req.(*ListDroppedCollectionsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_UndropCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(DroppedCollectionRequest)
+	in := new(UndropCollectionRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -503,13 +503,13 @@ func _Admin_UndropCollection_Handler(srv interface{}, ctx context.Context, dec f
 		FullMethod: Admin_UndropCollection_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).UndropCollection(ctx, req.(*DroppedCollectionRequest))
+		return srv.(AdminServer).UndropCollection(ctx, req.(*UndropCollectionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_PurgeCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(DroppedCollectionRequest)
+	in := new(CollectionRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -521,7 +521,7 @@ func _Admin_PurgeCollection_Handler(srv interface{}, ctx context.Context, dec fu
 		FullMethod: Admin_PurgeCollection_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).PurgeCollection(ctx, req.(*DroppedCollectionRequest))
+		return srv.(AdminServer).PurgeCollection(ctx, req.(*CollectionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(connection),
 		newConversionCommand(connection),
 		newSnapshotCommand(connection),
+		newCollectionCommand(connection),
 		newImportCommand(connection),
 		newExportCommand(connection),
 		newInspectCommand(connection),

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -51,7 +50,7 @@ func listSnapshots(ctx context.Context, client *admin.Client, command *cobra.Com
 	fmt.Fprintln(table, "NAME\tCOLLECTION\tCREATED\tSIZE")
 	for _, snapshot := range snapshots {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", snapshot.GetName(), snapshot.GetCollectionName(),
-			time.UnixMilli(snapshot.GetCreatedUnixMs()).UTC().Format(time.RFC3339), formatMiB(snapshot.GetSizeBytes()))
+			formatUnixMs(snapshot.GetCreatedUnixMs()), formatMiB(snapshot.GetSizeBytes()))
 	}
 	return table.Flush()
 }

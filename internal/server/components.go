@@ -25,6 +25,7 @@ func (o *options) addComponentFlags(flags *pflag.FlagSet) {
 		flags.IntVar(&o.coordinator.ReplicaCount, "replicas", 0, "replicas of each shard, unless the collection sets its own (default 2)")
 		flags.DurationVar(&o.coordinator.CrashGracePeriod, "crash-grace-period", 0, "time that an unreachable node keeps its replicas (default 15s)")
 		flags.DurationVar(&o.coordinator.RestartTimeout, "restart-timeout", 0, "time that a drained node keeps its replicas (default 2m)")
+		flags.DurationVar(&o.coordinator.DropRetention, "drop-retention", 0, "time for which a dropped collection can be undropped (default 24h)")
 		flags.Uint64Var(&maintenance.FlushBytes, "flush-bytes", 0, "unflushed bytes at which a shard is flushed (default 32 MiB)")
 		flags.DurationVar(&maintenance.FlushInterval, "flush-interval", 0, "longest time that a write stays unflushed (default 1m)")
 		flags.Uint64Var(&maintenance.SegmentBytes, "segment-bytes", 0, "target size of a segment (default 64 MiB)")

@@ -3,45 +3,42 @@ package milvusapi
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // findAliases returns the sorted aliases of a collection, or all aliases if collectionID is 0.
 func (s *Server) findAliases(collectionID uint64) []string {
-	var aliases []string
-	for alias, targetID := range s.backend.GetRouting().GetAliases() {
-		if collectionID == 0 || targetID == collectionID {
-			aliases = append(aliases, alias)
-		}
-	}
-	slices.Sort(aliases)
-	return aliases
+	return catalog.ListAliases(s.backend.GetRouting().GetAliases(), collectionID)
 }
 
-func (s *Server) setAlias(ctx context.Context, alias, collectionName string, createOnly bool) (*commonpb.Status, error) {
-	if err := checkName("alias", alias); err != nil {
+func (s *Server) setAlias(ctx context.Context, collectionName string, change *seguepb.SetAliasRequest) (*commonpb.Status, error) {
+	if err := checkName("alias", change.GetAlias()); err != nil {
 		return nil, err
 	}
-	collection, err := s.backend.FindCollection(ctx, collectionName)
+	collection, err := s.findByOwnName(ctx, collectionName)
 	if err != nil {
 		return nil, err
 	}
-	return toStatus(s.backend.SetAlias(ctx, &seguepb.SetAliasRequest{Alias: alias, CollectionId: collection.GetCollection().GetId(), CreateOnly: createOnly}))
+	if change.GetAlterOnly() && s.backend.GetRouting().GetAliases()[change.GetAlias()] == 0 {
+		return nil, NewError(ErrAliasNotFound, "%q", change.GetAlias())
+	}
+	change.CollectionId = collection.GetCollection().GetId()
+	return toStatus(s.backend.SetAlias(ctx, change))
 }
 
 // CreateAlias fails if the alias names another collection.
 func (s *Server) CreateAlias(ctx context.Context, request *milvuspb.CreateAliasRequest) (*commonpb.Status, error) {
-	return s.setAlias(ctx, request.GetAlias(), request.GetCollectionName(), true)
+	return s.setAlias(ctx, request.GetCollectionName(), &seguepb.SetAliasRequest{Alias: request.GetAlias(), CreateOnly: true})
 }
 
-// AlterAlias points an alias at a collection.
+// AlterAlias points an existing alias at a collection.
 func (s *Server) AlterAlias(ctx context.Context, request *milvuspb.AlterAliasRequest) (*commonpb.Status, error) {
-	return s.setAlias(ctx, request.GetAlias(), request.GetCollectionName(), false)
+	return s.setAlias(ctx, request.GetCollectionName(), &seguepb.SetAliasRequest{Alias: request.GetAlias(), AlterOnly: true})
 }
 
 // DropAlias succeeds also if the alias does not exist.
@@ -55,7 +52,7 @@ func (s *Server) DropAlias(ctx context.Context, request *milvuspb.DropAliasReque
 // DescribeAlias returns the collection that an alias names.
 func (s *Server) DescribeAlias(ctx context.Context, request *milvuspb.DescribeAliasRequest) (*milvuspb.DescribeAliasResponse, error) {
 	collection, err := s.backend.FindCollection(ctx, request.GetAlias())
-	if errors.Is(err, ErrCollectionNotFound) || err == nil && collection.GetName() == request.GetAlias() {
+	if errors.Is(err, ErrCollectionNotFound) || err == nil && collection.GetAlias() == "" {
 		return nil, NewError(ErrAliasNotFound, "%.255q", request.GetAlias())
 	}
 	if err != nil {
@@ -73,6 +70,8 @@ func (s *Server) ListAliases(ctx context.Context, request *milvuspb.ListAliasesR
 			return nil, err
 		}
 		collectionID = collection.GetCollection().GetId()
+	} else if err := s.backend.RefreshNames(ctx, ""); err != nil {
+		return nil, err
 	}
 	return &milvuspb.ListAliasesResponse{
 		Status: newSuccess(), DbName: defaultDatabase, CollectionName: request.GetCollectionName(), Aliases: s.findAliases(collectionID),

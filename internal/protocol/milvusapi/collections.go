@@ -30,7 +30,11 @@ func (s *Server) findByNameOrID(ctx context.Context, name string, collectionID i
 	if name != "" {
 		return s.backend.FindCollection(ctx, name)
 	}
-	for _, collection := range s.backend.GetRouting().GetCollections() {
+	routing, err := s.getCurrentRouting(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, collection := range routing.GetCollections() {
 		if getCollectionID(collection) == collectionID {
 			return collection, nil
 		}
@@ -100,11 +104,16 @@ func decodeCreation(request *milvuspb.CreateCollectionRequest) (*seguepb.CreateC
 	}, nil
 }
 
-// DropCollection succeeds also if the collection does not exist.
+// DropCollection succeeds also if the collection does not exist. It refuses a collection that has an alias.
 func (s *Server) DropCollection(ctx context.Context, request *milvuspb.DropCollectionRequest) (*commonpb.Status, error) {
 	name := request.GetCollectionName()
-	if _, isAlias := s.backend.GetRouting().GetAliases()[name]; isAlias {
-		return nil, newInvalidError("%q is an alias, and a collection is dropped by its own name", name)
+	collection, err := s.findByOwnName(ctx, name)
+	if err != nil && !errors.Is(err, ErrCollectionNotFound) {
+		return nil, err
+	}
+	// A coordinator that does not check this would drop the aliases too.
+	if aliases := s.findAliases(collection.GetCollection().GetId()); err == nil && len(aliases) > 0 {
+		return nil, newInvalidError("collection %q has the aliases %q; drop or alter them first", name, aliases)
 	}
 	if err := s.backend.DropCollection(ctx, name); err != nil && !errors.Is(err, ErrCollectionNotFound) {
 		return nil, err
@@ -147,10 +156,14 @@ func (s *Server) DescribeCollection(ctx context.Context, request *milvuspb.Descr
 }
 
 // ShowCollections lists the collections.
-func (s *Server) ShowCollections(_ context.Context, request *milvuspb.ShowCollectionsRequest) (*milvuspb.ShowCollectionsResponse, error) {
+func (s *Server) ShowCollections(ctx context.Context, request *milvuspb.ShowCollectionsRequest) (*milvuspb.ShowCollectionsResponse, error) {
+	routing, err := s.getCurrentRouting(ctx)
+	if err != nil {
+		return nil, err
+	}
 	response := &milvuspb.ShowCollectionsResponse{Status: newSuccess()}
 	names, onlyLoaded := request.GetCollectionNames(), request.GetType() == milvuspb.ShowType_InMemory //nolint:staticcheck // The Node SDK sends both.
-	for _, collection := range s.backend.GetRouting().GetCollections() {
+	for _, collection := range routing.GetCollections() {
 		if len(names) > 0 && !slices.Contains(names, collection.GetName()) || onlyLoaded && !isLoadRequested(collection) {
 			continue
 		}
@@ -183,12 +196,21 @@ func (s *Server) RenameCollection(ctx context.Context, request *milvuspb.RenameC
 	if err := errors.Join(CheckDatabase(request.GetNewDBName()), checkName("collection", request.GetNewName())); err != nil {
 		return nil, err
 	}
-	return s.alterByName(ctx, request.GetOldName(), &seguepb.AlterCollectionRequest{NewName: request.GetNewName()})
+	collection, err := s.findByOwnName(ctx, request.GetOldName())
+	if err != nil {
+		return nil, err
+	}
+	change := &seguepb.AlterCollectionRequest{CollectionId: collection.GetCollection().GetId(), NewName: request.GetNewName()}
+	return toStatus(s.backend.AlterCollection(ctx, change))
 }
 
 // GetCollectionStatistics returns the exact number of live rows.
 func (s *Server) GetCollectionStatistics(ctx context.Context, request *milvuspb.GetCollectionStatisticsRequest) (*milvuspb.GetCollectionStatisticsResponse, error) {
-	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	return callWithCurrentName(ctx, s, s.countLiveRows, request)
+}
+
+func (s *Server) countLiveRows(ctx context.Context, request *milvuspb.GetCollectionStatisticsRequest) (*milvuspb.GetCollectionStatisticsResponse, error) {
+	collection, err := s.backend.FindCachedCollection(ctx, request.GetCollectionName())
 	if err != nil {
 		return nil, err
 	}

@@ -102,8 +102,8 @@ func (c *coordinator) RestoreSnapshot(ctx context.Context, request *seguepb.Snap
 		return nil, err
 	}
 	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.SnapshotList, error) {
-		// The restore may reuse the name of a collection whose drop was interrupted.
-		if err := t.editor.runExclusively(ctx, t.editor.finishDrops); err != nil {
+		prepare := func(ctx context.Context) error { return t.editor.prepareCreation(ctx, request.GetCollectionName()) }
+		if err := t.editor.runExclusively(ctx, prepare); err != nil {
 			return nil, err
 		}
 		list, err := t.maintainer.RestoreSnapshot(ctx, request)

@@ -42,24 +42,29 @@ func (s *shardState) setRecords(collection *seguepb.CollectionRecord, manifest *
 	sent := s.assignment.GetManifest()
 	if manifest != s.manifest || sent == nil {
 		sent = &seguepb.Manifest{Header: manifest.GetHeader(), Contents: manifest.GetContents(), Sealed: manifest.GetSealed()}
-		s.manifest, s.sizeBytes, s.versions = manifest, 0, placement.VersionSet{}
+		s.manifest, s.sizeBytes, s.versions = manifest, measureShard(s.shard, manifest), placement.VersionSet{}
 		s.versions.AddContents(manifest.GetContents())
-		for _, segment := range manifest.GetContents().GetSegments() {
-			// After a split, the shard holds only its share of a segment's rows.
-			share := min(1, float64(getRangeWidth(s.shard.GetRange()))/float64(max(getRangeWidth(segment.GetRange()), 1)))
-			for _, file := range catalog.ListSegmentFiles(segment) {
-				s.sizeBytes += uint64(share * float64(file.GetSizeBytes()))
-			}
-		}
 	}
 	s.assignment = &seguepb.ReplicaAssignment{Collection: collection, ShardId: s.key.ShardID, Manifest: sent}
+}
+
+// measureShard returns the bytes of a shard's segments and indexes.
+func measureShard(shard *seguepb.Shard, manifest *seguepb.Manifest) (sizeBytes uint64) {
+	for _, segment := range manifest.GetContents().GetSegments() {
+		// After a split, the shard holds only its share of a segment's rows.
+		share := min(1, float64(getRangeWidth(shard.GetRange()))/float64(max(getRangeWidth(segment.GetRange()), 1)))
+		for _, file := range catalog.ListSegmentFiles(segment) {
+			sizeBytes += uint64(share * float64(file.GetSizeBytes()))
+		}
+	}
+	return sizeBytes
 }
 
 func getRangeWidth(hashRange *seguepb.HashRange) uint64 {
 	return hashRange.GetEnd() - hashRange.GetStart()
 }
 
-// collectionState is a collection that the directory lists.
+// collectionState is a collection that the directory lists, and that is not dropped.
 type collectionState struct {
 	name   string
 	record *seguepb.CollectionRecord
@@ -112,7 +117,7 @@ func (s *scheduler) refreshCollectionsLocked(now time.Time) {
 	collections := make(map[uint64]*collectionState, len(s.directory.GetCollections()))
 	for name, id := range s.directory.GetCollections() {
 		record := s.mirror.GetCollection(id)
-		if record == nil {
+		if record == nil || catalog.IsReservedName(name) {
 			continue
 		}
 		collection := cmp.Or(s.collections[id], &collectionState{})
@@ -153,16 +158,25 @@ func (c *collectionState) setRecord(record *seguepb.CollectionRecord, now time.T
 // updateLogShardsLocked lists each log's shards for its owner. A list is replaced only if it has changed.
 func (s *scheduler) updateLogShardsLocked() {
 	shardsByLog := make([][]*seguepb.ShardLogState, len(s.logs))
+	addShard := func(collectionID uint64, shard *seguepb.Shard, manifest *seguepb.Manifest) {
+		if log := int(shard.GetLog()); log < len(shardsByLog) {
+			shardsByLog[log] = append(shardsByLog[log], &seguepb.ShardLogState{
+				CollectionId:  collectionID,
+				ShardId:       shard.GetId(),
+				Range:         shard.GetRange(),
+				FlushSequence: manifest.GetContents().GetFlushSequence(),
+			})
+		}
+	}
 	for _, id := range s.collectionIDs {
 		for _, shard := range s.collections[id].shards {
-			if log := int(shard.shard.GetLog()); log < len(shardsByLog) {
-				shardsByLog[log] = append(shardsByLog[log], &seguepb.ShardLogState{
-					CollectionId:  id,
-					ShardId:       shard.key.ShardID,
-					Range:         shard.shard.GetRange(),
-					FlushSequence: shard.manifest.GetContents().GetFlushSequence(),
-				})
-			}
+			addShard(id, shard.shard, shard.manifest)
+		}
+	}
+	// A dropped collection has no replica and no route, but its records are flushed.
+	for _, dropped := range catalog.ListDroppedCollections(s.directory) {
+		for _, shard := range s.mirror.GetCollection(dropped.ID).GetShards() {
+			addShard(dropped.ID, shard, s.mirror.GetManifest(dropped.ID, shard.GetId()))
 		}
 	}
 	for log, shards := range shardsByLog {

@@ -36,13 +36,16 @@ type Config struct {
 	CrashGracePeriod time.Duration
 	// RestartTimeout is how long a node keeps its replicas after its drain permit. Default: 2 min.
 	RestartTimeout time.Duration
-	Maintenance    maintenance.Config
+	// DropRetention is how long a dropped collection can be undropped. Default: 24 h.
+	DropRetention time.Duration
+	Maintenance   maintenance.Config
 }
 
 func (c Config) withDefaults() Config {
 	c.ReplicaCount = cmp.Or(c.ReplicaCount, 2)
 	c.CrashGracePeriod = cmp.Or(c.CrashGracePeriod, 15*time.Second)
 	c.RestartTimeout = cmp.Or(c.RestartTimeout, 2*time.Minute)
+	c.DropRetention = cmp.Or(c.DropRetention, 24*time.Hour)
 	return c
 }
 
@@ -53,6 +56,9 @@ func (c Config) Validate() error {
 	}
 	if c.CrashGracePeriod < 0 || c.RestartTimeout < 0 {
 		return fmt.Errorf("the crash grace period (%s) and the restart timeout (%s) must not be negative", c.CrashGracePeriod, c.RestartTimeout)
+	}
+	if c.DropRetention != 0 && c.DropRetention < time.Second {
+		return fmt.Errorf("the drop retention is %s, expected at least 1s", c.DropRetention)
 	}
 	return c.Maintenance.Validate()
 }

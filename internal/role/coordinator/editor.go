@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +16,6 @@ import (
 	"github.com/segue-db/segue/internal/control/maintenance"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
-	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 const (
@@ -28,27 +28,26 @@ const (
 	manifestConcurrency   = 32
 )
 
-// logBarrierFunc is wal.Client.RunBarrier.
-type logBarrierFunc func(ctx context.Context, log uint32) (wal.BarrierResult, error)
-
 // catalogEditor creates, alters and drops collections and aliases, one change at a time. Every mutation
 // function accepts its own result, because it runs again after an ambiguous swap.
 type catalogEditor struct {
 	mirror        *catalog.Mirror
 	scheduler     *scheduler
 	runLogBarrier logBarrierFunc
-	// slot is held during a change, and guards dropPending.
+	// slot is held during a change, and guards lastNameChange.
 	slot chan struct{}
-	// dropPending is set while a log may still accept appends to a dropped collection.
-	dropPending bool
+	// lastNameChange numbers the changes that need a barrier. One has followed those up to confirmedNameChange.
+	lastNameChange      uint64
+	confirmedNameChange atomic.Uint64
 }
 
 func newCatalogEditor(mirror *catalog.Mirror, scheduler *scheduler, runLogBarrier logBarrierFunc) *catalogEditor {
-	return &catalogEditor{
-		mirror: mirror, scheduler: scheduler, runLogBarrier: runLogBarrier, slot: make(chan struct{}, 1),
-		// The previous leader may have stopped in the middle of a drop.
-		dropPending: mirror.GetDirectory().GetLastCollectionId() > uint64(len(mirror.GetDirectory().GetCollections())),
+	editor := &catalogEditor{mirror: mirror, scheduler: scheduler, runLogBarrier: runLogBarrier, slot: make(chan struct{}, 1)}
+	if mirror.GetDirectory().GetLastCollectionId() > 0 {
+		// The previous leader may have stopped before a barrier.
+		editor.lastNameChange = 1
 	}
+	return editor
 }
 
 func (e *catalogEditor) runExclusively(ctx context.Context, change func(context.Context) error) error {
@@ -70,26 +69,6 @@ func (e *catalogEditor) runExclusively(ctx context.Context, change func(context.
 	return change(ctx)
 }
 
-// finishDrops returns when no log accepts appends to a dropped collection. It precedes every reuse of a
-// name: a proxy with old routing would otherwise acknowledge a write into the name's previous collection.
-func (e *catalogEditor) finishDrops(ctx context.Context) error {
-	if !e.dropPending {
-		return nil
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for log := range uint32(len(e.scheduler.logs)) {
-		group.Go(func() error {
-			_, err := e.runLogBarrier(ctx, log)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return status.Errorf(codes.Unavailable, "a log has not confirmed the drop of a collection: %v", err)
-	}
-	e.dropPending = false
-	return nil
-}
-
 // waitAtMost runs wait for at most timeout, and fails only if ctx ends.
 func waitAtMost(ctx context.Context, timeout time.Duration, wait func(context.Context) error) error {
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
@@ -108,9 +87,10 @@ func (e *catalogEditor) waitForServing(ctx context.Context, collectionID uint64,
 	return waitAtMost(ctx, timeout, func(ctx context.Context) error { return e.scheduler.waitForServing(ctx, collectionID) })
 }
 
-func checkCollectionIsListed(directory *seguepb.Directory, collectionID uint64) error {
-	for _, id := range directory.GetCollections() {
-		if id == collectionID {
+// checkCollectionIsLive fails unless the directory lists the collection under a name that is not reserved.
+func checkCollectionIsLive(directory *seguepb.Directory, collectionID uint64) error {
+	for name, id := range directory.GetCollections() {
+		if id == collectionID && !catalog.IsReservedName(name) {
 			return nil
 		}
 	}
@@ -118,16 +98,19 @@ func checkCollectionIsListed(directory *seguepb.Directory, collectionID uint64) 
 }
 
 // setCollectionName makes name the only name of a collection.
-func setCollectionName(directory *seguepb.Directory, name string, collectionID uint64) error {
-	if err := maintenance.CheckNameIsFree(directory, name, collectionID); err != nil {
-		return err
-	}
-	if directory.Collections == nil {
-		directory.Collections = map[string]uint64{}
-	}
-	maps.DeleteFunc(directory.Collections, func(_ string, id uint64) bool { return id == collectionID })
-	directory.Collections[name] = collectionID
-	return nil
+func (e *catalogEditor) setCollectionName(ctx context.Context, collectionID uint64, name string) error {
+	_, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		if err := maintenance.CheckNameIsFree(directory, name, collectionID); err != nil {
+			return err
+		}
+		if directory.Collections == nil {
+			directory.Collections = map[string]uint64{}
+		}
+		maps.DeleteFunc(directory.Collections, func(_ string, id uint64) bool { return id == collectionID })
+		directory.Collections[name] = collectionID
+		return nil
+	})
+	return err
 }
 
 func (e *catalogEditor) createCollection(ctx context.Context, request *seguepb.CreateCollectionRequest) (collectionID uint64, err error) {
@@ -135,14 +118,10 @@ func (e *catalogEditor) createCollection(ctx context.Context, request *seguepb.C
 		return 0, err
 	}
 	err = e.runExclusively(ctx, func(ctx context.Context) error {
-		directory := e.mirror.GetDirectory()
-		if collectionID = directory.GetCollections()[request.GetName()]; collectionID != 0 {
+		if collectionID = e.mirror.GetDirectory().GetCollections()[request.GetName()]; collectionID != 0 {
 			return checkSameDefinition(request, e.mirror.GetCollection(collectionID))
 		}
-		if err := maintenance.CheckNameIsFree(directory, request.GetName(), 0); err != nil {
-			return err
-		}
-		if err := e.finishDrops(ctx); err != nil {
+		if err := e.prepareCreation(ctx, request.GetName()); err != nil {
 			return err
 		}
 		directory, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
@@ -201,10 +180,7 @@ func (e *catalogEditor) writeCollection(ctx context.Context, collectionID uint64
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	_, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-		return setCollectionName(directory, request.GetName(), collectionID)
-	})
-	return err
+	return e.setCollectionName(ctx, collectionID, request.GetName())
 }
 
 // abandonCollection hands the objects of a failed creation to garbage collection, unless it did succeed.
@@ -212,7 +188,7 @@ func (e *catalogEditor) abandonCollection(ctx context.Context, collectionID uint
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proxyTimeout)
 	defer cancel()
 	_, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-		if checkCollectionIsListed(directory, collectionID) == nil || slices.Contains(directory.GetDroppedCollectionIds(), collectionID) {
+		if checkCollectionIsLive(directory, collectionID) == nil || slices.Contains(directory.GetDroppedCollectionIds(), collectionID) {
 			return catalog.ErrUnchanged
 		}
 		directory.DroppedCollectionIds = append(directory.DroppedCollectionIds, collectionID)
@@ -244,8 +220,12 @@ func (e *catalogEditor) alterCollection(ctx context.Context, request *seguepb.Al
 	if err := validateAlterRequest(request); err != nil {
 		return 0, err
 	}
-	return collectionID, e.runExclusively(ctx, func(ctx context.Context) error {
-		if err := checkCollectionIsListed(e.mirror.GetDirectory(), collectionID); err != nil {
+	runChange := e.runExclusively
+	if request.GetNewName() != "" {
+		runChange = e.changeNames
+	}
+	return collectionID, runChange(ctx, func(ctx context.Context) error {
+		if err := checkCollectionIsLive(e.mirror.GetDirectory(), collectionID); err != nil {
 			return err
 		}
 		if request.GetNewName() != "" {
@@ -257,13 +237,10 @@ func (e *catalogEditor) alterCollection(ctx context.Context, request *seguepb.Al
 		if err != nil || request.GetNewName() == "" {
 			return err
 		}
-		if err := e.finishDrops(ctx); err != nil {
+		if err := e.prepareNameReuse(ctx, request.GetNewName()); err != nil {
 			return err
 		}
-		_, err = e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-			return setCollectionName(directory, request.GetNewName(), collectionID)
-		})
-		return err
+		return e.setCollectionName(ctx, collectionID, request.GetNewName())
 	})
 }
 
@@ -294,70 +271,51 @@ func alterRecord(record *seguepb.CollectionRecord, request *seguepb.AlterCollect
 	return validateAttributes(record.GetAttributes())
 }
 
-// dropCollection also drops the collection's aliases.
-func (e *catalogEditor) dropCollection(ctx context.Context, request *seguepb.DropCollectionRequest) (collectionID uint64, err error) {
-	name := request.GetName()
-	err = e.runExclusively(ctx, func(ctx context.Context) error {
-		if _, isAlias := e.mirror.GetDirectory().GetAliases()[name]; isAlias {
-			return status.Errorf(codes.InvalidArgument, "%q is an alias; drop the collection by its name", name)
-		}
-		if collectionID = e.mirror.GetDirectory().GetCollections()[name]; collectionID != 0 {
-			e.dropPending = true
-			_, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-				if directory.GetCollections()[name] != collectionID {
-					return catalog.ErrUnchanged
-				}
-				delete(directory.Collections, name)
-				maps.DeleteFunc(directory.Aliases, func(_ string, id uint64) bool { return id == collectionID })
-				directory.DroppedCollectionIds = append(directory.DroppedCollectionIds, collectionID)
-				return nil
-			})
-			if err != nil {
-				return err
-			}
-		}
-		// The retry of an interrupted drop finds no name, and must still wait for the logs.
-		if err := e.finishDrops(ctx); err != nil || collectionID != 0 {
-			return err
-		}
-		return status.Errorf(codes.NotFound, "collection %q does not exist", name)
-	})
-	return collectionID, err
-}
-
 func (e *catalogEditor) setAlias(ctx context.Context, request *seguepb.SetAliasRequest) (uint64, error) {
 	alias, collectionID := request.GetAlias(), request.GetCollectionId()
 	if err := validateName("alias", alias); err != nil {
 		return 0, err
 	}
-	return collectionID, e.runExclusively(ctx, func(ctx context.Context) error {
-		if err := e.finishDrops(ctx); err != nil {
-			return err
-		}
-		_, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-			currentID := directory.GetAliases()[alias]
-			if currentID == collectionID {
-				return catalog.ErrUnchanged
-			}
-			if collectionID == 0 {
-				delete(directory.Aliases, alias)
-				return nil
-			}
-			if err := checkCollectionIsListed(directory, collectionID); err != nil {
+	return collectionID, e.changeNames(ctx, func(ctx context.Context) error {
+		if collectionID != 0 {
+			if err := checkAliasChange(e.mirror.GetDirectory(), request); err != nil {
 				return err
 			}
-			if _, found := directory.GetCollections()[alias]; found {
-				return status.Errorf(codes.AlreadyExists, "alias %q is the name of a collection", alias)
+			if err := e.prepareNameReuse(ctx, alias); err != nil {
+				return err
 			}
-			if currentID != 0 && request.GetCreateOnly() {
-				return status.Errorf(codes.AlreadyExists, "alias %q already names another collection", alias)
-			}
-			if directory.Aliases == nil {
-				directory.Aliases = map[string]uint64{}
-			}
-			directory.Aliases[alias] = collectionID
-			return nil
-		})
+		}
+		_, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error { return applyAliasChange(directory, request) })
 		return err
 	})
+}
+
+func checkAliasChange(directory *seguepb.Directory, request *seguepb.SetAliasRequest) error {
+	alias := request.GetAlias()
+	switch currentID := directory.GetAliases()[alias]; {
+	case directory.GetCollections()[alias] != 0:
+		return status.Errorf(codes.AlreadyExists, "alias %q is the name of a collection", alias)
+	case request.GetCreateOnly() && currentID != 0 && currentID != request.GetCollectionId():
+		return status.Errorf(codes.AlreadyExists, "alias %q already names another collection", alias)
+	case request.GetAlterOnly() && currentID == 0:
+		return status.Errorf(codes.FailedPrecondition, "alias %q does not exist", alias)
+	}
+	return checkCollectionIsLive(directory, request.GetCollectionId())
+}
+
+func applyAliasChange(directory *seguepb.Directory, request *seguepb.SetAliasRequest) error {
+	alias, collectionID := request.GetAlias(), request.GetCollectionId()
+	if directory.GetAliases()[alias] == collectionID {
+		return catalog.ErrUnchanged
+	}
+	if collectionID == 0 {
+		delete(directory.Aliases, alias)
+		return nil
+	}
+	if directory.Aliases == nil {
+		directory.Aliases = map[string]uint64{}
+	}
+	directory.Aliases[alias] = collectionID
+	// A restore, which does not hold the slot, may have taken the name since the first check.
+	return checkAliasChange(directory, request)
 }

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,14 +13,9 @@ import (
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
-	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 func getCode(_ *seguepb.CatalogChange, err error) codes.Code { return status.Code(err) }
-
-func failBarrier(context.Context, uint32) (wal.BarrierResult, error) {
-	return wal.BarrierResult{}, errOutage
-}
 
 func TestCreateCollection(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
@@ -72,7 +66,9 @@ func TestAlterCollectionAndAliases(t *testing.T) {
 			{&seguepb.SetAliasRequest{Alias: "current", CollectionId: 99}, codes.NotFound, first},
 			{&seguepb.SetAliasRequest{Alias: "second", CollectionId: first}, codes.AlreadyExists, first},
 			{&seguepb.SetAliasRequest{Alias: "current"}, codes.OK, 0},
-			{&seguepb.SetAliasRequest{Alias: "current", CollectionId: second}, codes.OK, second},
+			{&seguepb.SetAliasRequest{Alias: "current", CollectionId: first, AlterOnly: true}, codes.FailedPrecondition, 0},
+			{&seguepb.SetAliasRequest{Alias: "current", CollectionId: first}, codes.OK, first},
+			{&seguepb.SetAliasRequest{Alias: "current", CollectionId: second, AlterOnly: true}, codes.OK, second},
 		} {
 			require.Equal(c, step.expected, getCode(leader.SetAlias(c.ctx, step.request)), step.request)
 			require.Equal(c, step.target, getRouting().GetAliases()["current"], step.request)
@@ -97,25 +93,13 @@ func TestAlterCollectionAndAliases(t *testing.T) {
 		require.Len(c, getRouting().GetCollections()[0].GetShards()[0].GetAddresses(), 3)
 
 		require.Equal(c, codes.InvalidArgument, getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "current"})))
+		_, err := leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "second"})
+		require.ErrorContains(c, err, `has the aliases ["current"]`)
+		require.Len(c, getRouting().GetCollections(), 2)
+		require.Equal(c, codes.OK, getCode(leader.SetAlias(c.ctx, &seguepb.SetAliasRequest{Alias: "current"})))
 		require.Equal(c, codes.OK, getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "second"})))
-		require.Empty(c, getRouting().GetAliases())
 		require.Len(c, getRouting().GetCollections(), 1)
 		require.Equal(c, codes.NotFound, getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "second"})))
-	})
-}
-
-func TestNameIsNotReusedUntilEveryLogRefusesTheDroppedCollection(t *testing.T) {
-	runSimulation(t, Config{}, func(c *testCluster) {
-		c.startNodes(1, 2)
-		dropped, current := c.createCollection("items", 1), c.getTerm()
-		current.editor.runLogBarrier = failBarrier
-		require.Equal(c, codes.Unavailable, getCode(current.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "items"})))
-		require.Equal(c, codes.Unavailable, getCode(current.CreateCollection(c.ctx, newCreateRequest("items", 1))))
-
-		c.stopNode(current.registration.GetId())
-		require.NotEqual(c, dropped, c.createCollection("items", 1))
-		c.runLocked(func() { require.Equal(c, []uint32{0, 1, 2, 3}, slices.Sorted(slices.Values(c.barrierLogs))) })
-		require.Equal(c, []uint64{dropped}, c.getTerm().mirror.GetDirectory().GetDroppedCollectionIds())
 	})
 }
 
@@ -137,6 +121,9 @@ func TestCatalogChangesSurviveLostResponses(t *testing.T) {
 		})
 		collectionID := c.createCollection("items", 3)
 		require.Equal(c, codes.OK, getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "items"})))
+		require.Equal(c, codes.OK, c.undropCollection(collectionID, "items"))
+		require.Equal(c, codes.OK, c.dropCollection("items"))
+		require.Equal(c, codes.OK, c.purgeCollection(collectionID))
 		directory, err := catalog.New(c.store).ReadDirectory(c.ctx)
 		require.NoError(c, err)
 		require.Empty(c, directory.GetCollections())

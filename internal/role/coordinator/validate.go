@@ -8,6 +8,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // The proxy checks the client protocol's rules. These checks protect the catalog and its readers.
@@ -25,6 +26,9 @@ func newInvalidError(message string, arguments ...any) error {
 func validateName(subject, name string) error {
 	if name == "" || len(name) > maxNameLength {
 		return newInvalidError("the %s name has %d bytes, expected 1 to %d", subject, len(name), maxNameLength)
+	}
+	if catalog.IsReservedName(name) {
+		return newInvalidError("the %s name %q is reserved for dropped collections", subject, name)
 	}
 	return nil
 }

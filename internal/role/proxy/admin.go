@@ -62,3 +62,15 @@ func (f *adminForwarder) RestoreSnapshot(ctx context.Context, request *seguepb.S
 func (f *adminForwarder) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
 	return forwardCall(ctx, f, seguepb.AdminClient.DropSnapshot, request)
 }
+
+func (f *adminForwarder) ListDroppedCollections(ctx context.Context, request *seguepb.ListDroppedCollectionsRequest) (*seguepb.DroppedCollectionList, error) {
+	return forwardCall(ctx, f, seguepb.AdminClient.ListDroppedCollections, request)
+}
+
+func (f *adminForwarder) UndropCollection(ctx context.Context, request *seguepb.UndropCollectionRequest) (*seguepb.CatalogChange, error) {
+	return forwardCall(ctx, f, seguepb.AdminClient.UndropCollection, request)
+}
+
+func (f *adminForwarder) PurgeCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CatalogChange, error) {
+	return forwardCall(ctx, f, seguepb.AdminClient.PurgeCollection, request)
+}

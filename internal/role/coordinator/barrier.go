@@ -1,0 +1,100 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/internal/control/maintenance"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
+// logBarrierFunc is wal.Client.RunBarrier.
+type logBarrierFunc func(ctx context.Context, log uint32) (wal.BarrierResult, error)
+
+// changeNames runs a change that can take a name from a collection, and then a barrier. It does so also if
+// nothing has changed, because the call may repeat one that was interrupted before its barrier.
+func (e *catalogEditor) changeNames(ctx context.Context, change func(context.Context) error) error {
+	var changeNumber uint64
+	err := e.runExclusively(ctx, func(ctx context.Context) error {
+		e.lastNameChange++
+		changeNumber = e.lastNameChange
+		return change(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	// With the proxies first, few writes are in progress under the old name when the owners begin to refuse it.
+	if err := e.waitForProxies(ctx); err != nil {
+		return err
+	}
+	_, err = e.runBarrier(ctx, changeNumber)
+	return err
+}
+
+// runBarrier runs a barrier on every log, after the swaps of the changes up to changeNumber. It reports whether
+// any of them was partial.
+func (e *catalogEditor) runBarrier(ctx context.Context, changeNumber uint64) (isPartial bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, editTimeout)
+	defer cancel()
+	results := make([]wal.BarrierResult, len(e.scheduler.logs))
+	group, ctx := errgroup.WithContext(ctx)
+	for log := range results {
+		group.Go(func() (err error) {
+			results[log], err = e.runLogBarrier(ctx, uint32(log))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return false, status.Errorf(codes.Unavailable, "a log has not confirmed a change of names: %v", err)
+	}
+	e.confirmedNameChange.Store(changeNumber)
+	return slices.ContainsFunc(results, func(result wal.BarrierResult) bool { return result.IsPartial }), nil
+}
+
+// finishNameChanges requires the slot. It precedes the creation of a collection, which has no barrier of its
+// own: a proxy with old routing could otherwise acknowledge a write into the name's previous collection.
+func (e *catalogEditor) finishNameChanges(ctx context.Context) error {
+	if e.confirmedNameChange.Load() == e.lastNameChange {
+		return nil
+	}
+	_, err := e.runBarrier(ctx, e.lastNameChange)
+	return err
+}
+
+// prepareNameReuse requires the slot, and precedes the assignment of a free name. An owner with a partial
+// barrier accepts writes to a dropped collection until it is purged, so beside such an owner the dropped
+// collections of that name are purged, and a barrier must follow.
+func (e *catalogEditor) prepareNameReuse(ctx context.Context, name string) error {
+	dropped := slices.DeleteFunc(catalog.ListDroppedCollections(e.mirror.GetDirectory()),
+		func(collection catalog.DroppedCollection) bool { return collection.Name != name })
+	if len(dropped) == 0 {
+		return nil
+	}
+	isPartial, err := e.runBarrier(ctx, e.confirmedNameChange.Load())
+	if err != nil || !isPartial {
+		return err
+	}
+	e.lastNameChange++
+	for _, collection := range dropped {
+		if err := e.beginPurge(ctx, collection); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepareCreation requires the slot. It fails unless a new collection may have name.
+func (e *catalogEditor) prepareCreation(ctx context.Context, name string) error {
+	if err := maintenance.CheckNameIsFree(e.mirror.GetDirectory(), name, 0); err != nil {
+		return err
+	}
+	if err := e.prepareNameReuse(ctx, name); err != nil {
+		return err
+	}
+	return e.finishNameChanges(ctx)
+}

@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
+var allLogs = []uint32{0, 1, 2, 3}
+
+// takeBarrierLogs returns the sorted logs that have had a barrier since the previous call.
+func (c *testCluster) takeBarrierLogs() (logs []uint32) {
+	c.runLocked(func() { logs, c.barrierLogs = c.barrierLogs, nil })
+	slices.Sort(logs)
+	return logs
+}
+
+// setLastLogBarrier sets the result of the barriers that the current leader runs on the last log.
+func (c *testCluster) setLastLogBarrier(result wal.BarrierResult, err error) {
+	current := c.getTerm()
+	current.editor.runLogBarrier = func(ctx context.Context, log uint32) (wal.BarrierResult, error) {
+		if log == testLogCount-1 {
+			return result, err
+		}
+		return current.runLogBarrier(ctx, log)
+	}
+}
+
+func TestNameChangeReturnsAfterABarrierOnEveryLogAlsoIfItIsRepeated(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		first, second, current := c.createCollection("first", 1), c.createCollection("second", 1), c.getTerm()
+		require.Empty(c, c.takeBarrierLogs(), "a creation does not depend on the logs")
+		setAlias := func(collectionID uint64) func() codes.Code {
+			return func() codes.Code {
+				return getCode(current.SetAlias(c.ctx, &seguepb.SetAliasRequest{Alias: "live", CollectionId: collectionID}))
+			}
+		}
+		rename := func() codes.Code {
+			return getCode(current.AlterCollection(c.ctx, &seguepb.AlterCollectionRequest{CollectionId: first, NewName: "third"}))
+		}
+		for index, step := range []struct {
+			change   func() codes.Code
+			expected codes.Code
+		}{
+			{setAlias(first), codes.OK},
+			{setAlias(second), codes.OK},
+			{setAlias(0), codes.OK},
+			{rename, codes.OK},
+			{func() codes.Code { return c.dropCollection("second") }, codes.NotFound},
+		} {
+			c.setLastLogBarrier(wal.BarrierResult{}, errOutage)
+			require.Equal(c, codes.Unavailable, step.change(), index)
+			c.takeBarrierLogs()
+			current.editor.runLogBarrier = current.runLogBarrier
+			require.Equal(c, step.expected, step.change(), index)
+			require.Equal(c, allLogs, c.takeBarrierLogs(), index)
+		}
+	})
+}
+
+func TestNameIsNotReusedBeforeTheBarrierOfItsPreviousChange(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		renamed, current := c.createCollection("items", 1), c.getTerm()
+		c.setLastLogBarrier(wal.BarrierResult{}, errOutage)
+		rename := &seguepb.AlterCollectionRequest{CollectionId: renamed, NewName: "previous"}
+		require.Equal(c, codes.Unavailable, getCode(current.AlterCollection(c.ctx, rename)))
+		require.Equal(c, codes.Unavailable, getCode(current.CreateCollection(c.ctx, newCreateRequest("items", 1))))
+
+		c.stopNode(current.registration.GetId())
+		c.takeBarrierLogs()
+		require.NotEqual(c, renamed, c.createCollection("items", 1))
+		require.Equal(c, allLogs, c.takeBarrierLogs())
+	})
+}
+
+func TestReuseOfANameBesideAnOwnerWithoutBarriersPurgesOnlyThatName(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		c.setLastLogBarrier(wal.BarrierResult{IsPartial: true}, nil)
+		items, other := c.createCollection("items", 1), c.createCollection("other", 1)
+		require.Equal(c, codes.OK, c.dropCollection("items"))
+		require.Equal(c, codes.OK, c.dropCollection("other"))
+		require.Equal(c, []uint64{items, other}, c.listDroppedIDs())
+
+		var purgedAtBarrier []uint64
+		current := c.getTerm()
+		current.editor.runLogBarrier = func(context.Context, uint32) (wal.BarrierResult, error) {
+			c.runLocked(func() { purgedAtBarrier = current.mirror.GetDirectory().GetDroppedCollectionIds() })
+			return wal.BarrierResult{IsPartial: true}, nil
+		}
+		c.createCollection("items", 1)
+		require.Equal(c, []uint64{other}, c.listDroppedIDs())
+		require.Equal(c, []uint64{items}, purgedAtBarrier)
+	})
+}

@@ -1,0 +1,236 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/control/maintenance"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+// maxPurgeInterval bounds the time between two searches for expired collections.
+const maxPurgeInterval = time.Minute
+
+// dropCollection gives a collection its reserved name, and then stores the time in its record. The automatic
+// purge needs both, so one outdated object cannot cause it.
+func (e *catalogEditor) dropCollection(ctx context.Context, request *seguepb.DropCollectionRequest) (collectionID uint64, err error) {
+	name := request.GetName()
+	err = e.changeNames(ctx, func(ctx context.Context) error {
+		directory := e.mirror.GetDirectory()
+		if _, isAlias := directory.GetAliases()[name]; isAlias {
+			return newInvalidError("%q is an alias; drop the collection by its name", name)
+		}
+		if directory.GetCollections()[name] == 0 || catalog.IsReservedName(name) {
+			return e.finishInterruptedDrops(ctx, name)
+		}
+		collectionID = directory.GetCollections()[name]
+		if aliases := catalog.ListAliases(directory.GetAliases(), collectionID); len(aliases) > 0 {
+			return status.Errorf(codes.FailedPrecondition,
+				"collection %q has the aliases %q; drop or alter them first", name, aliases)
+		}
+		if err := e.reserveName(ctx, collectionID, name); err != nil {
+			return err
+		}
+		return e.storeDropTime(ctx, collectionID)
+	})
+	if err == nil && collectionID == 0 {
+		err = status.Errorf(codes.NotFound, "collection %q does not exist", name)
+	}
+	return collectionID, err
+}
+
+func (e *catalogEditor) reserveName(ctx context.Context, collectionID uint64, name string) error {
+	// A live collection has a drop time if its record is an old copy, or if it was renamed after a rollback.
+	if !catalog.GetDropTime(e.mirror.GetCollection(collectionID)).IsZero() {
+		if err := e.updateRecord(ctx, collectionID, catalog.ClearDropAttributes); err != nil {
+			return err
+		}
+	}
+	return e.setCollectionName(ctx, collectionID, catalog.FormatReservedName(collectionID, name))
+}
+
+// finishInterruptedDrops serves the repetition of a drop that has stored only the reserved name.
+func (e *catalogEditor) finishInterruptedDrops(ctx context.Context, name string) error {
+	for _, dropped := range catalog.ListDroppedCollections(e.mirror.GetDirectory()) {
+		if name == "" || dropped.Name != name {
+			continue
+		}
+		if err := e.storeDropTime(ctx, dropped.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storeDropTime keeps an earlier time.
+func (e *catalogEditor) storeDropTime(ctx context.Context, collectionID uint64) error {
+	if record := e.mirror.GetCollection(collectionID); record == nil || !catalog.GetDropTime(record).IsZero() {
+		return nil
+	}
+	dropTime := time.Now()
+	return e.updateRecord(ctx, collectionID, func(record *seguepb.CollectionRecord) { catalog.SetDropTime(record, dropTime) })
+}
+
+func (e *catalogEditor) updateRecord(ctx context.Context, collectionID uint64, mutate func(*seguepb.CollectionRecord)) error {
+	_, err := e.mirror.UpdateCollection(ctx, collectionID, func(record *seguepb.CollectionRecord) error {
+		mutate(record)
+		return nil
+	})
+	return err
+}
+
+func (e *catalogEditor) findDropped(collectionID uint64) (dropped catalog.DroppedCollection, found bool) {
+	for _, dropped := range catalog.ListDroppedCollections(e.mirror.GetDirectory()) {
+		if dropped.ID == collectionID {
+			return dropped, true
+		}
+	}
+	return dropped, false
+}
+
+// undropCollection marks the record before it restores the name, so that an old directory cannot cause a purge.
+func (e *catalogEditor) undropCollection(ctx context.Context, request *seguepb.UndropCollectionRequest) (uint64, error) {
+	collectionID, name := request.GetCollectionId(), request.GetName()
+	if !catalog.CollectionNamePattern.MatchString(name) {
+		return 0, newInvalidError("collection name %q does not match %s", name, catalog.CollectionNamePattern)
+	}
+	err := e.changeNames(ctx, func(ctx context.Context) error {
+		directory := e.mirror.GetDirectory()
+		if collectionID != 0 && directory.GetCollections()[name] == collectionID {
+			return nil
+		}
+		if _, found := e.findDropped(collectionID); !found {
+			return status.Errorf(codes.NotFound, "collection %d is not among the dropped collections", collectionID)
+		}
+		if e.mirror.GetCollection(collectionID) == nil {
+			return status.Errorf(codes.FailedPrecondition, "the record of collection %d is missing", collectionID)
+		}
+		if err := maintenance.CheckNameIsFree(directory, name, collectionID); err != nil {
+			return err
+		}
+		if err := e.updateRecord(ctx, collectionID, catalog.SetUndropMark); err != nil {
+			return err
+		}
+		return e.setCollectionName(ctx, collectionID, name)
+	})
+	if err != nil {
+		return 0, err
+	}
+	return collectionID, e.waitForServing(ctx, collectionID, restoreServingTimeout)
+}
+
+// purgeCollection succeeds also if the collection has already been purged.
+func (e *catalogEditor) purgeCollection(ctx context.Context, request *seguepb.CollectionRequest) (uint64, error) {
+	collectionID := request.GetCollectionId()
+	return collectionID, e.changeNames(ctx, func(ctx context.Context) error {
+		if dropped, found := e.findDropped(collectionID); found {
+			return e.beginPurge(ctx, dropped)
+		}
+		if checkCollectionIsLive(e.mirror.GetDirectory(), collectionID) == nil {
+			return status.Errorf(codes.FailedPrecondition, "collection %d is not dropped", collectionID)
+		}
+		return nil
+	})
+}
+
+// beginPurge hands a dropped collection to garbage collection.
+func (e *catalogEditor) beginPurge(ctx context.Context, dropped catalog.DroppedCollection) error {
+	// The time replaces an undrop mark, which would prevent the deletion.
+	if err := e.storeDropTime(ctx, dropped.ID); err != nil {
+		return err
+	}
+	e.scheduler.logger.Info("purging a dropped collection", "collection_id", dropped.ID, "name", dropped.Name)
+	reservedName := catalog.FormatReservedName(dropped.ID, dropped.Name)
+	_, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		if directory.GetCollections()[reservedName] != dropped.ID {
+			return catalog.ErrUnchanged
+		}
+		delete(directory.Collections, reservedName)
+		directory.DroppedCollectionIds = append(directory.DroppedCollectionIds, dropped.ID)
+		return nil
+	})
+	return err
+}
+
+// getPurgeTime returns the zero time for a collection that is never purged automatically.
+func (e *catalogEditor) getPurgeTime(collectionID uint64) time.Time {
+	dropTime := catalog.GetDropTime(e.mirror.GetCollection(collectionID))
+	if dropTime.IsZero() {
+		return dropTime
+	}
+	return dropTime.Add(e.scheduler.config.DropRetention)
+}
+
+func (e *catalogEditor) isExpired(collectionID uint64) bool {
+	purgeTime := e.getPurgeTime(collectionID)
+	return !purgeTime.IsZero() && time.Now().After(purgeTime)
+}
+
+// runPurges purges the expired collections until ctx ends.
+func (e *catalogEditor) runPurges(ctx context.Context) {
+	for syncutil.Sleep(ctx, min(e.scheduler.config.DropRetention, maxPurgeInterval)) {
+		for _, dropped := range catalog.ListDroppedCollections(e.mirror.GetDirectory()) {
+			if err := e.purgeIfExpired(ctx, dropped); err != nil && ctx.Err() == nil {
+				e.scheduler.logger.Warn("cannot purge a dropped collection", "collection_id", dropped.ID, "error", err)
+			}
+		}
+	}
+}
+
+func (e *catalogEditor) purgeIfExpired(ctx context.Context, dropped catalog.DroppedCollection) error {
+	if !e.isExpired(dropped.ID) {
+		return nil
+	}
+	return e.changeNames(ctx, func(ctx context.Context) error {
+		// An undrop may have come first.
+		if err := e.mirror.ResolvePendingSwaps(ctx, dropped.ID); err != nil || !e.isExpired(dropped.ID) {
+			return err
+		}
+		return e.beginPurge(ctx, dropped)
+	})
+}
+
+// listDropped returns the dropped collections in the order of their drops. Those without a time are last.
+func (e *catalogEditor) listDropped() *seguepb.DroppedCollectionList {
+	list := &seguepb.DroppedCollectionList{}
+	for _, dropped := range catalog.ListDroppedCollections(e.mirror.GetDirectory()) {
+		record := e.mirror.GetCollection(dropped.ID)
+		entry := &seguepb.DroppedCollectionStatus{Name: dropped.Name, CollectionId: dropped.ID}
+		if dropTime := catalog.GetDropTime(record); !dropTime.IsZero() {
+			entry.DroppedUnixMs, entry.PurgeUnixMs = dropTime.UnixMilli(), e.getPurgeTime(dropped.ID).UnixMilli()
+		}
+		for _, shard := range record.GetShards() {
+			entry.SizeBytes += measureShard(shard, e.mirror.GetManifest(dropped.ID, shard.GetId()))
+		}
+		list.Collections = append(list.Collections, entry)
+	}
+	slices.SortStableFunc(list.Collections, func(left, right *seguepb.DroppedCollectionStatus) int {
+		return cmp.Compare(cmp.Or(left.GetDroppedUnixMs(), math.MaxInt64), cmp.Or(right.GetDroppedUnixMs(), math.MaxInt64))
+	})
+	return list
+}
+
+// ListDroppedCollections implements seguepb.AdminServer.
+func (c *coordinator) ListDroppedCollections(ctx context.Context, _ *seguepb.ListDroppedCollectionsRequest) (*seguepb.DroppedCollectionList, error) {
+	return callLeader(ctx, c, func(_ context.Context, t *term) (*seguepb.DroppedCollectionList, error) {
+		return t.editor.listDropped(), nil
+	})
+}
+
+// UndropCollection implements seguepb.AdminServer.
+func (c *coordinator) UndropCollection(ctx context.Context, request *seguepb.UndropCollectionRequest) (*seguepb.CatalogChange, error) {
+	return callEditor(ctx, c, (*catalogEditor).undropCollection, request)
+}
+
+// PurgeCollection implements seguepb.AdminServer.
+func (c *coordinator) PurgeCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CatalogChange, error) {
+	return callEditor(ctx, c, (*catalogEditor).purgeCollection, request)
+}
