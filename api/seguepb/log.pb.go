@@ -25,10 +25,11 @@ const (
 type AppendOutcome int32
 
 const (
-	AppendOutcome_APPEND_OUTCOME_UNSPECIFIED        AppendOutcome = 0
-	AppendOutcome_APPEND_OUTCOME_LOGGED             AppendOutcome = 1
-	AppendOutcome_APPEND_OUTCOME_NOT_OWNER          AppendOutcome = 2
-	AppendOutcome_APPEND_OUTCOME_BACKPRESSURE       AppendOutcome = 3
+	AppendOutcome_APPEND_OUTCOME_UNSPECIFIED  AppendOutcome = 0
+	AppendOutcome_APPEND_OUTCOME_LOGGED       AppendOutcome = 1
+	AppendOutcome_APPEND_OUTCOME_NOT_OWNER    AppendOutcome = 2
+	AppendOutcome_APPEND_OUTCOME_BACKPRESSURE AppendOutcome = 3
+	// AppendIf: also if collection_name is no longer the collection's name or alias.
 	AppendOutcome_APPEND_OUTCOME_COLLECTION_DROPPED AppendOutcome = 4
 	// The deduplication table starts after seen_sequence: the outcome of an earlier attempt is unknown.
 	AppendOutcome_APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED AppendOutcome = 5
@@ -37,8 +38,6 @@ const (
 	AppendOutcome_APPEND_OUTCOME_CONFLICT AppendOutcome = 7
 	// AppendIf: writes that depend on no read have replaced superseded_rows since the token.
 	AppendOutcome_APPEND_OUTCOME_SUPERSEDED AppendOutcome = 8
-	// AppendIf: the collection is dropped, or collection_name is no longer its name or alias.
-	AppendOutcome_APPEND_OUTCOME_STALE_NAME AppendOutcome = 9
 )
 
 // Enum value maps for AppendOutcome.
@@ -53,7 +52,6 @@ var (
 		6: "APPEND_OUTCOME_INVALID",
 		7: "APPEND_OUTCOME_CONFLICT",
 		8: "APPEND_OUTCOME_SUPERSEDED",
-		9: "APPEND_OUTCOME_STALE_NAME",
 	}
 	AppendOutcome_value = map[string]int32{
 		"APPEND_OUTCOME_UNSPECIFIED":           0,
@@ -65,7 +63,6 @@ var (
 		"APPEND_OUTCOME_INVALID":               6,
 		"APPEND_OUTCOME_CONFLICT":              7,
 		"APPEND_OUTCOME_SUPERSEDED":            8,
-		"APPEND_OUTCOME_STALE_NAME":            9,
 	}
 )
 
@@ -446,8 +443,10 @@ type AppendIfRequest struct {
 	MatchesIdPrefix bool `protobuf:"varint,7,opt,name=matches_id_prefix,json=matchesIdPrefix,proto3" json:"matches_id_prefix,omitempty"`
 	// An Append since the token is no conflict, although its keys are unknown.
 	IgnoresPlainAppends bool `protobuf:"varint,8,opt,name=ignores_plain_appends,json=ignoresPlainAppends,proto3" json:"ignores_plain_appends,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The token is not older than the request, so the outcome may be SUPERSEDED instead of CONFLICT.
+	CanOmitRows   bool `protobuf:"varint,9,opt,name=can_omit_rows,json=canOmitRows,proto3" json:"can_omit_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendIfRequest) Reset() {
@@ -536,6 +535,13 @@ func (x *AppendIfRequest) GetIgnoresPlainAppends() bool {
 	return false
 }
 
+func (x *AppendIfRequest) GetCanOmitRows() bool {
+	if x != nil {
+		return x.CanOmitRows
+	}
+	return false
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The chunk that holds the records.
@@ -546,11 +552,9 @@ type AppendResponse struct {
 	// SUPERSEDED: ascending indexes of key_hashes.
 	SupersededRows []uint32 `protobuf:"varint,4,rep,packed,name=superseded_rows,json=supersededRows,proto3" json:"superseded_rows,omitempty"`
 	// LOGGED, with matches_id_prefix: the ID of the request that is logged.
-	RequestId []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// STALE_NAME: the revision of the owner's directory.
-	DirectoryRevision uint64 `protobuf:"varint,6,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	RequestId     []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
@@ -616,13 +620,6 @@ func (x *AppendResponse) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
-}
-
-func (x *AppendResponse) GetDirectoryRevision() uint64 {
-	if x != nil {
-		return x.DirectoryRevision
-	}
-	return 0
 }
 
 type AppendStatus struct {
@@ -1240,7 +1237,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x03(\v2\x10.segue.LogRecordR\arecords\"H\n" +
 	"\vAppendToken\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12%\n" +
-	"\x0eadmitted_count\x18\x02 \x01(\x04R\radmittedCount\"\xde\x02\n" +
+	"\x0eadmitted_count\x18\x02 \x01(\x04R\radmittedCount\"\x82\x03\n" +
 	"\x0fAppendIfRequest\x12,\n" +
 	"\x06append\x18\x01 \x01(\v2\x14.segue.AppendRequestR\x06append\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.segue.AppendTokenR\x05token\x12#\n" +
@@ -1250,15 +1247,15 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"key_hashes\x18\x05 \x01(\fR\tkeyHashes\x12&\n" +
 	"\x0fdepends_on_read\x18\x06 \x01(\bR\rdependsOnRead\x12*\n" +
 	"\x11matches_id_prefix\x18\a \x01(\bR\x0fmatchesIdPrefix\x122\n" +
-	"\x15ignores_plain_appends\x18\b \x01(\bR\x13ignoresPlainAppends\"\x80\x02\n" +
+	"\x15ignores_plain_appends\x18\b \x01(\bR\x13ignoresPlainAppends\x12\"\n" +
+	"\rcan_omit_rows\x18\t \x01(\bR\vcanOmitRows\"\xd1\x01\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.segue.AppendOutcomeR\aoutcome\x12+\n" +
 	"\x06status\x18\x03 \x01(\v2\x13.segue.AppendStatusR\x06status\x12'\n" +
 	"\x0fsuperseded_rows\x18\x04 \x03(\rR\x0esupersededRows\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\fR\trequestId\x12-\n" +
-	"\x12directory_revision\x18\x06 \x01(\x04R\x11directoryRevision\"\x7f\n" +
+	"request_id\x18\x05 \x01(\fR\trequestId\"\x7f\n" +
 	"\fAppendStatus\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\"\n" +
 	"\fbackpressure\x18\x02 \x01(\bR\fbackpressure\x12(\n" +
@@ -1301,7 +1298,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x14first_known_sequence\x18\x04 \x01(\x04R\x12firstKnownSequence\x12,\n" +
 	"\x06shards\x18\x05 \x03(\v2\x14.segue.ShardLogStateR\x06shards\x12(\n" +
 	"\x10put_latencies_us\x18\x06 \x03(\rR\x0eputLatenciesUs\x12\"\n" +
-	"\fbackpressure\x18\a \x01(\bR\fbackpressure*\xd1\x02\n" +
+	"\fbackpressure\x18\a \x01(\bR\fbackpressure*\xb2\x02\n" +
 	"\rAppendOutcome\x12\x1e\n" +
 	"\x1aAPPEND_OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15APPEND_OUTCOME_LOGGED\x10\x01\x12\x1c\n" +
@@ -1311,8 +1308,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
 	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
 	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12\x1d\n" +
-	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b\x12\x1d\n" +
-	"\x19APPEND_OUTCOME_STALE_NAME\x10\t2\xa2\x04\n" +
+	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\xa2\x04\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x129\n" +

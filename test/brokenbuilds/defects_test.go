@@ -140,9 +140,9 @@ var defects = []defect{
 		faults:        []string{"store"},
 	},
 	{
-		name: "owner-applies-retry-twice", path: "internal/storage/wal/commit.go",
-		original:      "	response := &seguepb.AppendResponse{Sequence: t.requests.sequences[id]}\n",
-		replacement:   "	response := &seguepb.AppendResponse{}\n",
+		name: "owner-applies-retry-twice", path: "internal/storage/wal/requests.go",
+		original:      "	return logged, exists && (matchesPrefix || logged.id == id)\n",
+		replacement:   "	return logged, exists && matchesPrefix\n",
 		expectedRules: []history.Rule{history.RuleStaleRow, history.RuleWriteOrder, history.RuleMissingRow},
 		faults:        []string{"isolation"}, faultRoles: []string{"proxy"},
 	},

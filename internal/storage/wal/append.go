@@ -2,18 +2,17 @@ package wal
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
-	"github.com/segue-db/segue/internal/format/chunk"
-	"github.com/segue-db/segue/internal/model/schema"
 )
 
 const (
@@ -35,15 +34,9 @@ type appendStatus struct {
 // passed the check up to higher limits. It sends no RPC if the owner has answered recently, and
 // waits during a takeover.
 func (c *Client) CheckAppend(ctx context.Context, log uint32) error {
-	state := c.getLog(log)
-	status := state.getCachedStatus()
-	if status == nil {
-		ctx, cancel := context.WithTimeout(ctx, appendTimeout)
-		defer cancel()
-		var err error
-		if status, err = state.waitForStatus(ctx); err != nil {
-			return fmt.Errorf("log %d: %w: %w", log, ErrNoOwner, err)
-		}
+	status, err := c.getLog(log).getRecentStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("log %d: %w", log, err)
 	}
 	if status.GetBackpressure() {
 		return fmt.Errorf("log %d: %w", log, ErrBackpressure)
@@ -51,28 +44,30 @@ func (c *Client) CheckAppend(ctx context.Context, log uint32) error {
 	return nil
 }
 
-func (l *logClient) getCachedStatus() *appendStatus {
-	if status := l.route.Load().status.Load(); status != nil && l.config.Clock()-status.receivedAt < statusMaxAge {
-		return status
+// getRecentStatus returns the cached status, or waits for one until appendTimeout.
+func (l *logClient) getRecentStatus(ctx context.Context) (*appendStatus, error) {
+	if status := l.getCachedStatus(); status != nil {
+		return status, nil
 	}
-	return nil
-}
-
-// waitForStatus returns a recent status of the active owner.
-func (l *logClient) waitForStatus(ctx context.Context) (*appendStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
+	defer cancel()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		if status := l.getCachedStatus(); status != nil {
-			return status, nil
-		}
 		replaced := l.route.Load().replaced
 		status, err := l.statusRequests.getResult(ctx)
 		if err == nil {
 			return status, nil
 		}
 		if !syncutil.SleepOrWake(ctx, delay, replaced) {
-			return nil, errors.Join(ctx.Err(), err)
+			return nil, fmt.Errorf("%w: %w", ErrNoOwner, errors.Join(ctx.Err(), err))
 		}
 	}
+}
+
+func (l *logClient) getCachedStatus() *appendStatus {
+	if status := l.route.Load().status.Load(); status != nil && l.config.Clock()-status.receivedAt < statusMaxAge {
+		return status
+	}
+	return nil
 }
 
 func (l *logClient) fetchStatus() (*appendStatus, error) {
@@ -93,87 +88,84 @@ func (l *logClient) storeStatus(route *route, response *seguepb.AppendStatus) (s
 	return status
 }
 
-// Append logs the records of one request, atomically and at most once, and returns their chunk's
+// Append logs records without a condition, atomically and at most once, and returns their chunk's
 // sequence. It retries across takeovers. Every error matches ErrNotLogged or ErrOutcomeUnknown.
 func (c *Client) Append(ctx context.Context, log uint32, records []Record) (sequence uint64, err error) {
-	request := &seguepb.AppendRequest{Log: log, RequestId: make([]byte, len(chunk.RequestID{}))}
-	_, _ = rand.Read(request.RequestId) // It never fails.
-	for _, record := range records {
-		request.Records = append(request.Records, &seguepb.LogRecord{
-			CollectionId: record.CollectionID, Range: record.Range, Version: record.Version, Data: record.Data,
-			RowCount: uint32(min(max(record.RowCount, 0), schema.MaxChunkRows+1)),
-		})
-	}
-	byteCount, err := validateRequest(request)
+	return c.AppendIf(ctx, &Request{Log: log, ID: NewRequestID(), Records: records})
+}
+
+// AppendIf is Append under the condition of the request's token. It may be called again after ErrConflict or
+// a SupersededError, which match neither ErrNotLogged nor ErrOutcomeUnknown.
+func (c *Client) AppendIf(ctx context.Context, request *Request) (sequence uint64, err error) {
+	message := request.encodeMessage()
+	byteCount, err := validateRequest(message)
 	if err != nil {
-		return 0, fmt.Errorf("log %d: %w: %w", log, ErrInvalidRecords, err)
+		return 0, request.wrapFailure(fmt.Errorf("%w: %w", ErrInvalidRecords, err))
 	}
 	transferDuration := getTransferDuration(byteCount, minBytesPerSecond)
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout+transferDuration)
 	defer cancel()
 
-	sequence, err = c.getLog(log).sendAttempts(ctx, request, appendAttemptTimeout+transferDuration)
-	switch {
-	case err == nil:
-		return sequence, nil
-	case request.Retry:
-		// The cause is not wrapped, because it may match ErrNotLogged.
-		return 0, fmt.Errorf("log %d: %w: %s", log, ErrOutcomeUnknown, err.Error())
-	default:
-		return 0, fmt.Errorf("log %d: %w", log, err)
+	response, err := c.getLog(request.Log).sendAttempts(ctx, request, message, appendAttemptTimeout+transferDuration)
+	if err != nil {
+		return 0, request.wrapFailure(err)
 	}
+	return response.GetSequence(), request.applyResponse(response)
 }
 
-// sendAttempts sets request.Retry as soon as an attempt may be logged. From then on, SeenSequence
-// is fixed, and only a LOGGED outcome is conclusive: an earlier attempt can still be in transit.
-func (l *logClient) sendAttempts(ctx context.Context, request *seguepb.AppendRequest, timeout time.Duration) (uint64, error) {
+// sendAttempts returns the first response that a repetition cannot change. It sets request.MayBeLogged as soon
+// as an attempt may be logged. From then on the seen sequence is fixed, since that attempt can still be in transit.
+func (l *logClient) sendAttempts(
+	ctx context.Context, request *Request, message *seguepb.AppendIfRequest, timeout time.Duration,
+) (*seguepb.AppendResponse, error) {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		status, err := l.waitForStatus(ctx)
+		status, err := l.getRecentStatus(ctx)
 		if err != nil {
-			return 0, fmt.Errorf("%w: %w", ErrNoOwner, err)
+			return nil, err
 		}
-		if !request.Retry {
-			request.SeenSequence = status.GetEndSequence()
+		if !request.MayBeLogged {
+			request.seenSequence = status.GetEndSequence()
 		}
+		message.Append.SeenSequence, message.Append.Retry = request.seenSequence, request.MayBeLogged || request.IsResendable
 		route := l.route.Load()
 		var receiver peer.Peer
-		response, err := callOwner(ctx, l, route, timeout, seguepb.LogClient.Append, request, grpc.Peer(&receiver))
+		response, err := callOwner(ctx, l, route, timeout, sendAppend, message, grpc.Peer(&receiver))
 		l.storeStatus(route, response.GetStatus())
 		switch response.GetOutcome() {
-		case seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED:
-			return response.GetSequence(), nil
-		case seguepb.AppendOutcome_APPEND_OUTCOME_COLLECTION_DROPPED:
-			return 0, ErrCollectionDropped
-		case seguepb.AppendOutcome_APPEND_OUTCOME_INVALID:
-			return 0, ErrInvalidRecords
 		case seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE:
-			if !request.Retry {
-				return 0, ErrBackpressure
+			if !request.MayBeLogged {
+				return response, nil
 			}
 		case seguepb.AppendOutcome_APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED:
-			if request.Retry {
-				return 0, fmt.Errorf("the owner's deduplication table starts after sequence %d", request.SeenSequence)
+			if request.MayBeLogged {
+				return nil, fmt.Errorf("the owner's deduplication table starts after sequence %d", request.seenSequence)
 			}
 		case seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER:
-		default:
+		case seguepb.AppendOutcome_APPEND_OUTCOME_UNSPECIFIED:
 			// gRPC sets the peer once it has opened a stream, and sends nothing before that.
-			request.Retry = request.Retry || err == nil || receiver.Addr != nil
+			request.MayBeLogged = request.MayBeLogged || err == nil || receiver.Addr != nil
+		default:
+			return response, nil
 		}
 		if !syncutil.SleepOrWake(ctx, delay, route.replaced) {
-			return 0, fmt.Errorf("%w: %w", ErrNoOwner, errors.Join(ctx.Err(), err))
+			return nil, fmt.Errorf("%w: %w", ErrNoOwner, errors.Join(ctx.Err(), err))
 		}
 	}
 }
 
-// validateRequest returns the size of a well-formed request's records.
-func validateRequest(request *seguepb.AppendRequest) (byteCount int, err error) {
-	if length := len(request.GetRequestId()); length != len(chunk.RequestID{}) {
-		return 0, fmt.Errorf("request ID has %d bytes, expected %d", length, len(chunk.RequestID{}))
+// sendAppend calls AppendIf for a request with a token, and otherwise Append.
+func sendAppend(
+	owner seguepb.LogClient, ctx context.Context, request *seguepb.AppendIfRequest, options ...grpc.CallOption,
+) (*seguepb.AppendResponse, error) {
+	if request.Token == nil {
+		return owner.Append(ctx, request.Append, options...)
 	}
-	if byteCount = getRecordsSize(request.GetRecords()); byteCount > MaxAppendBytes {
-		return 0, fmt.Errorf("records have %d bytes, above the limit of %d", byteCount, MaxAppendBytes)
+	response, err := owner.AppendIf(ctx, request, options...)
+	if grpcstatus.Code(err) == codes.Unimplemented {
+		// The token is from another owner.
+		return newConflictResponse(), nil
 	}
-	return byteCount, chunk.ValidateRecords(request.GetRecords())
+	return response, err
 }
 
 // recordOverheadBytes approximates the memory of a record without its data.

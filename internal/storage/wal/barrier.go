@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -69,18 +67,10 @@ func (t *term) runBarrier(ctx context.Context) error {
 	if err := t.server.directory.refresh(ctx); err != nil {
 		return err
 	}
-	t.mutex.Lock()
-	admitted := slices.Collect(maps.Values(t.pending))
-	t.mutex.Unlock()
-	for _, pending := range admitted {
-		select {
-		case <-pending.done:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if err := t.waitForAdmitted(ctx); err != nil {
+		return err
 	}
-	// The probe fails after an append with an unknown outcome, which closes the term. Its success shows that
-	// every later fence follows the call, and an owner reads the directory after its fence.
+	// The probe shows that every later fence follows the call, and an owner reads the directory after its fence.
 	if err := t.probeBucket(ctx); err != nil {
 		return err
 	}

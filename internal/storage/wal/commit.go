@@ -2,7 +2,6 @@ package wal
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -22,78 +21,9 @@ const (
 	smallChunkBytes = 1 << 20
 	// maxChunkRequestCount bounds the request IDs in a chunk's index.
 	maxChunkRequestCount = 1 << 13
+	// paddingCollectionID is the ID of no collection, so no reader selects a record with it.
+	paddingCollectionID = 0
 )
-
-// pendingAppend is an admitted request. Its attempts wait for done, and then read the result.
-type pendingAppend struct {
-	id        chunk.RequestID
-	records   []*seguepb.LogRecord
-	byteCount int
-
-	done     chan struct{}
-	outcome  seguepb.AppendOutcome
-	sequence uint64
-	// err is set if the request may be logged.
-	err error
-}
-
-// appendRecords runs one attempt of a validated request. An error leaves its outcome unknown.
-func (t *term) appendRecords(ctx context.Context, request *seguepb.AppendRequest, byteCount int) (*seguepb.AppendResponse, error) {
-	if request.Retry {
-		select {
-		case <-t.recovered:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	exists, err := t.server.directory.hasCollections(ctx, request.Records)
-	if err != nil {
-		// The bucket is unavailable.
-		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE}, nil
-	}
-	admitted, response := t.admitRequest(request, byteCount, exists)
-	if admitted == nil {
-		return response, nil
-	}
-	select {
-	case <-admitted.done:
-		return &seguepb.AppendResponse{Outcome: admitted.outcome, Sequence: admitted.sequence}, admitted.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-// admitRequest returns either the pending append to wait for, or the response.
-func (t *term) admitRequest(request *seguepb.AppendRequest, byteCount int, collectionsExist bool) (*pendingAppend, *seguepb.AppendResponse) {
-	id := chunk.RequestID(request.RequestId)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if earlier := t.pending[id]; earlier != nil {
-		return earlier, nil
-	}
-	response := &seguepb.AppendResponse{Sequence: t.requests.sequences[id]}
-	switch {
-	case response.Sequence != 0:
-		response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED
-	case !t.isAdmittingLocked():
-		response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER
-	case request.SeenSequence < t.requests.start:
-		// This applies to a first attempt too, which can arrive after its own retry.
-		response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED
-	case !collectionsExist:
-		response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_COLLECTION_DROPPED
-	case t.checkBackpressureLocked(hardLimitPercent):
-		response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE
-	default:
-		admitted := &pendingAppend{id: id, records: request.Records, byteCount: byteCount, done: make(chan struct{})}
-		t.queue = append(t.queue, admitted)
-		t.pending[id] = admitted
-		t.pendingBytes += byteCount
-		syncutil.Notify(t.queued)
-		return admitted, nil
-	}
-	return nil, response
-}
 
 func (t *term) isAdmittingLocked() bool {
 	return !t.closed && t.owned.ctx.Err() == nil && t.ctx.Err() == nil
@@ -118,7 +48,10 @@ func (t *term) getStatus() *seguepb.AppendStatus {
 	}
 	// Without a coordinator, the end of the refusal would never be announced.
 	refuse := t.owned.assignment.Load().GetRefuseWrites() && t.config.IsAssignmentFresh()
-	return &seguepb.AppendStatus{EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100) || refuse}
+	return &seguepb.AppendStatus{
+		EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100) || refuse,
+		Token: &seguepb.AppendToken{Term: t.nonce, AdmittedCount: t.admittedCount},
+	}
 }
 
 // closeAdmission stops stating the end, and refuses the requests that no PUT has included.
@@ -133,7 +66,8 @@ func (t *term) closeAdmission() {
 func (t *term) finishAppendsLocked(appends []*pendingAppend, outcome seguepb.AppendOutcome, sequence uint64, err error) {
 	for _, finished := range appends {
 		finished.outcome, finished.sequence, finished.err = outcome, sequence, err
-		delete(t.pending, finished.id)
+		finished.records = nil
+		delete(t.pending, finished.lookupID)
 		t.pendingBytes -= finished.byteCount
 		close(finished.done)
 	}
@@ -195,6 +129,12 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	for i, pending := range appends {
 		requestIDs[i] = pending.id
 		records = append(records, pending.records...)
+	}
+	if len(records) == 0 {
+		// Every row was superseded. The request IDs must still be logged, and a data chunk needs a record.
+		records = append(records, &seguepb.LogRecord{
+			CollectionId: paddingCollectionID, Range: &seguepb.HashRange{End: 1}, RowCount: 1, Version: 1,
+		})
 	}
 	object, index := chunk.EncodeData(t.makeIdentity(sequence), requestIDs, records)
 	slices.SortFunc(records, func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) })

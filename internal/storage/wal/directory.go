@@ -89,9 +89,3 @@ func (v *directoryView) refreshUnlessAccepted(ctx context.Context, name string, 
 	}
 	return v.refresh(ctx)
 }
-
-// hasCollections reports whether every record's collection is writable.
-func (v *directoryView) hasCollections(ctx context.Context, records []*seguepb.LogRecord) (bool, error) {
-	err := v.refreshUnlessAccepted(ctx, "", records)
-	return v.acceptsRecords("", records), err
-}

@@ -42,37 +42,6 @@ func (s *Server) waitForTerm(ctx context.Context, log uint32, getStage func(*ter
 func getEstablishedStage(t *term) <-chan struct{} { return t.established }
 func getActiveStage(t *term) <-chan struct{}      { return t.active }
 
-// Append implements seguepb.LogServer.
-func (s *Server) Append(ctx context.Context, request *seguepb.AppendRequest) (*seguepb.AppendResponse, error) {
-	byteCount, err := validateRequest(request)
-	if err != nil {
-		s.config.Logger.Warn("refused an invalid append", "log", request.GetLog(), "error", err)
-		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_INVALID}, nil
-	}
-	term := s.findTerm(request.GetLog())
-	if term == nil || !syncutil.IsClosed(term.active) {
-		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER}, nil
-	}
-	response, err := term.appendRecords(ctx, request, byteCount)
-	if err != nil {
-		return nil, newUnavailableError(request.GetLog(), err)
-	}
-	response.Status = term.getStatus()
-	return response, nil
-}
-
-// GetAppendStatus implements seguepb.LogServer.
-func (s *Server) GetAppendStatus(ctx context.Context, request *seguepb.LogRequest) (*seguepb.AppendStatus, error) {
-	term, err := s.waitForTerm(ctx, request.GetLog(), getActiveStage)
-	if err != nil {
-		return nil, err
-	}
-	if response := term.getStatus(); response != nil {
-		return response, nil
-	}
-	return nil, newUnavailableError(request.GetLog(), notOwnerMessage)
-}
-
 // GetReadIndex implements seguepb.LogServer.
 func (s *Server) GetReadIndex(ctx context.Context, request *seguepb.LogRequest) (*seguepb.LogEnd, error) {
 	term, err := s.waitForTerm(ctx, request.GetLog(), getEstablishedStage)

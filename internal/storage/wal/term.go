@@ -44,6 +44,8 @@ type term struct {
 	backfillOnce  sync.Once
 	backfilled    chan struct{}
 
+	keys keyTables
+
 	mutex sync.Mutex
 	// tail.getEnd() is the sequence of the next chunk. It is 0 before the term is established.
 	tail tail
@@ -59,7 +61,10 @@ type term struct {
 	writing      bool
 	writingSince time.Duration
 
-	queue []*pendingAppend
+	admittedCount uint64
+	// lastAdmitted is nil before the first admission.
+	lastAdmitted *pendingAppend
+	queue        []*pendingAppend
 	// pending has the requests that are queued or being written, and pendingBytes their size.
 	pending      map[chunk.RequestID]*pendingAppend
 	pendingBytes int
@@ -197,6 +202,7 @@ func (t *term) runHousekeeping(mustWriteKey bool) {
 			_ = t.server.directory.refresh(t.ctx)
 		}
 		t.pruneMemory()
+		t.keys.evictOldKeys(t.config.Clock())
 	}
 }
 

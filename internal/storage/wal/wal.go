@@ -33,8 +33,8 @@ var (
 	ErrBackpressure = fmt.Errorf("%w: backpressure", ErrNotLogged)
 	// ErrNoOwner is an ErrNotLogged: no active owner was reachable before the timeout.
 	ErrNoOwner = fmt.Errorf("%w: no active log owner", ErrNotLogged)
-	// ErrCollectionDropped is an ErrNotLogged: the directory does not list a record's collection.
-	ErrCollectionDropped = fmt.Errorf("%w: collection is dropped", ErrNotLogged)
+	// ErrCollectionDropped is an ErrNotLogged: a record's collection is dropped, or has lost Request.CollectionName.
+	ErrCollectionDropped = fmt.Errorf("%w: collection is dropped or has another name", ErrNotLogged)
 	// ErrInvalidRecords is an ErrNotLogged: the records are malformed or exceed a limit.
 	ErrInvalidRecords = fmt.Errorf("%w: invalid records", ErrNotLogged)
 	// ErrOutcomeUnknown reports that the records of an Append are logged once or not at all.

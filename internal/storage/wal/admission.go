@@ -1,0 +1,268 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format/chunk"
+)
+
+// pendingAppend is an admitted request. Its attempts wait for done, and then read the result.
+type pendingAppend struct {
+	// lookupID is id, with zeros after the prefix if the request matches by prefix.
+	id, lookupID chunk.RequestID
+	// number is the position in the term's admission order, from 1.
+	number    uint64
+	records   []*seguepb.LogRecord
+	byteCount int
+
+	done     chan struct{}
+	outcome  seguepb.AppendOutcome
+	sequence uint64
+	// err is set if the request may be logged.
+	err error
+}
+
+func newPendingAppend(request *seguepb.AppendIfRequest, byteCount int) *pendingAppend {
+	id := chunk.RequestID(request.Append.RequestId)
+	pending := &pendingAppend{
+		id: id, lookupID: id, records: request.Append.Records, byteCount: byteCount, done: make(chan struct{}),
+	}
+	if request.MatchesIdPrefix {
+		clear(pending.lookupID[RequestIDPrefixBytes:])
+	}
+	return pending
+}
+
+// Append implements seguepb.LogServer.
+func (s *Server) Append(ctx context.Context, request *seguepb.AppendRequest) (*seguepb.AppendResponse, error) {
+	return s.AppendIf(ctx, &seguepb.AppendIfRequest{Append: request})
+}
+
+// AppendIf implements seguepb.LogServer. A request without a token has no condition on its keys.
+func (s *Server) AppendIf(ctx context.Context, request *seguepb.AppendIfRequest) (*seguepb.AppendResponse, error) {
+	log := request.GetAppend().GetLog()
+	byteCount, err := validateRequest(request)
+	if err != nil {
+		s.config.Logger.Warn("refused an invalid append", "log", log, "error", err)
+		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_INVALID}, nil
+	}
+	term := s.findTerm(log)
+	if term == nil || !syncutil.IsClosed(term.active) {
+		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER}, nil
+	}
+	response, err := term.appendRecords(ctx, request, byteCount)
+	if err != nil {
+		return nil, newUnavailableError(log, err)
+	}
+	response.Status = term.getStatus()
+	return response, nil
+}
+
+// GetAppendStatus implements seguepb.LogServer.
+func (s *Server) GetAppendStatus(ctx context.Context, request *seguepb.LogRequest) (*seguepb.AppendStatus, error) {
+	_, status, err := s.waitForStatus(ctx, request.GetLog())
+	return status, err
+}
+
+// SyncAppendStatus implements seguepb.LogServer.
+func (s *Server) SyncAppendStatus(ctx context.Context, request *seguepb.LogRequest) (*seguepb.AppendStatus, error) {
+	term, status, err := s.waitForStatus(ctx, request.GetLog())
+	if err != nil {
+		return nil, err
+	}
+	if err := term.waitForAdmitted(ctx); err != nil {
+		return nil, newUnavailableError(request.GetLog(), err)
+	}
+	return status, nil
+}
+
+func (s *Server) waitForStatus(ctx context.Context, log uint32) (*term, *seguepb.AppendStatus, error) {
+	term, err := s.waitForTerm(ctx, log, getActiveStage)
+	if err != nil {
+		return nil, nil, err
+	}
+	status := term.getStatus()
+	if status == nil {
+		return nil, nil, newUnavailableError(log, notOwnerMessage)
+	}
+	return term, status, nil
+}
+
+// validateRequest returns the size of a well-formed request's records.
+func validateRequest(request *seguepb.AppendIfRequest) (byteCount int, err error) {
+	records := request.GetAppend().GetRecords()
+	if length := len(request.GetAppend().GetRequestId()); length != len(chunk.RequestID{}) {
+		return 0, fmt.Errorf("request ID has %d bytes, expected %d", length, len(chunk.RequestID{}))
+	}
+	if byteCount = getRecordsSize(records); byteCount > MaxAppendBytes {
+		return 0, fmt.Errorf("records have %d bytes, above the limit of %d", byteCount, MaxAppendBytes)
+	}
+	if request.Token == nil {
+		return byteCount, chunk.ValidateRecords(records)
+	}
+	rowCount := 0
+	for _, record := range records {
+		if record.GetCollectionId() != request.CollectionId {
+			return 0, fmt.Errorf("a record has collection %d, expected %d", record.GetCollectionId(), request.CollectionId)
+		}
+		rowCount += int(record.GetRowCount())
+	}
+	if len(request.KeyHashes) != rowCount*keyHashBytes {
+		return 0, fmt.Errorf("key hashes have %d bytes, expected %d", len(request.KeyHashes), rowCount*keyHashBytes)
+	}
+	if len(records) == 0 {
+		return 0, nil
+	}
+	return byteCount, chunk.ValidateRecords(records)
+}
+
+// appendRecords runs one attempt of a validated request. An error leaves its outcome unknown.
+func (t *term) appendRecords(
+	ctx context.Context, request *seguepb.AppendIfRequest, byteCount int,
+) (*seguepb.AppendResponse, error) {
+	if request.Append.Retry {
+		select {
+		case <-t.recovered:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	if err := t.server.directory.refreshUnlessAccepted(ctx, request.CollectionName, request.Append.Records); err != nil {
+		// The bucket is unavailable.
+		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE}, nil
+	}
+	admitted, response := t.admitRequest(ctx, request, byteCount)
+	if admitted == nil {
+		return response, nil
+	}
+	select {
+	case <-admitted.done:
+		return newAppendResponse(request, admitted.outcome, loggedRequest{admitted.id, admitted.sequence}), admitted.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func newAppendResponse(
+	request *seguepb.AppendIfRequest, outcome seguepb.AppendOutcome, logged loggedRequest,
+) *seguepb.AppendResponse {
+	response := &seguepb.AppendResponse{Outcome: outcome, Sequence: logged.sequence}
+	if request.MatchesIdPrefix {
+		response.RequestId = logged.id[:]
+	}
+	return response
+}
+
+// admitRequest returns either the pending append to wait for, or the response.
+func (t *term) admitRequest(
+	ctx context.Context, request *seguepb.AppendIfRequest, byteCount int,
+) (*pendingAppend, *seguepb.AppendResponse) {
+	candidate := newPendingAppend(request, byteCount)
+	t.keys.mutex.Lock()
+	defer t.keys.mutex.Unlock()
+	if request.Token == nil {
+		admitted, response := t.enqueueRequest(request, candidate, nil)
+		if admitted == candidate {
+			t.keys.addPlainAppendLocked(request.Append.Records, admitted.number, t.config.Clock())
+		}
+		return admitted, response
+	}
+	table := t.waitForKeysLocked(ctx, request)
+	conflict := newConflictResponse()
+	if request.Token.Term == t.nonce {
+		conflict = table.findConflicts(request)
+	}
+	admitted, response := t.enqueueRequest(request, candidate, conflict)
+	if admitted == candidate {
+		table.addKeys(request, admitted.number, t.config.Clock())
+	}
+	if rows := response.GetSupersededRows(); len(rows) > 0 {
+		table.reserveKeys(t.ctx, request, rows)
+	}
+	return admitted, response
+}
+
+// waitForKeysLocked returns the request's table when no other request has reserved its keys, or when ctx ends.
+// It releases t.keys.mutex while it waits.
+func (t *term) waitForKeysLocked(ctx context.Context, request *seguepb.AppendIfRequest) *keyTable {
+	for {
+		table := t.keys.getTableLocked(request.CollectionId, t.config.Clock())
+		reservationEnd := table.checkReservation(request)
+		if reservationEnd == nil || ctx.Err() != nil {
+			return table
+		}
+		t.keys.mutex.Unlock()
+		syncutil.SleepOrWake(ctx, reservationTimeout, reservationEnd)
+		t.keys.mutex.Lock()
+	}
+}
+
+// enqueueRequest returns candidate, or an earlier attempt of it, or the response. conflict applies last, because
+// a logged request conflicts with its own keys.
+func (t *term) enqueueRequest(
+	request *seguepb.AppendIfRequest, candidate *pendingAppend, conflict *seguepb.AppendResponse,
+) (*pendingAppend, *seguepb.AppendResponse) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if earlier := t.pending[candidate.lookupID]; earlier != nil {
+		return earlier, nil
+	}
+	if logged, isLogged := t.requests.findRequest(candidate.id, request.MatchesIdPrefix); isLogged {
+		return nil, newAppendResponse(request, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, logged)
+	}
+	if refusal := t.checkAdmissionLocked(request); refusal != nil {
+		return nil, refusal
+	}
+	if conflict != nil {
+		return nil, conflict
+	}
+	t.admittedCount++
+	candidate.number = t.admittedCount
+	t.lastAdmitted = candidate
+	t.queue = append(t.queue, candidate)
+	t.pending[candidate.lookupID] = candidate
+	t.pendingBytes += candidate.byteCount
+	syncutil.Notify(t.queued)
+	return candidate, nil
+}
+
+// checkAdmissionLocked returns the refusal of a request that is neither pending nor logged, or nil.
+func (t *term) checkAdmissionLocked(request *seguepb.AppendIfRequest) *seguepb.AppendResponse {
+	switch {
+	case !t.isAdmittingLocked():
+		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER}
+	case request.Append.SeenSequence < t.requests.start:
+		// This applies to a first attempt too, which can arrive after its own retry.
+		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED}
+	case !t.server.directory.acceptsRecords(request.CollectionName, request.Append.Records):
+		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_COLLECTION_DROPPED}
+	case t.checkBackpressureLocked(hardLimitPercent):
+		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE}
+	}
+	return nil
+}
+
+var errTermEnded = errors.New("the term ended before its admitted appends were logged")
+
+// waitForAdmitted returns nil when every append that was admitted before the call is logged.
+func (t *term) waitForAdmitted(ctx context.Context) error {
+	t.mutex.Lock()
+	last := t.lastAdmitted
+	t.mutex.Unlock()
+	if last == nil {
+		return nil
+	}
+	select {
+	case <-last.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if last.outcome != seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED {
+		return errTermEnded
+	}
+	return nil
+}
