@@ -97,6 +97,9 @@ func (r *run) dropCollections(ctx context.Context) {
 		if _, _, err := callWithRetry(ctx, r.client, requestTimeout, milvuspb.MilvusServiceClient.DropCollection, &milvuspb.DropCollectionRequest{CollectionName: m.name}); err != nil {
 			r.printf("drop collection %s: %v", m.name, err)
 		}
+		if err := r.operator.PurgeMatchingCollections(ctx, func(name string) bool { return name == m.name }); err != nil {
+			r.printf("purge collection %s: %v", m.name, err)
+		}
 	}
 }
 
