@@ -33,12 +33,14 @@ func (f *fixture) storeGenerations(writeGeneration, convertedGeneration uint32) 
 
 func TestABinaryBelowTheLowerBoundIsRefusedWithoutEtcd(t *testing.T) {
 	for writeGeneration, expected := range map[uint32]string{1: "cannot write generation 1", 2: "cannot read generation 1"} {
-		f := newFixtureWithoutVersion1(t, writeGeneration, 1)
-		f.etcd.Stop()
-		f.startNode()
-		err := f.waitForExit()
-		require.ErrorIs(t, err, gate.ErrRefused)
-		require.ErrorContains(t, err, expected)
+		t.Run(expected, func(t *testing.T) {
+			f := newFixtureWithoutVersion1(t, writeGeneration, 1)
+			f.etcd.Stop()
+			f.startNode()
+			err := f.waitForExit()
+			require.ErrorIs(t, err, gate.ErrRefused)
+			require.ErrorContains(t, err, expected)
+		})
 	}
 }
 
