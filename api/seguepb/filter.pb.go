@@ -269,9 +269,11 @@ type ValueSet struct {
 	Strings  [][]byte               `protobuf:"bytes,3,rep,name=strings,proto3" json:"strings,omitempty"`
 	Booleans []bool                 `protobuf:"varint,4,rep,packed,name=booleans,proto3" json:"booleans,omitempty"`
 	// JSON text.
-	Arrays        [][]byte `protobuf:"bytes,5,rep,name=arrays,proto3" json:"arrays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Arrays [][]byte `protobuf:"bytes,5,rep,name=arrays,proto3" json:"arrays,omitempty"`
+	// Above every int64. Only for a node with the feature exact_numbers.
+	UnsignedIntegers []uint64 `protobuf:"varint,6,rep,packed,name=unsigned_integers,json=unsignedIntegers,proto3" json:"unsigned_integers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ValueSet) Reset() {
@@ -339,6 +341,13 @@ func (x *ValueSet) GetArrays() [][]byte {
 	return nil
 }
 
+func (x *ValueSet) GetUnsignedIntegers() []uint64 {
+	if x != nil {
+		return x.UnsignedIntegers
+	}
+	return nil
+}
+
 var File_seguepb_filter_proto protoreflect.FileDescriptor
 
 const file_seguepb_filter_proto_rawDesc = "" +
@@ -354,13 +363,14 @@ const file_seguepb_filter_proto_rawDesc = "" +
 	"\bPathStep\x12\x15\n" +
 	"\x03key\x18\x01 \x01(\fH\x00R\x03key\x88\x01\x01\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05indexB\x06\n" +
-	"\x04_key\"\x8c\x01\n" +
+	"\x04_key\"\xb9\x01\n" +
 	"\bValueSet\x12\x1a\n" +
 	"\bintegers\x18\x01 \x03(\x12R\bintegers\x12\x16\n" +
 	"\x06floats\x18\x02 \x03(\x01R\x06floats\x12\x18\n" +
 	"\astrings\x18\x03 \x03(\fR\astrings\x12\x1a\n" +
 	"\bbooleans\x18\x04 \x03(\bR\bbooleans\x12\x16\n" +
-	"\x06arrays\x18\x05 \x03(\fR\x06arrays*\xe5\x04\n" +
+	"\x06arrays\x18\x05 \x03(\fR\x06arrays\x12+\n" +
+	"\x11unsigned_integers\x18\x06 \x03(\x04R\x10unsignedIntegers*\xe5\x04\n" +
 	"\x0eFilterOperator\x12\x1f\n" +
 	"\x1bFILTER_OPERATOR_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17FILTER_OPERATOR_LITERAL\x10\x01\x12\x19\n" +

@@ -15,6 +15,8 @@ type Set uint64
 const (
 	// StrictDecoding is the refusal of unknown request fields and unknown field types.
 	StrictDecoding Set = 1 << iota
+	// ExactNumbers is the exact comparison, in filters, of integers above 2^63 and of whole Double elements above 2^53.
+	ExactNumbers
 )
 
 // definitions has a row for each feature that this binary supports.
@@ -26,6 +28,7 @@ var definitions = []struct {
 	generation uint32
 }{
 	{StrictDecoding, "strict_decoding", 3},
+	{ExactNumbers, "exact_numbers", 0},
 }
 
 // GetSupported returns the features of this binary.

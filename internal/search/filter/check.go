@@ -38,7 +38,7 @@ func (o operand) toExpression() *seguepb.Expression {
 	if o.expression != nil {
 		return o.expression
 	}
-	return &seguepb.Expression{Operator: operatorLiteral, Values: encodeValues(o.toValue())}
+	return makeLiteral(o.toValue())
 }
 
 func (o operand) describe() string {

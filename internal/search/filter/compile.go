@@ -123,8 +123,18 @@ func (c *compiler) compileReference(fieldID uint32, path []*seguepb.PathStep) *r
 	}
 	return &reference{
 		key: referenceKey{fieldID: fieldID, path: viewString(pathKey)}, columnIndex: GetColumnIndex(c.schema, fieldID),
-		dataType: field.GetType(), path: path, isFloat32: isFloat32(field),
+		dataType: field.GetType(), path: path, form: getElementForm(field),
 	}
+}
+
+func getElementForm(field *seguepb.Field) numberForm {
+	switch field.GetElementType() {
+	case schema.TypeFloat:
+		return formFloat32
+	case schema.TypeDouble:
+		return formFloat
+	}
+	return formSigned
 }
 
 // GetColumnIndex returns the index of a field in schema.NewBatch, or -1.
@@ -161,6 +171,9 @@ func (c *compiler) compilePredicate(expression *seguepb.Expression, negated bool
 		children := make([]predicate, len(expression.GetOperands()))
 		for index, child := range expression.GetOperands() {
 			children[index] = c.compilePredicate(child, negated, depth+1)
+		}
+		if len(children) == 1 {
+			return children[0]
 		}
 		if (operator == operatorAnd) != negated {
 			return mergeConjunction(children)
@@ -207,7 +220,7 @@ func makeMembership(subject term, values []value, negated bool) predicate {
 	if negated {
 		slices.SortFunc(values, compareValues)
 	}
-	return &membership{subject, newValueSet(values), negated}
+	return &membership{subject: subject, set: newValueSet(values), negated: negated}
 }
 
 func makeComparison(operator seguepb.FilterOperator, left, right term, negated bool) predicate {
@@ -230,6 +243,9 @@ func makeComparison(operator seguepb.FilterOperator, left, right term, negated b
 // mergeConjunction flattens nested conjunctions and intersects the intervals on one reference, so
 // that "a >= 5 and a < 7" is one range of a scalar index.
 func mergeConjunction(children []predicate) predicate {
+	if fused := fuseTypeTest(children); fused != nil {
+		return fused
+	}
 	type intervalKey struct {
 		reference referenceKey
 		kind      kind

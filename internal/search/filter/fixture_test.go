@@ -26,6 +26,7 @@ var testSchema = &seguepb.Schema{Fields: []*seguepb.Field{
 	{Id: 108, Name: "document", Type: seguepb.DataType_DATA_TYPE_JSON, Nullable: true},
 	{Id: 109, Name: "$meta", Type: seguepb.DataType_DATA_TYPE_JSON, Dynamic: true, Nullable: true},
 	{Id: 110, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: 2},
+	{Id: 111, Name: "sizes", Type: seguepb.DataType_DATA_TYPE_ARRAY, ElementType: seguepb.DataType_DATA_TYPE_DOUBLE, Nullable: true},
 }}
 
 // testRow maps a field name to its value. An absent name is null.

@@ -1,7 +1,6 @@
 package filter
 
 import (
-	"math"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -102,13 +101,13 @@ func (p *parser) convertNumber(number token, negative bool) value {
 		return makeFloat(float)
 	}
 	magnitude, err := strconv.ParseUint(text, 0, 64)
-	if err != nil || magnitude > math.MaxInt64 && (!negative || magnitude != 1<<63) {
+	if err != nil || negative && magnitude > 1<<63 {
 		p.fail(number.offset, "%.40q is not a valid 64-bit integer", text)
 	}
 	if negative {
-		magnitude = -magnitude
+		return makeInteger(int64(-magnitude))
 	}
-	return makeInteger(int64(magnitude))
+	return makeUnsigned(magnitude)
 }
 
 func (p *parser) scanString() {

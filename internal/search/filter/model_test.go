@@ -175,14 +175,18 @@ func compareInModel(operator string, left, right any) truth {
 	leftText, isLeftString := left.(string)
 	rightText, isRightString := right.(string)
 	var order int
-	switch rightBoolean, isRightBoolean := right.(bool); {
+	_, isLeftBoolean := left.(bool)
+	_, isRightBoolean := right.(bool)
+	_, isLeftArray := left.([]any)
+	_, isRightArray := right.([]any)
+	switch {
 	case isLeftNumber && isRightNumber:
 		order = cmp.Compare(leftFloat, rightFloat)
 	case isLeftString && isRightString:
 		order = cmp.Compare(leftText, rightText)
-	case operator != "==" && operator != "!=":
+	case operator != "==" && operator != "!=" || !(isLeftBoolean && isRightBoolean || isLeftArray && isRightArray):
 		return truthUnknown
-	case !isRightBoolean || left != any(rightBoolean):
+	case formatConstant(left) != formatConstant(right):
 		order = 1
 	}
 	return makeTruth(order < 0 && strings.ContainsAny(operator, "<!") || order > 0 && strings.ContainsAny(operator, ">!") ||
@@ -208,17 +212,19 @@ func (g modelGenerator) generateLeaf() modelCondition {
 			return min(compareInModel(lower, first, subject.evaluate(row)), compareInModel(upper, subject.evaluate(row), second))
 		}}
 	case 3:
-		left, right := pickOne(g.Rand, g.generateNumberTerm, g.generateJSONTerm)(), g.generateNumberTerm()
+		generateTerms := []func() modelTerm{g.generateNumberTerm, g.generateJSONTerm}
+		left, right := pickOne(g.Rand, generateTerms...)(), pickOne(g.Rand, generateTerms...)()
 		return modelCondition{left.text + operator + right.text, func(row testRow) truth {
 			return compareInModel(operator, left.evaluate(row), right.evaluate(row))
 		}}
 	case 4:
 		list, keyword := g.generateList(subject.generateConstant, 1), pickOne(g.Rand, " in ", " in ", " not in ")
 		return modelCondition{subject.text + keyword + formatConstant(list), func(row testRow) truth {
-			if subject.evaluate(row) == nil {
-				return truthUnknown
+			result := truthFalse
+			for _, element := range list {
+				result = max(result, compareInModel("==", subject.evaluate(row), element))
 			}
-			return makeTruth(containsInModel(list, subject.evaluate(row)) == (keyword == " in "))
+			return result * makeTruth(keyword == " in ")
 		}}
 	case 5:
 		subject = pickOne(g.Rand, g.generateJSONTerm, g.generateStringTerm)()
@@ -319,7 +325,7 @@ func TestIndexedConditionHasExactCountAndReadsOnlyItsRange(t *testing.T) {
 	table := makeTable(t, rows)
 	for text, expected := range map[string]int{
 		"age >= 7 and age < 9": 10, "name in ['n1', 'n2']": 20, "name like 'n49%'": 110, "size == 3": 20,
-		"not flag": 50, "array_contains(tags, 7)": 25, "array_contains_all(tags, [-1, 7])": 25, "array_contains_any(tags, [7, 8])": 50,
+		"not flag": 50, "size != 3": 4980, "array_contains(tags, 7)": 25, "array_contains_all(tags, [-1, 7])": 25, "array_contains_any(tags, [7, 8])": 50,
 	} {
 		program := compileText(t, text, nil)
 		buildIndexes(program, table)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/segue-db/segue/api/seguepb"
 )
@@ -37,7 +38,7 @@ func (e *Error) Error() string {
 
 // Parse type-checks text against a schema and binds its templates. It returns nil if text is blank
 // or folds to true. A template value is a bool, int64, float64 or string, a slice of one of those,
-// or an []any of template values. The error is an *Error.
+// a uint64, or an []any of template values. The error is an *Error.
 func Parse(schema *seguepb.Schema, text string, templates map[string]any) (*seguepb.Expression, error) {
 	if len(text) > MaxLength {
 		return nil, &Error{MaxLength, fmt.Sprintf("the length of %d bytes exceeds the limit of %d", len(text), MaxLength)}
@@ -55,7 +56,7 @@ func Parse(schema *seguepb.Schema, text string, templates map[string]any) (*segu
 		return nil, p.err
 	}
 	if expression := result.toExpression(); !IsAlwaysTrue(expression) {
-		return expression, nil
+		return typeRewriter{schema}.rewriteCondition(expression, false), nil
 	}
 	return nil, nil
 }
@@ -296,7 +297,11 @@ func (p *parser) parseList(offset int) operand {
 		if len(list.elements) == cap(list.elements) {
 			list.elements = slices.Grow(list.elements, len(list.elements)+4)
 		}
-		list.elements = append(list.elements, p.parseElement())
+		element := p.parseElement()
+		if !utf8.ValidString(element.text) {
+			p.fail(offset, "element %d of the list is not valid UTF-8", len(list.elements))
+		}
+		list.elements = append(list.elements, element)
 		if !p.acceptSymbol(",") {
 			break
 		}
@@ -333,6 +338,8 @@ func (p *parser) convertTemplate(name token, template any, depth int) operand {
 		return makeConstant(name.offset, makeInteger(int64(typed)))
 	case int64:
 		return makeConstant(name.offset, makeInteger(typed))
+	case uint64:
+		return makeConstant(name.offset, makeUnsigned(typed))
 	case float64:
 		if math.IsNaN(typed) || math.IsInf(typed, 0) {
 			p.fail(name.offset, "template %q holds %v, which is not a finite number", name.text, typed)
@@ -380,7 +387,7 @@ func (p *parser) parseField() operand {
 			field = p.buildPathStep(field, subscript.offset, &seguepb.PathStep{Key: append([]byte{}, subscript.text...)})
 		case tokenNumber:
 			index := p.convertNumber(subscript, false)
-			if index.isFloat || index.bits > math.MaxUint32 {
+			if index.form != formSigned || index.bits > math.MaxUint32 {
 				p.fail(subscript.offset, "the array index %.40s is not a 32-bit unsigned integer", subscript.text)
 			}
 			field = p.buildPathStep(field, subscript.offset, &seguepb.PathStep{Index: uint32(index.bits)})

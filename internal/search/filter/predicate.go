@@ -112,7 +112,8 @@ type integerInterval struct {
 // specialize returns the fastest equivalent of i.
 func (i *interval) specialize() predicate {
 	source, isReference := i.subject.(*reference)
-	if !isReference || !source.isInteger() || i.kind != kindNumber || i.lower.value.isFloat || i.upper.value.isFloat {
+	hasSignedBounds := i.kind == kindNumber && i.lower.value.form == formSigned && i.upper.value.form == formSigned
+	if !isReference || !source.isInteger() || !hasSignedBounds {
 		return i
 	}
 	minimum, maximum := int64(math.MinInt64), int64(math.MaxInt64)
@@ -158,11 +159,13 @@ type membership struct {
 	// The scalars of set are in ascending order if negated is set.
 	set     *valueSet
 	negated bool
+	// requiredKind, unless it is kindNull, restricts a negated membership to the kind of the set's values.
+	requiredKind kind
 }
 
 func (m *membership) matchesRow(columns column.Batch, row int) bool {
 	v := m.subject.evaluate(columns, row)
-	return v.kind != kindNull && (m.set.find(v) >= 0) != m.negated
+	return v.kind != kindNull && (m.requiredKind == kindNull || v.kind == m.requiredKind) && (m.set.find(v) >= 0) != m.negated
 }
 
 type patternMatch struct {

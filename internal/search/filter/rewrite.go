@@ -57,8 +57,7 @@ func MatchValues(field *seguepb.Field, values *column.Column) *seguepb.Expressio
 			constants = append(constants, constant)
 		}
 	}
-	operands := []*seguepb.Expression{makeFieldExpression(field)}
-	return &seguepb.Expression{Operator: operatorIn, Operands: operands, Values: encodeValues(constants...)}
+	return makeIn(makeFieldExpression(field), encodeValues(constants...))
 }
 
 // MatchGreater returns "field > bound" for a number or string field. The bound is in the column
@@ -67,7 +66,7 @@ func MatchGreater(field *seguepb.Field, bound []byte) *seguepb.Expression {
 	values := schema.NewColumn(field)
 	values.Append(bound)
 	literal := &seguepb.Expression{Operator: operatorLiteral, Values: MatchValues(field, &values).GetValues()}
-	return &seguepb.Expression{Operator: operatorLess, Operands: []*seguepb.Expression{literal, makeFieldExpression(field)}}
+	return makeExpression(operatorLess, literal, makeFieldExpression(field))
 }
 
 // SplitKeys finds a conjunct of the form "key in [...]" or "key == x" on the primary key. If there
@@ -89,7 +88,7 @@ func SplitKeys(collection *seguepb.Schema, expression *seguepb.Expression) (keys
 	if values := conjuncts[index].GetValues(); keys.Width > 0 {
 		integers := slices.Clone(values.GetIntegers())
 		for _, float := range values.GetFloats() {
-			if number := makeFloat(float).normalize(); number.kind == kindNumber && !number.isFloat {
+			if number := makeFloat(float).normalize(); number.kind == kindNumber && number.form == formSigned {
 				integers = append(integers, number.bits)
 			}
 		}

@@ -160,8 +160,10 @@ func (s *Selection) appendLeafSpans(leaf predicate) (found, isExact bool) {
 }
 
 func (s *Selection) appendMembershipSpans(index *scalarIndex, leaf *membership) {
-	gapStart := 0
-	if leaf.negated {
+	gapStart, lastGapEnd := 0, len(index.rows)
+	if leaf.requiredKind != kindNull {
+		gapStart, lastGapEnd = index.findRanks(&interval{kind: leaf.requiredKind})
+	} else if leaf.negated {
 		gapStart = index.countNulls()
 	}
 	for _, scalar := range leaf.set.scalars {
@@ -173,7 +175,7 @@ func (s *Selection) appendMembershipSpans(index *scalarIndex, leaf *membership) 
 		s.spans = append(s.spans, index.rows[first:end])
 	}
 	if leaf.negated {
-		s.spans = append(s.spans, index.rows[gapStart:])
+		s.spans = append(s.spans, index.rows[gapStart:lastGapEnd])
 	}
 }
 

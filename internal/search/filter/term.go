@@ -23,7 +23,8 @@ type reference struct {
 	columnIndex int
 	dataType    seguepb.DataType
 	path        []*seguepb.PathStep
-	isFloat32   bool
+	// form is that of the elements of an array field.
+	form numberForm
 }
 
 type referenceKey struct {
@@ -55,11 +56,7 @@ func (r *reference) load(values *column.Column, row int) value {
 	case seguepb.DataType_DATA_TYPE_STRING:
 		return makeString(viewString(values.Bytes(row)))
 	case seguepb.DataType_DATA_TYPE_JSON, seguepb.DataType_DATA_TYPE_ARRAY:
-		result := extractJSON(viewString(values.Bytes(row)), r.path)
-		if r.isFloat32 {
-			return result.roundToFloat32()
-		}
-		return result
+		return extractJSON(viewString(values.Bytes(row)), r.path, r.form)
 	}
 	return makeInteger(values.Int64(row))
 }

@@ -2,8 +2,8 @@ package filter
 
 import (
 	"cmp"
-	"encoding/json"
-	"math"
+	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/jsonvalue"
 )
 
 const (
@@ -58,22 +59,13 @@ func (k kind) String() string {
 // that the compiler keeps it in registers.
 type value struct {
 	kind kind
-	// isFloat marks a number whose bits are a float64, or an array whose elements are float32.
-	isFloat bool
-	bits    int64
+	form numberForm
+	bits int64
 	// text is a string, or the JSON text of an array or object.
 	text string
 }
 
-func makeInteger(integer int64) value { return value{kind: kindNumber, bits: integer} }
-func makeString(text string) value    { return value{kind: kindString, text: text} }
-
-func makeFloat(float float64) value {
-	if math.IsNaN(float) {
-		return value{}
-	}
-	return value{kind: kindNumber, isFloat: true, bits: int64(math.Float64bits(float))}
-}
+func makeString(text string) value { return value{kind: kindString, text: text} }
 
 func makeBoolean(boolean bool) value {
 	if boolean {
@@ -85,55 +77,17 @@ func makeBoolean(boolean bool) value {
 // viewString returns data as a string without copying. The bytes must not change.
 func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
-func (v value) toFloat() float64 {
-	if v.isFloat {
-		return math.Float64frombits(uint64(v.bits))
-	}
-	return float64(v.bits)
-}
-
-// normalize returns a number that equals an int64 as an integer, so that equal numbers are identical.
-func (v value) normalize() value {
-	if v.kind == kindNumber && v.isFloat {
-		if float := v.toFloat(); float >= -(1<<63) && float < 1<<63 && float == math.Trunc(float) {
-			return makeInteger(int64(float))
-		}
-	}
-	return v
-}
-
-// roundToFloat32 rounds a number, or the elements of an array, to the precision of a Float field.
-func (v value) roundToFloat32() value {
-	switch {
-	case v.kind == kindArray:
-		v.isFloat = true
-	case v.kind == kindNumber && math.Abs(v.toFloat()) < math.MaxFloat32*(1+0x1p-25):
-		return makeFloat(float64(float32(v.toFloat())))
-	}
-	return v
-}
-
-// compareValues orders by kind and then by value. An integer and a float are compared exactly.
+// compareValues orders by kind and then by value.
 func compareValues(left, right value) int {
 	switch {
 	case left.kind != right.kind:
 		return cmp.Compare(left.kind, right.kind)
 	case left.kind > kindNumber:
 		return strings.Compare(left.text, right.text)
-	case !left.isFloat && !right.isFloat:
+	case left.form == formSigned && right.form == formSigned:
 		return cmp.Compare(left.bits, right.bits)
 	}
-	if order := cmp.Compare(left.toFloat(), right.toFloat()); order != 0 || left.isFloat == right.isFloat {
-		return order
-	}
-	// The integer rounds to the float, so the float is an int64 or 2^63.
-	switch left, right = left.normalize(), right.normalize(); {
-	case left.isFloat:
-		return 1
-	case right.isFloat:
-		return -1
-	}
-	return cmp.Compare(left.bits, right.bits)
+	return compareNumbers(left, right)
 }
 
 // equalValues compares arrays element by element. An object equals nothing.
@@ -144,8 +98,9 @@ func equalValues(left, right value, depth int) bool {
 	if depth > MaxDepth {
 		return false
 	}
-	isFloat := left.isFloat || right.isFloat
-	left.isFloat, right.isFloat = isFloat, isFloat
+	if left.form == formFloat32 || right.form == formFloat32 {
+		left.form, right.form = formFloat32, formFloat32
+	}
 	var elements []value
 	right.forEachElement(func(element value) bool {
 		elements = append(elements, element)
@@ -163,29 +118,21 @@ func equalValues(left, right value, depth int) bool {
 // forEachElement visits the elements of an array until visit returns false.
 func (v value) forEachElement(visit func(value) bool) {
 	gjson.Parse(v.text).ForEach(func(_, element gjson.Result) bool {
-		if v.isFloat {
-			return visit(convertJSON(&element).roundToFloat32())
-		}
-		return visit(convertJSON(&element))
+		return visit(convertJSON(&element, v.form))
 	})
 }
 
-func convertJSON(result *gjson.Result) value {
+func convertJSON(result *gjson.Result, form numberForm) value {
 	switch result.Type {
 	case gjson.True, gjson.False:
 		return makeBoolean(result.Type == gjson.True)
 	case gjson.String:
 		return makeString(result.Str)
 	case gjson.Number:
-		if !strings.ContainsAny(result.Raw, ".eE") {
-			if integer, err := strconv.ParseInt(result.Raw, 10, 64); err == nil {
-				return makeInteger(integer)
-			}
-		}
-		return makeFloat(result.Num)
+		return convertJSONNumber(result.Raw, result.Num, form)
 	case gjson.JSON:
 		if result.IsArray() {
-			return value{kind: kindArray, text: result.Raw}
+			return value{kind: kindArray, form: form, text: result.Raw}
 		}
 		return value{kind: kindObject, text: result.Raw}
 	}
@@ -193,25 +140,45 @@ func convertJSON(result *gjson.Result) value {
 }
 
 // extractJSON returns the value at path in document, or null.
-func extractJSON(document string, path []*seguepb.PathStep) value {
+func extractJSON(document string, path []*seguepb.PathStep, form numberForm) value {
 	current := gjson.Parse(document)
 	for _, step := range path {
-		byKey := step.GetKey() != nil
-		if byKey && !current.IsObject() || !byKey && !current.IsArray() {
+		switch byKey := step.GetKey() != nil; {
+		case byKey && current.IsObject():
+			current = findMember(&current, viewString(step.GetKey()))
+		case !byKey && current.IsArray():
+			current = findElement(&current, step.GetIndex())
+		default:
 			return value{}
 		}
-		parent, index := current, uint32(0)
-		current = gjson.Result{}
-		parent.ForEach(func(key, element gjson.Result) bool {
-			if byKey && key.Str == viewString(step.GetKey()) || !byKey && index == step.GetIndex() {
-				current = element
-				return false
-			}
-			index++
-			return true
-		})
 	}
-	return convertJSON(&current)
+	return convertJSON(&current, form)
+}
+
+// findMember returns the last value of a key, as the parsers of clients do. A write cannot repeat a key, but a
+// stored row can.
+func findMember(object *gjson.Result, name string) (found gjson.Result) {
+	object.ForEach(func(key, member gjson.Result) bool {
+		if key.Str != name {
+			return true
+		}
+		found = member
+		rest := object.Raw[min(member.Index-object.Index+len(member.Raw), len(object.Raw)):]
+		return strings.Contains(rest, key.Raw) || strings.Contains(rest, `\`) || len(key.Raw) != len(name)+len(`""`)
+	})
+	return found
+}
+
+func findElement(array *gjson.Result, index uint32) (found gjson.Result) {
+	array.ForEach(func(_, element gjson.Result) bool {
+		if index == 0 {
+			found = element
+			return false
+		}
+		index--
+		return true
+	})
+	return found
 }
 
 // makeArray returns the array of elements, which are finite constants.
@@ -225,63 +192,18 @@ func makeArray(elements []value) value {
 		case element.kind == kindBoolean:
 			text = strconv.AppendBool(text, element.bits != 0)
 		case element.kind == kindString:
-			quoted, _ := json.Marshal(element.text) // A string always encodes.
-			text = append(text, quoted...)
+			text = jsonvalue.AppendString(text, element.text)
 		case element.kind == kindArray:
 			text = append(text, element.text...)
-		case element.isFloat:
+		case element.form == formUnsigned:
+			text = strconv.AppendUint(text, uint64(element.bits), 10)
+		case element.form == formFloat:
 			text = strconv.AppendFloat(text, element.toFloat(), 'e', -1, 64)
 		default:
 			text = strconv.AppendInt(text, element.bits, 10)
 		}
 	}
 	return value{kind: kindArray, text: string(append(text, ']'))}
-}
-
-// calculate applies an arithmetic operator. The result is null if an operand is not a number, for a
-// zero divisor, and on overflow.
-func calculate(operator seguepb.FilterOperator, left, right value) value {
-	if left.kind != kindNumber || right.kind != kindNumber {
-		return value{}
-	}
-	if !left.isFloat && !right.isFloat && operator != operatorPower {
-		return calculateIntegers(operator, left.bits, right.bits)
-	}
-	x, y := left.toFloat(), right.toFloat()
-	switch operator {
-	case operatorAdd:
-		x += y
-	case operatorSubtract:
-		x -= y
-	case operatorMultiply:
-		x *= y
-	case operatorDivide:
-		x /= y
-	case operatorModulo:
-		x = math.Mod(x, y)
-	default:
-		x = math.Pow(x, y)
-	}
-	if math.IsInf(x, 0) {
-		return value{}
-	}
-	return makeFloat(x)
-}
-
-func calculateIntegers(operator seguepb.FilterOperator, x, y int64) value {
-	switch {
-	case operator == operatorAdd && (x+y > x) == (y > 0):
-		return makeInteger(x + y)
-	case operator == operatorSubtract && (x-y < x) == (y > 0):
-		return makeInteger(x - y)
-	case operator == operatorMultiply && (x == 0 || x*y/x == y && (x != -1 || y != math.MinInt64)):
-		return makeInteger(x * y)
-	case operator == operatorDivide && y != 0 && (x != math.MinInt64 || y != -1):
-		return makeInteger(x / y)
-	case operator == operatorModulo && y != 0:
-		return makeInteger(x % y)
-	}
-	return value{}
 }
 
 // encodeValues returns the wire form of constants.
@@ -295,7 +217,9 @@ func encodeValues(values ...value) *seguepb.ValueSet {
 			set.Strings = append(set.Strings, []byte(v.text))
 		case v.kind == kindArray:
 			set.Arrays = append(set.Arrays, []byte(v.text))
-		case v.isFloat:
+		case v.form == formUnsigned:
+			set.UnsignedIntegers = append(set.UnsignedIntegers, uint64(v.bits))
+		case v.form == formFloat:
 			set.Floats = append(set.Floats, v.toFloat())
 		default:
 			set.Integers = append(set.Integers, v.bits)
@@ -304,25 +228,29 @@ func encodeValues(values ...value) *seguepb.ValueSet {
 	return set
 }
 
-// decodeValues returns the constants of set, which they alias.
-func decodeValues(set *seguepb.ValueSet) []value {
-	values := make([]value, 0, len(set.GetIntegers())+len(set.GetFloats())+len(set.GetStrings()))
-	for _, integer := range set.GetIntegers() {
-		values = append(values, makeInteger(integer))
+// listValues yields the constants of set, which they alias.
+func listValues(set *seguepb.ValueSet) iter.Seq[value] {
+	return func(yield func(value) bool) {
+		_ = yieldEach(yield, set.GetIntegers(), makeInteger) &&
+			yieldEach(yield, set.GetUnsignedIntegers(), makeUnsigned) &&
+			yieldEach(yield, set.GetFloats(), makeFloat) &&
+			yieldEach(yield, set.GetStrings(), func(text []byte) value { return makeString(viewString(text)) }) &&
+			yieldEach(yield, set.GetBooleans(), makeBoolean) &&
+			yieldEach(yield, set.GetArrays(), func(text []byte) value { return value{kind: kindArray, text: viewString(text)} })
 	}
-	for _, float := range set.GetFloats() {
-		if !math.IsNaN(float) {
-			values = append(values, makeFloat(float))
+}
+
+// yieldEach omits a NaN.
+func yieldEach[Element any](yield func(value) bool, elements []Element, convert func(Element) value) bool {
+	for _, element := range elements {
+		if constant := convert(element); constant.kind != kindNull && !yield(constant) {
+			return false
 		}
 	}
-	for _, text := range set.GetStrings() {
-		values = append(values, makeString(viewString(text)))
-	}
-	for _, boolean := range set.GetBooleans() {
-		values = append(values, makeBoolean(boolean))
-	}
-	for _, text := range set.GetArrays() {
-		values = append(values, value{kind: kindArray, text: viewString(text)})
-	}
-	return values
+	return true
+}
+
+func decodeValues(set *seguepb.ValueSet) []value {
+	values := make([]value, 0, len(set.GetIntegers())+len(set.GetFloats())+len(set.GetStrings()))
+	return slices.AppendSeq(values, listValues(set))
 }

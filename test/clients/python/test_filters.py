@@ -53,7 +53,7 @@ def get_value(row: Row, path: list[Any]) -> Any:
 def compare_values(symbol: str, value: Any, constant: Any) -> bool | None:
     if value is None:
         return None
-    if isinstance(value, str) != isinstance(constant, str) and symbol[0] in "<>":
+    if isinstance(value, str) != isinstance(constant, str):
         return None
     return COMPARISONS[symbol](value, constant)
 
@@ -130,8 +130,9 @@ class Generator:
         if form == 1:
             members = self.random.sample(STRINGS if is_string else INTEGERS, 3)
             keyword = self.random.choice(["in", "not in"])
+            kind = str if is_string else int | float
             return f"{name} {keyword} {self.format_constant(members)}", apply_to_value(
-                path, str | int | float, lambda v: (v in members) == (keyword == "in")
+                path, kind, lambda v: (v in members) == (keyword == "in")
             )
         if form == 2 and is_string:
             pattern = self.random.choice(["a%", "%a", "_", "%b%", "a_c"])
