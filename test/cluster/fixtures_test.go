@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -103,13 +104,17 @@ func (c *testCluster) countIndexedCollections() int {
 	return len(directories)
 }
 
-func TestWriteFixtures(t *testing.T) {
-	if os.Getenv("SEGUE_WRITE_FIXTURES") == "" {
+// TestCreateMissingFixtures never replaces a fixture, because a release has written it.
+func TestCreateMissingFixtures(t *testing.T) {
+	if os.Getenv("SEGUE_CREATE_FIXTURES") == "" {
 		t.Skip("`make fixtures` runs this generator")
 	}
 	for generation := range format.Generations {
 		t.Run(fmt.Sprint("generation ", generation), func(t *testing.T) {
 			t.Parallel()
+			if _, err := os.Stat(formatFixturePath(generation)); err == nil {
+				t.Skip("the fixture is frozen")
+			}
 			c := startCluster(t, localcluster.Config{Generation: generation, ServerFlags: map[string][]string{
 				localcluster.RoleCoordinator: {"--min-training-rows=500", "--flush-interval=1h", "--gc-grace-period=-1s"},
 			}})
@@ -132,7 +137,10 @@ func TestWriteFixtures(t *testing.T) {
 				require.NoError(t, err)
 			}
 			require.NoError(t, writer.Close())
-			require.NoError(t, os.WriteFile(formatFixturePath(generation), archive.Bytes(), 0o644))
+			output, err := os.OpenFile(formatFixturePath(generation), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+			require.NoError(t, err)
+			_, err = archive.WriteTo(output)
+			require.NoError(t, errors.Join(err, output.Close()))
 		})
 	}
 }
