@@ -5,6 +5,8 @@ BINARIES := segue segue-gen1 seguectl segue-dev
 PLATFORM := $(shell go env GOOS)-$(shell go env GOARCH)
 ARCHIVE := segue-$(PLATFORM)
 VERIFY_FLAGS ?= --seed-count 2 --duration 30s
+# The latest release.
+FROM ?= fe14de3114822d6cff8c0f9b09eea5534e6c4541
 VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
 CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json
@@ -39,15 +41,14 @@ test-clients: build ## Test with the unmodified Milvus clients (needs Python 3.1
 	.cache/pymilvus3/bin/pytest -q test/clients/python
 	.cache/pymilvus2/bin/pytest -q test/clients/python -m pymilvus
 
-test-cross-version: ## Upgrade a loaded cluster from the servers of FROM=<commit> (needs git).
-	@test -n "$(FROM)" || { echo "usage: make test-cross-version FROM=<commit>" >&2; exit 2; }
+test-cross-version: ## Upgrade from and roll back to the servers of the latest release, or of FROM=<commit> (needs git).
 	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && \
 	git archive -o "$$directory/source.tar" "$(FROM)" && tar -xf "$$directory/source.tar" -C "$$directory" && \
 	CGO_ENABLED=0 go -C "$$directory" build -trimpath -o bin/ ./cmd/segue ./cmd/segue-gen1 && \
-	SEGUE_PREVIOUS_BIN_DIRECTORY="$$directory/bin" go test -count=1 -v -run PreviousRelease ./test/cluster
+	SEGUE_PREVIOUS_BIN_DIRECTORY="$$directory/bin" go test -count=1 -v -timeout 30m -run PreviousRelease ./test/cluster
 
-fixtures: ## Replace the frozen buckets and protobuf descriptors in test/fixtures.
-	SEGUE_WRITE_FIXTURES=1 go test -count=1 -run TestWriteFixtures ./test/cluster ./test/fixtures
+fixtures: ## Create the bucket in test/fixtures for a generation that has none.
+	SEGUE_CREATE_FIXTURES=1 go test -count=1 -run TestCreateMissingFixtures ./test/cluster
 
 lint: $(TOOLS)/golangci-lint $(VENV)/installed ## Run golangci-lint, ruff and mypy.
 	$(TOOLS)/golangci-lint run ./...

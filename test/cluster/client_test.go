@@ -171,14 +171,17 @@ func (c *collection) checkRows() {
 	}
 }
 
-func (c *collection) findNearest(vector []float32) []int64 {
+func (c *collection) findNearest(vector []float32) []int64 { return c.searchKeys(vector, "", 1) }
+
+func (c *collection) searchKeys(vector []float32, filter string, limit int) []int64 {
 	queries, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
 		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{column.Cast[byte](vector)}},
 	}})
 	require.NoError(c.t, err)
 	result, err := c.client.Search(c.ctx, &milvuspb.SearchRequest{
 		CollectionName: c.name, Nq: 1, SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: queries},
-		SearchParams: []*commonpb.KeyValuePair{{Key: "topk", Value: "1"}}, ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
+		SearchParams: []*commonpb.KeyValuePair{{Key: "topk", Value: fmt.Sprint(limit)}}, Dsl: filter,
+		ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
 	})
 	c.requireSuccess(result.GetStatus(), err)
 	return result.GetResults().GetIds().GetIntId().GetData()
