@@ -34,7 +34,7 @@ func retryWithWarning(ctx context.Context, logger *slog.Logger, warning string, 
 	var lastWarning time.Time
 	for {
 		err := attempt()
-		if err == nil || ctx.Err() != nil || isPermanent(err) || errors.Is(err, objstore.ErrConditionIgnored) ||
+		if err == nil || ctx.Err() != nil || isPermanent(err) || errors.Is(err, objstore.ErrUnsafeStore) ||
 			errors.Is(err, objstore.ErrRejected) || errors.Is(err, objstore.ErrPreconditionFailed) {
 			return err
 		}
@@ -44,13 +44,6 @@ func retryWithWarning(ctx context.Context, logger *slog.Logger, warning string, 
 		}
 		time.Sleep(joinRetryDelay)
 	}
-}
-
-// checkStore waits for the bucket and verifies that it enforces conditional writes.
-func checkStore(ctx context.Context, env *Env) error {
-	return retryWithWarning(ctx, env.Logger, "the bucket is unavailable; retrying", func() error {
-		return objstore.CheckConditionalWrites(ctx, env.Store)
-	})
 }
 
 // openCluster reads the cluster record, and creates it if both the bucket and etcd are new.

@@ -193,7 +193,7 @@ func (p *process) requestDrain() {
 // joinCluster returns when the node is registered and has passed the gate check.
 func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return checkStore(groupContext, p.env) })
+	group.Go(func() error { return p.checkStore(groupContext) })
 	group.Go(func() error { return p.openCluster(groupContext) })
 	if err := group.Wait(); err != nil {
 		return err
@@ -218,6 +218,9 @@ func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) e
 	select {
 	case <-joined:
 		background.Go(func() { p.fail(p.pollCluster(ctx)) })
+		if p.env.HasCapability(CapabilityCoordinate) {
+			background.Go(func() { p.collectProbes(ctx) })
+		}
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

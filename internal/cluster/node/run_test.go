@@ -175,10 +175,13 @@ func TestAnOldNodeExitsOnACommittedGateWithoutEtcd(t *testing.T) {
 func TestAStoreThatIgnoresAConditionIsRefused(t *testing.T) {
 	f := newFixture(t)
 	store := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodGet {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		}
 		writer.Header().Set("ETag", `"1"`)
+		switch request.Method {
+		case http.MethodGet:
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		case http.MethodDelete:
+			writer.WriteHeader(http.StatusNoContent)
+		}
 	}))
 	t.Cleanup(store.Close)
 	f.config.S3.Endpoint = store.URL

@@ -26,7 +26,7 @@ func startStoreRouter(t *testing.T, storeAddresses ...string) *objstore.S3 {
 func TestStoreRouterPreservesSignaturesAndConditions(t *testing.T) {
 	_, endpoint := startStore(t)
 	client := startStoreRouter(t, endpoint[len("http://"):])
-	require.NoError(t, objstore.CheckConditionalWrites(t.Context(), client))
+	require.NoError(t, objstore.CheckConsistency(t.Context(), client))
 	var expected []objstore.ObjectInfo
 	for _, key := range []string{"logs/a", "logs/b", "logs/c"} {
 		_, err := client.Put(t.Context(), key, []byte(key), objstore.PutOptions{})
@@ -44,7 +44,10 @@ func TestStoreRouterPreservesSignaturesAndConditions(t *testing.T) {
 func TestStoreRouterSendsEachKeyToOneStore(t *testing.T) {
 	var addresses []string
 	for index := range 3 {
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, index) }))
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("ETag", "etag")
+			fmt.Fprint(writer, index)
+		}))
 		defer server.Close()
 		addresses = append(addresses, server.Listener.Addr().String())
 	}

@@ -72,7 +72,7 @@ func startStoreInDirectory(t testing.TB, directory string) (client *objstore.S3,
 
 func TestConcurrentConditionalPutsHaveOneWinner(t *testing.T) {
 	client, _ := startStore(t)
-	require.NoError(t, objstore.CheckConditionalWrites(t.Context(), client))
+	require.NoError(t, objstore.CheckConsistency(t.Context(), client))
 	etag := ""
 	for round := range 10 {
 		var winnerCount atomic.Int32

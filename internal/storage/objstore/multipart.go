@@ -3,13 +3,11 @@ package objstore
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"net/http"
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
@@ -41,17 +39,21 @@ func (s *S3) canUseMultipart(ctx context.Context) bool {
 	return s.multipart.isEnforced.Load()
 }
 
-// probeMultipart reports whether a multipart upload creates an absent key and fails on an existing one.
+// probeMultipart reports whether exactly one of several concurrent multipart uploads creates an absent key,
+// and a later one fails.
 func (s *S3) probeMultipart(ctx context.Context) (isEnforced bool, err error) {
-	key := ProbePrefix + rand.Text()
-	defer func() { _ = s.Delete(ctx, key) }() // Garbage collection removes a leftover probe.
-	if _, err := s.createInParts(ctx, key, []byte("first")); err != nil {
-		return false, err
+	err = RunProbe(ctx, s, func(ctx context.Context, key string) error {
+		const condition = "If-None-Match: * in a multipart upload"
+		create := func(data []byte) (string, error) { return s.createInParts(ctx, key, data) }
+		if _, err := raceWrites(condition, create); err != nil {
+			return err
+		}
+		return expectPreconditionFailure(ctx, condition, create)
+	})
+	if errors.Is(err, ErrConditionIgnored) {
+		return false, nil
 	}
-	if _, err = s.createInParts(ctx, key, []byte("rejected")); errors.Is(err, ErrPreconditionFailed) {
-		return true, nil
-	}
-	return false, err
+	return err == nil, err
 }
 
 // createInParts is a PUT with If-None-Match whose bytes use several connections. The object appears, and
@@ -62,6 +64,9 @@ func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag s
 	upload, err := s.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
 		Bucket: s.bucket, Key: &key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c,
 	})
+	if err == nil {
+		err = requireField("UploadId", upload.UploadId)
+	}
 	if err = s.finishRequest(http.MethodPost, key, err); err != nil {
 		return "", err
 	}
@@ -75,13 +80,14 @@ func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag s
 	for index := range parts {
 		group.Go(func() error {
 			part := data[index*len(data)/len(parts) : (index+1)*len(data)/len(parts)]
-			number, checksum := aws.Int32(int32(index+1)), formatChecksum(part)
+			number, sums := aws.Int32(int32(index+1)), s.computeDigests(part)
 			output, err := s.client.UploadPart(groupContext, &s3.UploadPartInput{
 				Bucket: s.bucket, Key: &key, UploadId: upload.UploadId, PartNumber: number,
-				Body: bytes.NewReader(part), ContentLength: aws.Int64(int64(len(part))), ChecksumCRC32C: &checksum,
-			}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+				Body: bytes.NewReader(part), ContentLength: aws.Int64(int64(len(part))), ChecksumCRC32C: &sums.crc32c,
+			}, sums.signPayload)
 			if err == nil {
-				parts[index] = types.CompletedPart{PartNumber: number, ETag: output.ETag, ChecksumCRC32C: &checksum}
+				err = s.checkReceipt(sums, output.ETag, output.ChecksumCRC32C)
+				parts[index] = types.CompletedPart{PartNumber: number, ETag: output.ETag, ChecksumCRC32C: &sums.crc32c}
 			}
 			return s.finishRequest(http.MethodPut, key, err)
 		})
@@ -93,6 +99,10 @@ func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag s
 		Bucket: s.bucket, Key: &key, UploadId: upload.UploadId, IfNoneMatch: aws.String("*"),
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})
+	if err == nil {
+		// S3 sends status 200, and then whitespace, before it knows the outcome.
+		err = requireField("ETag", output.ETag)
+	}
 	if err = s.finishRequest(http.MethodPost, key, err); err != nil {
 		return "", err
 	}

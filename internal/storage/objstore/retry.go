@@ -3,10 +3,9 @@ package objstore
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"time"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
@@ -25,7 +24,7 @@ func Retry(ctx context.Context, attempt func(context.Context) error) error {
 		if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrRejected) {
 			return err
 		}
-		if !syncutil.Sleep(ctx, delay/2+mathrand.N(delay/2)) {
+		if !syncutil.Sleep(ctx, delay/2+rand.N(delay/2)) {
 			return fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
 		}
 	}
@@ -92,39 +91,4 @@ func Write(ctx context.Context, store Store, key string, data []byte, options Pu
 func Create(ctx context.Context, store Store, key string, data []byte, pacer Pacer) error {
 	_, err := Write(ctx, store, key, data, PutOptions{Pacer: pacer})
 	return err
-}
-
-// ErrConditionIgnored reports a store that applies a PUT whose condition does not hold.
-var ErrConditionIgnored = errors.New("the object store does not enforce conditional writes")
-
-// ProbePrefix holds the short-lived objects of CheckConditionalWrites.
-const ProbePrefix = "probes/"
-
-// CheckConditionalWrites returns ErrConditionIgnored unless the store enforces If-None-Match and
-// If-Match. Every safety property depends on both. It returns the first error of a request, without
-// retries, so that the caller can report it.
-func CheckConditionalWrites(ctx context.Context, store Store) error {
-	key := ProbePrefix + rand.Text()
-	defer func() { _ = store.Delete(ctx, key) }() // Garbage collection removes a leftover probe.
-	etag, err := store.Put(ctx, key, []byte("first"), PutOptions{})
-	if err != nil {
-		return err
-	}
-	expectRejection := func(condition string, options PutOptions) error {
-		_, err := store.Put(ctx, key, []byte("rejected"), options)
-		if err == nil {
-			return fmt.Errorf("%w: it accepted a PUT with %s", ErrConditionIgnored, condition)
-		}
-		if errors.Is(err, ErrPreconditionFailed) {
-			return nil
-		}
-		return err
-	}
-	if err := expectRejection("If-None-Match: * on an existing key", PutOptions{}); err != nil {
-		return err
-	}
-	if _, err := store.Put(ctx, key, []byte("second"), PutOptions{IfMatch: etag}); err != nil {
-		return fmt.Errorf("PUT with If-Match and the current ETag: %w", err)
-	}
-	return expectRejection("If-Match and an outdated ETag", PutOptions{IfMatch: etag})
 }

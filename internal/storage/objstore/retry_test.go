@@ -47,29 +47,3 @@ func TestFailedUploadIsNotASuccess(t *testing.T) {
 	store.SetInterceptor(failFirstPut(func(func() error) { cancel() }))
 	require.ErrorIs(t, Create(ctx, store, "key", []byte("value"), nil), errInjected)
 }
-
-// lenientStore drops one of the two conditions.
-type lenientStore struct {
-	*Memory
-	ignoresIfMatch bool
-}
-
-func (s lenientStore) Put(ctx context.Context, key string, data []byte, options PutOptions) (string, error) {
-	if (options.IfMatch != "") == s.ignoresIfMatch {
-		_, options.IfMatch, _ = s.Get(ctx, key)
-	}
-	return s.Memory.Put(ctx, key, data, options)
-}
-
-func TestStoreThatIgnoresAConditionIsRefused(t *testing.T) {
-	store := NewMemory()
-	require.NoError(t, CheckConditionalWrites(t.Context(), store))
-	for ignoresIfMatch, condition := range map[bool]string{false: "If-None-Match", true: "If-Match"} {
-		err := CheckConditionalWrites(t.Context(), lenientStore{store, ignoresIfMatch})
-		require.ErrorIs(t, err, ErrConditionIgnored)
-		require.ErrorContains(t, err, condition)
-	}
-	leftovers, err := store.List(t.Context(), "", "", 0)
-	require.NoError(t, err)
-	require.Empty(t, leftovers)
-}

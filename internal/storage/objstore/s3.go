@@ -4,11 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -17,14 +16,11 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
-
-	"github.com/segue-db/segue/internal/format"
 )
 
 const (
@@ -59,6 +55,8 @@ type S3 struct {
 	bucket                   *string
 	requestCount, errorCount atomic.Uint64
 	multipart                multipartSupport
+	// verifiesCRC32C is set by Check, and cleared by a response without the expected CRC-32C.
+	verifiesCRC32C atomic.Bool
 }
 
 // NewS3 returns a client. It sends no request.
@@ -120,12 +118,7 @@ func (s *S3) finishRequest(method, key string, err error) error {
 	if err == nil {
 		return nil
 	}
-	var apiError smithy.APIError
-	code := ""
-	if errors.As(err, &apiError) {
-		code = apiError.ErrorCode()
-	}
-	status := getHTTPStatus(err)
+	code, status := getErrorCode(err), getHTTPStatus(err)
 	switch {
 	case code == "RequestTimeTooSkewed":
 		// This host's clock has jumped. The SDK signs the next request with the time of the response.
@@ -140,6 +133,13 @@ func (s *S3) finishRequest(method, key string, err error) error {
 		s.errorCount.Add(1)
 	}
 	return fmt.Errorf("%s %s: %w", method, key, err)
+}
+
+func getErrorCode(err error) string {
+	if apiError, isAPIError := errors.AsType[smithy.APIError](err); isAPIError {
+		return apiError.ErrorCode()
+	}
+	return ""
 }
 
 func getHTTPStatus(err error) int {
@@ -163,7 +163,10 @@ func (s *S3) Get(ctx context.Context, key string) ([]byte, string, error) {
 		return nil, "", s.finishRequest(http.MethodGet, key, err)
 	}
 	defer output.Body.Close()
-	body := bytes.NewBuffer(make([]byte, 0, min(aws.ToInt64(output.ContentLength), 1<<28)+bytes.MinRead))
+	if err := checkObjectRange(output, 0, math.MaxInt64); err != nil {
+		return nil, "", s.finishRequest(http.MethodGet, key, err)
+	}
+	body := bytes.NewBuffer(make([]byte, 0, min(*output.ContentLength, 1<<28)+bytes.MinRead))
 	_, err = body.ReadFrom(output.Body)
 	return body.Bytes(), aws.ToString(output.ETag), s.finishRequest(http.MethodGet, key, err)
 }
@@ -177,29 +180,43 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 	defer cancel()
 	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1)
 	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: s.bucket, Key: &key, Range: &byteRange})
-	if getHTTPStatus(err) == http.StatusRequestedRangeNotSatisfiable {
+	if getErrorCode(err) == "InvalidRange" {
 		return 0, s.finishRequest(http.MethodGet, key, nil)
 	}
 	if err != nil {
 		return 0, s.finishRequest(http.MethodGet, key, err)
 	}
 	defer output.Body.Close()
-	startsAtOffset := offset == 0 || strings.HasPrefix(aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-", offset))
-	if !startsAtOffset || output.ContentLength == nil || *output.ContentLength > int64(len(buffer)) {
-		return 0, s.finishRequest(http.MethodGet, key, fmt.Errorf("the response does not match the range %s", byteRange))
+	if err := checkObjectRange(output, offset, int64(len(buffer))); err != nil {
+		return 0, s.finishRequest(http.MethodGet, key, err)
 	}
 	byteCount, err := io.ReadFull(output.Body, buffer[:*output.ContentLength])
 	return byteCount, s.finishRequest(http.MethodGet, key, err)
 }
 
-// Put implements Store. The service verifies a CRC-32C, which costs far less than a signed SHA-256.
+// Put implements Store. The service stores nothing unless the body matches its digests.
 func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOptions) (string, error) {
 	if options.Parallel && options.IfMatch == "" && options.Pacer == nil && len(data) >= minMultipartBytes && s.canUseMultipart(ctx) {
 		return s.createInParts(ctx, key, data)
 	}
-	checksum := formatChecksum(data)
+	sums := s.computeDigests(data)
+	output, err := s.putObject(ctx, key, data, sums, options)
+	if err == nil {
+		err = s.checkReceipt(sums, output.ETag, output.ChecksumCRC32C)
+	}
+	if err = s.finishRequest(http.MethodPut, key, err); err != nil {
+		return "", err
+	}
+	return *output.ETag, nil
+}
+
+// putObject sends one PUT. Its error is not classified.
+func (s *S3) putObject(
+	ctx context.Context, key string, data []byte, sums digests, options PutOptions,
+) (*s3.PutObjectOutput, error) {
 	input := &s3.PutObjectInput{
-		Bucket: s.bucket, Key: &key, Body: bytes.NewReader(data), ContentLength: aws.Int64(int64(len(data))), ChecksumCRC32C: &checksum,
+		Bucket: s.bucket, Key: &key, Body: bytes.NewReader(data), ContentLength: aws.Int64(int64(len(data))),
+		ChecksumCRC32C: &sums.crc32c,
 	}
 	if options.IfMatch != "" {
 		input.IfMatch = &options.IfMatch
@@ -213,25 +230,17 @@ func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOption
 		ctx, cancel = withTransferTimeout(ctx, len(data))
 	}
 	defer cancel()
-	output, err := s.client.PutObject(ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
-	if err == nil && aws.ToString(output.ETag) == "" {
-		err = errors.New("the response has no ETag, so it is not from the object store")
-	}
-	if err != nil {
-		return "", s.finishRequest(http.MethodPut, key, err)
-	}
-	return aws.ToString(output.ETag), s.finishRequest(http.MethodPut, key, nil)
-}
-
-func formatChecksum(data []byte) string {
-	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, format.Checksum(data)))
+	return s.client.PutObject(ctx, input, sums.signPayload)
 }
 
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, key string) error {
 	ctx, cancel := withTransferTimeout(ctx, 0)
 	defer cancel()
-	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: &key})
+	output, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: &key})
+	if err == nil {
+		err = checkDeletion(output)
+	}
 	if err = s.finishRequest(http.MethodDelete, key, err); errors.Is(err, ErrNotFound) {
 		return nil
 	}
@@ -248,18 +257,20 @@ func (s *S3) List(ctx context.Context, prefix, startAfter string, limit int) ([]
 		input.MaxKeys = aws.Int32(int32(min(limit, maxListKeys)))
 	}
 	var objects []ObjectInfo
+	previousKey := startAfter
 	for paginator := s3.NewListObjectsV2Paginator(s.client, input); paginator.HasMorePages(); {
 		pageContext, cancel := withTransferTimeout(ctx, 1<<20)
 		page, err := paginator.NextPage(pageContext)
 		cancel()
-		if err == nil && aws.ToBool(page.IsTruncated) && !paginator.HasMorePages() {
-			err = fmt.Errorf("%w: a truncated page has no NextContinuationToken", ErrRejected)
+		if err == nil {
+			err = checkPage(page, prefix, previousKey, paginator.HasMorePages())
 		}
 		if err = s.finishRequest("LIST", prefix, err); err != nil {
 			return nil, err
 		}
 		for _, object := range page.Contents {
-			objects = append(objects, ObjectInfo{aws.ToString(object.Key), aws.ToInt64(object.Size)})
+			previousKey = aws.ToString(object.Key)
+			objects = append(objects, ObjectInfo{previousKey, aws.ToInt64(object.Size)})
 		}
 		if limit > 0 && len(objects) >= limit {
 			return objects[:limit], nil

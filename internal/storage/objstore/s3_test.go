@@ -53,12 +53,6 @@ func TestRedirectedPutIsNotAcknowledged(t *testing.T) {
 	}
 }
 
-func TestPutWithoutAnETagIsNotAcknowledged(t *testing.T) {
-	store := startMockS3(t, func(http.ResponseWriter, *http.Request) {})
-	_, err := store.Put(t.Context(), "key", []byte("data"), PutOptions{})
-	assert.ErrorContains(t, err, "no ETag")
-}
-
 func TestErrorCodesAreClassifiedAsPermanentOrTransient(t *testing.T) {
 	for code, test := range map[string]struct {
 		status   int
@@ -91,20 +85,6 @@ func TestErrorCodesAreClassifiedAsPermanentOrTransient(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestRangeReadFailsIfTheStoreIgnoresTheRange(t *testing.T) {
-	store := startMockS3(t, func(response http.ResponseWriter, _ *http.Request) { fmt.Fprint(response, "whole") })
-	_, err := store.GetRange(t.Context(), "key", 2, make([]byte, 16))
-	assert.ErrorContains(t, err, "does not match the range")
-}
-
-func TestTruncatedListWithoutATokenIsNotComplete(t *testing.T) {
-	store := startMockS3(t, func(response http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(response, "<ListBucketResult><IsTruncated>true</IsTruncated><Contents><Key>a</Key></Contents></ListBucketResult>")
-	})
-	_, err := store.List(t.Context(), "", "", 0)
-	assert.ErrorIs(t, err, ErrRejected)
 }
 
 // idleTimeoutReader fails like S3 after 20 s without a byte.

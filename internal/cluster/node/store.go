@@ -1,0 +1,30 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+const probeCollectionInterval = 5 * time.Minute
+
+// checkStore waits for the bucket, and returns objstore.ErrUnsafeStore if the store cannot keep the data safe.
+func (p *process) checkStore(ctx context.Context) error {
+	check := func() error { return p.store.Check(ctx) }
+	return retryWithWarning(ctx, p.env.Logger, "the bucket is unavailable; retrying", check)
+}
+
+// collectProbes deletes abandoned probes until ctx ends.
+func (p *process) collectProbes(ctx context.Context) {
+	collector := objstore.ProbeCollector{Store: p.store}
+	for {
+		if err := collector.DeleteAbandoned(ctx); err != nil && ctx.Err() == nil {
+			p.env.Logger.Warn("cannot delete abandoned probes", "error", err)
+		}
+		if !syncutil.Sleep(ctx, probeCollectionInterval) {
+			return
+		}
+	}
+}
