@@ -74,8 +74,8 @@ var defects = []defect{
 		expectedRules: []history.Rule{history.RuleBucket},
 	},
 	{
-		name: "snapshot-skips-flush", path: "internal/control/maintenance/snapshot.go",
-		original:      "if err := m.flushCollection(ctx, collectionID); err != nil {",
+		name: "snapshot-skips-flush", path: "internal/control/snapshot/snapshot.go",
+		original:      "if err := s.cluster.WaitForFlush(ctx, collectionID); err != nil {",
 		replacement:   "if err := ctx.Err(); err != nil {",
 		expectedRules: lostWriteRules,
 	},

@@ -1,5 +1,5 @@
-// Package gc decides which files of a collection can never be referenced again. It does no I/O and
-// reads no clock. Safety depends on the order in which the caller fills an Input:
+// Package gc deletes the files that can never be referenced again. A Collector decides, without I/O or a clock,
+// and a Service runs it. Safety depends on the order in which the service fills an Input:
 //
 //  1. List the bucket.
 //  2. Copy the running tasks. A task that is not among them has committed or never will.

@@ -20,6 +20,7 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -54,6 +55,11 @@ func makeKeys(first, count int) (keys []uint64) {
 		keys = append(keys, uint64(uint32(first+index)*2654435761))
 	}
 	return keys
+}
+
+type shardKey struct {
+	collectionID uint64
+	shardID      uint32
 }
 
 type testChunk struct {
@@ -92,7 +98,9 @@ type testCluster struct {
 	// expected has the position of each live key, by collection ID.
 	expected map[uint64]map[uint64]uint64
 	// heldPins overrides the pin of the query node, which otherwise follows the manifests.
-	heldPins       map[shardKey]uint64
+	heldPins map[shardKey]uint64
+	// afterPinRead, if set, runs once after the next read of the pins.
+	afterPinRead   func()
 	deadRowCounts  map[string]uint64
 	incompletePins bool
 	tasks          []*seguepb.Task
@@ -148,7 +156,7 @@ func (c *testCluster) startLeader() {
 	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Store: c.leaderStore, Catalog: catalog.New(c.leaderStore), Gate: c.keeper}
 	mirror, err := catalog.LoadMirror(c.t.Context(), env.Catalog, cluster.GetHeader().GetEpoch())
 	require.NoError(c.t, err)
-	manager := newManager(env, mirror, c, c.config, c, c, func(address string) (grpc.ClientConnInterface, error) {
+	manager := newManager(state.New(env, mirror, c, c), c.config, c, func(address string) (grpc.ClientConnInterface, error) {
 		return testConnection{cluster: c, nodeID: address}, nil
 	})
 	c.change(func() { c.manager, c.mirror = manager, mirror })
@@ -200,20 +208,30 @@ func selectInRange(rows []testRow, hashRange *seguepb.HashRange) []testRow {
 	return slices.DeleteFunc(slices.Clone(rows), func(row testRow) bool { return !schema.ContainsHash(hashRange, row.key) })
 }
 
-func (c *testCluster) ListNodes() (nodes []Node) {
+func (c *testCluster) ListNodes() (nodes []state.Node) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, nodeID := range slices.Sorted(maps.Keys(c.nodes)) {
-		state, reportTime := c.nodes[nodeID], time.Now()
-		if !state.pausedAt.IsZero() {
-			reportTime = state.pausedAt
+		member, reportTime := c.nodes[nodeID], time.Now()
+		if !member.pausedAt.IsZero() {
+			reportTime = member.pausedAt
 		}
-		nodes = append(nodes, Node{state.registration, &seguepb.NodeReport{WriteGeneration: state.writeGeneration}, reportTime, state.draining})
+		nodes = append(nodes, state.Node{
+			Registration: member.registration, Report: &seguepb.NodeReport{WriteGeneration: member.writeGeneration},
+			ReportTime: reportTime, Draining: member.draining,
+		})
 	}
 	return nodes
 }
 
-func (c *testCluster) ListReplicas(collectionID uint64, shardID uint32) []Replica {
+func (c *testCluster) ListReplicas(collectionID uint64, shardID uint32) []state.Replica {
+	afterPinRead := func() {}
+	c.change(func() {
+		if c.afterPinRead != nil {
+			afterPinRead, c.afterPinRead = c.afterPinRead, nil
+		}
+	})
+	defer afterPinRead()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	pin, isHeld := c.heldPins[shardKey{collectionID, shardID}]
@@ -223,7 +241,7 @@ func (c *testCluster) ListReplicas(collectionID uint64, shardID uint32) []Replic
 		}
 		pin = math.MaxUint64
 	}
-	return []Replica{{"query", &seguepb.ReplicaReport{PinnedRevision: pin}}}
+	return []state.Replica{{NodeID: "query", Report: &seguepb.ReplicaReport{PinnedRevision: pin}}}
 }
 
 func (c *testCluster) HasCompletePins() bool {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -43,34 +44,27 @@ func TestPinnedRevisionKeepsItsFilesThroughConversion(t *testing.T) {
 	})
 }
 
-// pinObserver is a Host that runs a function when the pins are read.
-type pinObserver struct {
-	Host
-	afterRead func()
-}
-
-func (o pinObserver) ListReplicas(collectionID uint64, shardID uint32) []Replica {
-	defer o.afterRead()
-	return o.Host.ListReplicas(collectionID, shardID)
-}
-
 func TestManifestIsReadBeforeThePins(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		collectionID := c.createCollection("c", 1, noMetric)
 		c.insertAndFlush(collectionID, 0, 100)
-		c.stopLeader()
+		time.Sleep(time.Minute)
 		key := c.getContents(collectionID, 1).GetSegments()[0].GetFiles()[0].GetKey()
 		// Just after the pins are read, a reader may pin the current revision and a commit may replace it.
-		c.manager.host = pinObserver{c, func() {
-			require.NoError(t, c.manager.updateManifest(t.Context(), collectionID, 1, func(manifest *seguepb.Manifest) error {
-				manifest.Contents.Segments, manifest.RetiredFiles = nil, []*seguepb.RetiredFile{{Key: key, Revision: manifest.GetHeader().GetRevision() + 1}}
+		pinAndRetire := func() {
+			_, err := c.mirror.UpdateManifest(t.Context(), collectionID, 1, func(manifest *seguepb.Manifest) error {
+				revision := manifest.GetHeader().GetRevision()
+				c.change(func() { c.heldPins[shardKey{collectionID, 1}] = revision })
+				manifest.Contents.Segments, manifest.RetiredFiles = nil, []*seguepb.RetiredFile{{Key: key, Revision: revision + 1}}
 				return nil
-			}))
-		}}
-		c.manager.ctx = t.Context()
-		plan, err := c.manager.runCollectionPass(c.manager.collections[collectionID], true)
-		require.NoError(t, err)
-		require.NotContains(t, plan.DeletedKeys, key)
+			})
+			require.NoError(t, err)
+		}
+		c.change(func() { c.afterPinRead = pinAndRetire })
+		c.manager.cluster.RequestListing(collectionID)
+		time.Sleep(time.Minute)
+		require.Empty(t, c.getContents(collectionID, 1).GetSegments())
+		require.Contains(t, c.listKeys(""), key)
 	})
 }
 
@@ -85,7 +79,7 @@ func TestOrphansAreDeletedExceptOutputsOfRunningTasksAndLaterEpochs(t *testing.T
 			require.NoError(t, err)
 		}
 		time.Sleep(time.Second)
-		c.manager.requestCollectionPass(collectionID)
+		c.manager.cluster.RequestListing(collectionID)
 		time.Sleep(10 * time.Second)
 		release()
 		time.Sleep(10 * time.Second)
@@ -113,10 +107,10 @@ func TestOutputsOfAnAmbiguousSwapAreKeptUntilALaterSwapSucceeds(t *testing.T) {
 		release := c.holdTasks(isFlush)
 		c.write(collectionID, makeKeys(0, 100), false)
 		time.Sleep(time.Second)
-		c.manager.requestCollectionPass(collectionID)
+		c.manager.cluster.RequestListing(collectionID)
 		time.Sleep(2 * time.Second)
 		release()
-		time.Sleep(3 * recordTimeout)
+		time.Sleep(3 * state.RecordTimeout)
 		require.NoError(t, (<-delayed)(), "the first request arrives late")
 		c.leaderStore.SetInterceptor(nil)
 		c.waitUntil(time.Minute, "garbage collection", func() bool { return c.hasNoGarbage(collectionID) })
@@ -282,7 +276,7 @@ func TestObjectsThatArriveAfterAListingAreDeleted(t *testing.T) {
 			c.waitUntil(time.Minute, "deletion", func() bool { return len(c.listKeys(keys[0])) == 0 && len(c.listKeys(keys[len(keys)-1])) == 0 })
 		}
 		keptID, droppedID := c.createCollection("kept", 1, noMetric), c.createCollection("dropped", 1, noMetric)
-		time.Sleep(2 * listingInterval)
+		time.Sleep(20 * time.Minute)
 		c.dropCollection("dropped")
 		requireDeletion(catalog.FormatDataKey(droppedID, "1-late", "a"))
 

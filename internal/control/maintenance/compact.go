@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/control/jobs"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -55,15 +56,10 @@ func (r runningSizes) admitsTask(task *compaction.Task, bytesPerSecond float64, 
 }
 
 func (m *Manager) scheduleCompactionsLocked(now time.Time) {
-	slotCount, freeCount := m.pool.countBackgroundSlots()
+	slotCount, freeCount := m.runner.Pool.CountBackgroundSlots()
 	var candidates []candidate
 	running := runningSizes{}
 	for _, collection := range m.collections {
-		for _, attempt := range collection.attempts {
-			if attempt.task.GetConversion() && m.cluster.GetConversionPaused() {
-				attempt.cancel(errCancelled)
-			}
-		}
 		for _, shard := range collection.shards {
 			for _, task := range shard.running {
 				running.addTask(task)
@@ -87,7 +83,7 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 		end := min(first+max(max(slotCount/conversionSlotDivisor, 1)-len(running[true]), 0), len(candidates))
 		candidates = slices.Concat(candidates[first:end], candidates[:first], candidates[end:])
 	}
-	bytesPerSecond, limitedTime := m.budget.getUsage(now)
+	bytesPerSecond, limitedTime := m.runner.Budget.GetUsage(now)
 	for _, candidate := range candidates {
 		if freeCount <= 0 {
 			return
@@ -95,8 +91,8 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 		if !running.admitsTask(candidate.task, bytesPerSecond, min(now.Sub(limitedTime), now.Sub(m.compactionStartTime))) {
 			continue
 		}
-		request := workerRequest{capability: getCapability(candidate.task), inputs: candidate.task.Inputs, lastResortID: candidate.shard.failedNodeID}
-		if worker := m.pool.selectWorker(request); worker != nil {
+		request := jobs.WorkerRequest{Capability: getCapability(candidate.task), Inputs: candidate.task.Inputs, LastResortID: candidate.shard.FailedNodeID}
+		if worker := m.runner.Pool.SelectWorker(request); worker != nil {
 			m.startCompactionLocked(candidate.shard, worker, candidate.task)
 			running.addTask(candidate.task)
 			freeCount, m.compactionStartTime = freeCount-1, now
@@ -124,21 +120,22 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 		task.Operation = &seguepb.Task_MergeTombstones{MergeTombstones: planned.MergeTombstones}
 	}
 	startTime := time.Now()
-	m.startAttemptLocked(shard.collection, shard, worker, task, func(ctx context.Context, result *seguepb.TaskResult) error {
-		m.prefetchResult(ctx, task, result)
-		return m.commitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
+	attempt := &jobs.Attempt{Task: task, Worker: worker, Collection: shard.collection.Collection, Shard: shard.Shard}
+	m.runner.StartAttemptLocked(attempt, func(ctx context.Context, result *seguepb.TaskResult) error {
+		m.runner.PrefetchResult(ctx, task, result)
+		return m.runner.CommitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
 			return compaction.CommitTask(manifest, planned, result, task.GetAttemptId())
 		})
 	}, func(err error) {
 		shard.running, shard.isStale = slices.DeleteFunc(shard.running, isPlanned), true
 		if err == nil {
 			shard.manual = shard.manual && planned.Trigger != compaction.TriggerManual
-			m.logger.Info("compaction committed", "collection", shard.collection.id, "shard", task.GetShard().GetId(), "trigger", planned.Trigger.String(),
+			m.cluster.Logger.Info("compaction committed", "collection", shard.collection.ID, "shard", task.GetShard().GetId(), "trigger", planned.Trigger.String(),
 				"input_count", len(planned.ListInputIDs()), "input_bytes", planned.InputBytes, "node", worker.GetId(), "duration", time.Since(startTime))
-		} else if !isTransient(err) {
+		} else if !jobs.IsTransient(err) {
 			for _, inputID := range listSuspectInputs(planned, err) {
-				shard.failures[inputID] = cmp.Or(shard.failures[inputID], &backoff{})
-				shard.failures[inputID].record(err)
+				shard.failures[inputID] = cmp.Or(shard.failures[inputID], &jobs.Backoff{})
+				shard.failures[inputID].Record(err)
 			}
 		}
 	})

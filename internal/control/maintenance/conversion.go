@@ -8,6 +8,8 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/control/jobs"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
@@ -25,7 +27,7 @@ const (
 type conversionState struct {
 	generation format.Generation
 	running    bool
-	backoff    backoff
+	backoff    jobs.Backoff
 	// proxiesTime is since when every proxy writes generation, or zero.
 	proxiesTime time.Time
 	// endSequences has, for each log, a sequence above every old record. It was read at endTime.
@@ -48,34 +50,32 @@ func (c *conversionState) getEndSequence(log uint32) uint64 {
 // getConversionSequenceLocked returns the sequence that conversion needs the log's shards to flush to.
 func (m *Manager) getConversionSequenceLocked(log uint32, now time.Time) uint64 {
 	sequence := m.conversion.getEndSequence(log)
-	if m.logs[log].report.GetEndSequence() < sequence && now.Sub(m.conversion.endTime) < logReportDelay {
+	if m.cluster.Logs[log].Report.GetEndSequence() < sequence && now.Sub(m.conversion.endTime) < logReportDelay {
 		return 0
 	}
 	return sequence
 }
 
 func (m *Manager) measureConversionLocked(now time.Time) {
-	state, generation := &m.conversion, gate.GetWriteGeneration(m.cluster.GetGate())
-	if state.generation != generation {
-		state.generation, state.proxiesTime, state.endSequences = generation, time.Time{}, nil
+	conversion, generation := &m.conversion, gate.GetWriteGeneration(m.cluster.Record.GetGate())
+	if conversion.generation != generation {
+		conversion.generation, conversion.proxiesTime, conversion.endSequences = generation, time.Time{}, nil
 	}
 	var remainingBytes uint64
-	state.filesConverted = true
 	for _, collection := range m.collections {
-		state.filesConverted = state.filesConverted && collection.garbage.cleanGeneration == generation
 		for _, shard := range collection.shards {
 			remainingBytes += shard.summary.OldBytes
 		}
 	}
-	state.filesConverted = state.filesConverted && remainingBytes == 0
-	state.byteRate.addAmount(max(float64(state.remainingBytes)-float64(remainingBytes), 0), now, rateTimeConstant)
-	state.remainingBytes = remainingBytes
+	conversion.filesConverted = remainingBytes == 0 && m.garbage.IsCleanLocked(generation)
+	conversion.byteRate.addAmount(max(float64(conversion.remainingBytes)-float64(remainingBytes), 0), now, rateTimeConstant)
+	conversion.remainingBytes = remainingBytes
 }
 
 // findOldProxyLocked returns the ID of a proxy that may still write old records, or "".
 func (m *Manager) findOldProxyLocked() string {
-	for nodeID, proxy := range m.pool.nodes {
-		if hasCapability(proxy, node.CapabilityProxy) && proxy.Registration.GetGateChecked() && proxy.Report.GetWriteGeneration() != m.conversion.generation {
+	for nodeID, proxy := range m.runner.Pool.Nodes {
+		if proxy.HasCapability(node.CapabilityProxy) && proxy.Registration.GetGateChecked() && proxy.Report.GetWriteGeneration() != m.conversion.generation {
 			return nodeID
 		}
 	}
@@ -86,41 +86,41 @@ func (m *Manager) findOldProxyLocked() string {
 // if no client writes.
 func (m *Manager) scheduleConversionLocked(now time.Time) {
 	m.measureConversionLocked(now)
-	state := &m.conversion
-	generation := state.generation
-	if state.running || state.backoff.isWaiting(now) {
+	conversion := &m.conversion
+	generation := conversion.generation
+	if conversion.running || conversion.backoff.IsWaiting(now) {
 		return
 	}
-	if m.cluster.GetGate().GetState() == gate.Armed && !m.cluster.GetConversionPaused() && m.pool.readerError == nil {
+	if m.cluster.Record.GetGate().GetState() == gate.Armed && !m.cluster.Record.GetConversionPaused() && m.runner.Pool.ReaderError == nil {
 		m.startConversionJobLocked(func(ctx context.Context) error {
-			_, err := m.env.Gate.AcquireWriteGeneration(ctx)
+			_, err := m.cluster.Env.Gate.AcquireWriteGeneration(ctx)
 			return err
 		})
 		return
 	}
-	if gate.IsConverted(m.cluster) {
+	if gate.IsConverted(m.cluster.Record) {
 		return
 	}
-	if state.endSequences == nil {
+	if conversion.endSequences == nil {
 		if m.findOldProxyLocked() != "" {
-			state.proxiesTime = time.Time{}
-		} else if state.proxiesTime.IsZero() {
-			state.proxiesTime = now
-		} else if now.Sub(state.proxiesTime) >= appendSettleDelay && state.remainingBytes == 0 && !m.cluster.GetConversionPaused() {
+			conversion.proxiesTime = time.Time{}
+		} else if conversion.proxiesTime.IsZero() {
+			conversion.proxiesTime = now
+		} else if now.Sub(conversion.proxiesTime) >= appendSettleDelay && conversion.remainingBytes == 0 && !m.cluster.Record.GetConversionPaused() {
 			// The end sequences force a flush of every shard, which a paused conversion must not start.
 			m.startConversionJobLocked(func(ctx context.Context) error { return m.readEndSequences(ctx, generation) })
 		}
 		return
 	}
-	for log, logState := range m.logs {
-		if !logState.isTrimmed || logState.trimPoint < state.endSequences[log] {
+	for log, logState := range m.cluster.Logs {
+		if !logState.IsTrimmed || logState.TrimPoint < conversion.endSequences[log] {
 			syncutil.Notify(m.trimWake)
 			return
 		}
 	}
-	if state.filesConverted {
+	if conversion.filesConverted {
 		m.startConversionJobLocked(func(ctx context.Context) error {
-			_, err := m.env.Gate.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
+			_, err := m.cluster.Env.Gate.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
 				if gate.IsConverted(cluster) || gate.GetWriteGeneration(cluster.GetGate()) != generation {
 					return catalog.ErrUnchanged
 				}
@@ -134,25 +134,25 @@ func (m *Manager) scheduleConversionLocked(now time.Time) {
 
 func (m *Manager) startConversionJobLocked(work func(context.Context) error) {
 	m.conversion.running = true
-	m.startJob(func() error {
-		ctx, cancel := context.WithTimeout(m.ctx, recordTimeout)
+	m.runner.StartJob(func() error {
+		ctx, cancel := context.WithTimeout(m.cluster.Context, state.RecordTimeout)
 		defer cancel()
 		return work(ctx)
 	}, func(err error) {
 		m.conversion.running = false
-		m.conversion.backoff.record(err)
+		m.conversion.backoff.Record(err)
 	})
 }
 
 func (m *Manager) readEndSequences(ctx context.Context, generation format.Generation) (err error) {
-	endSequences := make([]uint64, len(m.logs))
+	endSequences := make([]uint64, len(m.cluster.Logs))
 	for log := range endSequences {
-		if endSequences[log], err = m.logClient.ReadIndex(ctx, uint32(log)); err != nil {
+		if endSequences[log], err = m.cluster.LogClient.ReadIndex(ctx, uint32(log)); err != nil {
 			return err
 		}
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.cluster.Mutex.Lock()
+	defer m.cluster.Mutex.Unlock()
 	if m.conversion.generation == generation {
 		m.conversion.endSequences, m.conversion.endTime = endSequences, time.Now()
 	}

@@ -11,7 +11,7 @@ const flushRateTimeConstant = time.Minute
 
 func (m *Manager) recordFlushLocked(shard *shardState, sizeBytes uint64) {
 	shard.flush.byteRate.addAmount(float64(sizeBytes), time.Now(), flushRateTimeConstant)
-	shard.flush.replicaCount = len(m.host.ListReplicas(shard.collection.id, shard.Shard.Shard.GetId()))
+	shard.flush.replicaCount = len(m.cluster.Host.ListReplicas(shard.collection.ID, shard.Description.GetId()))
 }
 
 // isOverloaded reports whether the shard's writes must wait. They never wait for a shard whose tasks all fail.
@@ -43,10 +43,10 @@ func (m *Manager) applyDebtLocked(now time.Time) {
 			shard.flush.byteRate.addAmount(0, now, flushRateTimeConstant)
 			requiredRate += compaction.ComputeRequiredRate(shard.debt, shard.flush.byteRate.perSecond, shard.flush.replicaCount)
 			if shard.isOverloaded() {
-				overloadedLogs[shard.Shard.Shard.GetLog()] = true
+				overloadedLogs[shard.Description.GetLog()] = true
 			}
 		}
 	}
-	m.budget.setRequiredRate(requiredRate)
-	m.host.SetOverloadedLogs(overloadedLogs)
+	m.runner.Budget.SetRequiredRate(requiredRate)
+	m.cluster.Host.SetOverloadedLogs(overloadedLogs)
 }

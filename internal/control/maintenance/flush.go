@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/control/jobs"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -41,9 +41,7 @@ type flushState struct {
 	advancing bool
 	// running is in the order of the log, which is the order of the commits.
 	running []*runningFlush
-	backoff backoff
-	// requiredSequence is the highest read index that a caller has waited for.
-	requiredSequence uint64
+	backoff jobs.Backoff
 	// changeTime is when the flush sequence last changed. dirtyTime is when the shard was first seen
 	// with possible records after that, or zero.
 	changeTime, dirtyTime time.Time
@@ -61,9 +59,9 @@ type plannedFlush struct {
 }
 
 func (m *Manager) scheduleFlushesLocked(now time.Time) {
-	urgentBytes := make([]uint64, len(m.logs))
-	for log, state := range m.logs {
-		urgentBytes[log] = m.getUrgentBytes(state.report)
+	urgentBytes := make([]uint64, len(m.cluster.Logs))
+	for log := range m.cluster.Logs {
+		urgentBytes[log] = m.getUrgentBytes(m.cluster.Logs[log].Report)
 	}
 	var flushes []plannedFlush
 	for _, collection := range m.collections {
@@ -74,17 +72,17 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 				}
 				continue
 			}
-			if shard.flush.advancing || shard.flush.backoff.isWaiting(now) || shard.Manifest.GetSealed() {
+			if shard.flush.advancing || shard.flush.backoff.IsWaiting(now) || shard.Manifest.GetSealed() {
 				continue
 			}
-			log := shard.Shard.Shard.GetLog()
+			log := shard.Description.GetLog()
 			input := compaction.FlushInput{
-				FlushSequence: shard.getFlushSequence(), TrimPoint: m.logs[log].trimPoint, Log: m.logs[log].report, State: shard.logState,
-				RequiredSequence: max(shard.flush.requiredSequence, m.getConversionSequenceLocked(log, now)),
+				FlushSequence: shard.GetFlushSequence(), TrimPoint: m.cluster.Logs[log].TrimPoint, Log: m.cluster.Logs[log].Report, State: shard.LogState,
+				RequiredSequence: max(shard.RequiredSequence, m.getConversionSequenceLocked(log, now)),
 				IdleAge:          now.Sub(shard.flush.changeTime),
-				Urgent:           collection.training.needsFlush || shard.logState.GetUnflushedBytes() >= urgentBytes[log],
+				Urgent:           collection.training.needsFlush || shard.LogState.GetUnflushedBytes() >= urgentBytes[log],
 				FlushBytes:       m.config.FlushBytes, FlushInterval: m.config.FlushInterval,
-				IdleInterval: max(m.config.FlushInterval, time.Duration(m.shardCount)*idleIntervalPerShard),
+				IdleInterval: max(m.config.FlushInterval, time.Duration(m.cluster.ShardCount)*idleIntervalPerShard),
 			}
 			if input.IsIdle() || input.Log.GetEndSequence() <= input.FlushSequence {
 				shard.flush.dirtyTime = time.Time{}
@@ -95,7 +93,7 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 			switch action, endSequence := compaction.PlanFlush(input); {
 			case action == compaction.FlushRecords:
 				isDeferrable := input.RequiredSequence <= input.FlushSequence && !collection.training.needsFlush &&
-					urgentBytes[log] == m.config.FlushBytes && shard.logState.GetUnflushedBytes() < m.config.FlushBytes*3/2
+					urgentBytes[log] == m.config.FlushBytes && shard.LogState.GetUnflushedBytes() < m.config.FlushBytes*3/2
 				flushes = append(flushes, plannedFlush{shard, endSequence, isDeferrable})
 			case action == compaction.FlushAdvance && m.advanceCount < maxAdvanceCount:
 				m.startAdvanceLocked(shard, endSequence)
@@ -110,8 +108,8 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 			continue
 		}
 		// The log's owner has the records in memory.
-		worker := m.pool.selectWorker(workerRequest{
-			capability: node.CapabilityFlush, preferredID: m.host.GetLogOwner(flush.shard.Shard.Shard.GetLog()), lastResortID: flush.shard.failedNodeID,
+		worker := m.runner.Pool.SelectWorker(jobs.WorkerRequest{
+			Capability: node.CapabilityFlush, PreferredID: m.cluster.Host.GetLogOwner(flush.shard.Description.GetLog()), LastResortID: flush.shard.FailedNodeID,
 		})
 		if worker == nil {
 			return
@@ -122,7 +120,7 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 
 // countUnassignedBytes returns the reported volume of the records that no running flush has.
 func (s *shardState) countUnassignedBytes() uint64 {
-	byteCount := s.logState.GetUnflushedBytes()
+	byteCount := s.LogState.GetUnflushedBytes()
 	for _, running := range s.flush.running {
 		byteCount -= min(running.logBytes, byteCount)
 	}
@@ -131,10 +129,10 @@ func (s *shardState) countUnassignedBytes() uint64 {
 
 // planPipelinedFlushLocked returns the end of a flush that should follow the shard's running ones, or 0.
 func (m *Manager) planPipelinedFlushLocked(shard *shardState) (endSequence uint64) {
-	running, sequence := shard.flush.running, shard.getFlushSequence()
-	endSequence = m.logs[shard.Shard.Shard.GetLog()].report.GetEndSequence()
+	running, sequence := shard.flush.running, shard.GetFlushSequence()
+	endSequence = m.cluster.Logs[shard.Description.GetLog()].Report.GetEndSequence()
 	// If the first one does not start at the flush sequence, its predecessor has failed, and so will it.
-	if len(running) >= maxPipelineDepth || running[0].fromSequence != sequence || shard.logState.GetFlushSequence() != sequence ||
+	if len(running) >= maxPipelineDepth || running[0].fromSequence != sequence || shard.LogState.GetFlushSequence() != sequence ||
 		shard.Manifest.GetSealed() || endSequence <= running[len(running)-1].endSequence ||
 		shard.countUnassignedBytes() < max(pipelinedSegmentCount*m.config.SegmentBytes, m.config.FlushBytes) {
 		return 0
@@ -151,7 +149,7 @@ func (m *Manager) admitDeferrableFlushLocked(now time.Time) bool {
 	if earliest := now.Add(-maxStepInterval); m.nextFlushTime.Before(earliest) {
 		m.nextFlushTime = earliest
 	}
-	m.nextFlushTime = m.nextFlushTime.Add(min(m.config.FlushInterval/4, flushRoundDuration) / time.Duration(m.shardCount))
+	m.nextFlushTime = m.nextFlushTime.Add(min(m.config.FlushInterval/4, flushRoundDuration) / time.Duration(m.cluster.ShardCount))
 	return true
 }
 
@@ -171,9 +169,9 @@ func (m *Manager) getUrgentBytes(report *seguepb.LogReport) uint64 {
 func (m *Manager) startAdvanceLocked(shard *shardState, endSequence uint64) {
 	shard.flush.advancing = true
 	m.advanceCount++
-	collectionID, shardID := shard.collection.id, shard.Shard.Shard.GetId()
-	m.startJob(func() error {
-		return m.updateManifest(m.ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error {
+	collectionID, shardID := shard.collection.ID, shard.Description.GetId()
+	m.runner.StartJob(func() error {
+		return m.cluster.UpdateManifest(m.cluster.Context, collectionID, shardID, func(manifest *seguepb.Manifest) error {
 			if manifest.GetSealed() || manifest.GetContents().GetFlushSequence() >= endSequence {
 				return catalog.ErrUnchanged
 			}
@@ -184,12 +182,12 @@ func (m *Manager) startAdvanceLocked(shard *shardState, endSequence uint64) {
 	}, func(err error) {
 		m.advanceCount--
 		shard.flush.advancing = false
-		shard.flush.backoff.record(err)
+		shard.flush.backoff.Record(err)
 	})
 }
 
 func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegistration, endSequence uint64) {
-	fromSequence := shard.getFlushSequence()
+	fromSequence := shard.GetFlushSequence()
 	var previous *runningFlush
 	if count := len(shard.flush.running); count > 0 {
 		previous = shard.flush.running[count-1]
@@ -203,7 +201,8 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 		Operation:          &seguepb.Task_Flush{Flush: &seguepb.FlushTask{EndSequence: endSequence}},
 	}
 	var flushedBytes uint64
-	m.startAttemptLocked(shard.collection, shard, worker, task, func(ctx context.Context, result *seguepb.TaskResult) error {
+	attempt := &jobs.Attempt{Task: task, Worker: worker, Collection: shard.collection.Collection, Shard: shard.Shard}
+	m.runner.StartAttemptLocked(attempt, func(ctx context.Context, result *seguepb.TaskResult) error {
 		if previous != nil {
 			select {
 			case <-previous.done:
@@ -214,47 +213,15 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 		for _, segment := range result.GetSegments() {
 			flushedBytes += compaction.GetSegmentBytes(segment)
 		}
-		return m.commitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
+		return m.runner.CommitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
 			return compaction.CommitFlush(manifest, fromSequence, endSequence, result, task.GetAttemptId())
 		})
 	}, func(err error) {
 		shard.flush.running = slices.DeleteFunc(shard.flush.running, func(other *runningFlush) bool { return other == running })
 		close(running.done)
-		shard.flush.backoff.recordOutcome(err)
+		shard.flush.backoff.RecordUnlessTransient(err)
 		if err == nil {
 			m.recordFlushLocked(shard, flushedBytes)
 		}
-	})
-}
-
-// flushCollection returns when every write acknowledged before the call is in a segment.
-func (m *Manager) flushCollection(ctx context.Context, collectionID uint64) error {
-	readIndexes := map[uint32]uint64{}
-	err := m.waitForCollection(ctx, collectionID, func(collection *collectionState) bool {
-		for _, shard := range collection.record.GetShards() {
-			readIndexes[shard.GetLog()] = 0
-		}
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	for log := range readIndexes {
-		if readIndexes[log], err = m.logClient.ReadIndex(ctx, log); err != nil {
-			return err
-		}
-	}
-	// A split may replace shards meanwhile. The children keep the log.
-	return m.waitForCollection(ctx, collectionID, func(collection *collectionState) bool {
-		isFlushed := true
-		for _, shard := range collection.shards {
-			readIndex := readIndexes[shard.Shard.Shard.GetLog()]
-			isFlushed = isFlushed && shard.getFlushSequence() >= readIndex
-			if shard.flush.requiredSequence < readIndex {
-				shard.flush.requiredSequence = readIndex
-				syncutil.Notify(m.wake)
-			}
-		}
-		return isFlushed
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/control/jobs"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -293,7 +294,7 @@ func TestPausedWorkerAndPausedReplicaDoNotBlockConversion(t *testing.T) {
 		c.insertAndFlush(collectionID, 0, 1000)
 		c.change(func() { c.nodes["data-1"].pausedAt, c.nodes["query"].pausedAt = time.Now(), time.Now() })
 		c.armGate()
-		c.waitUntil(reportTimeout+2*time.Second, "rewrites", func() bool { return c.manager.GetStorageStatus().GetSegmentCounts()[1] == 0 })
+		c.waitUntil(jobs.ReportTimeout+2*time.Second, "rewrites", func() bool { return c.manager.GetStorageStatus().GetSegmentCounts()[1] == 0 })
 		c.requireExpectedRows(collectionID)
 	})
 }

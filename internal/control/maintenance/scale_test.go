@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -47,13 +47,13 @@ func BenchmarkStep(b *testing.B) {
 			}
 			_, err = mirror.UpdateDirectory(b.Context(), func(directory *seguepb.Directory) error { directory.Collections = collections; return nil })
 			require.NoError(b, err)
-			manager := newManager(env, mirror, &testCluster{incompletePins: true}, Config{}, nil, nil, nil)
-			manager.step(time.Now())
+			manager := newManager(state.New(env, mirror, &testCluster{incompletePins: true}, nil), Config{}, nil, nil)
+			manager.cluster.RunStep(manager.scheduleLocked)
 			for b.Loop() {
 				b.StopTimer()
 				writeManifest(b.Context(), 1, 0)
 				b.StartTimer()
-				manager.step(time.Now())
+				manager.cluster.RunStep(manager.scheduleLocked)
 			}
 		})
 	}

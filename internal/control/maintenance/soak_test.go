@@ -17,6 +17,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/control/throttle"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -76,7 +77,7 @@ func newSoakCluster(t *testing.T, seed uint64, replicaCount int, storeMiBPerSeco
 	for _, nodeID := range []string{"data-1", "data-2"} {
 		c.nodes[nodeID].registration.CoreCount = 16
 	}
-	manager := newManager(c.manager.env, c.mirror, c, Config{}, c, c, func(string) (grpc.ClientConnInterface, error) { return c, nil })
+	manager := newManager(state.New(c.manager.cluster.Env, c.mirror, c, c), Config{}, c, func(string) (grpc.ClientConnInterface, error) { return c, nil })
 	c.manager = manager
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
@@ -117,8 +118,8 @@ func (c *soakCluster) SetOverloadedLogs(logs map[uint32]bool) {
 	c.isRefusing = logs[0]
 }
 
-func (c *soakCluster) ListReplicas(uint64, uint32) []Replica {
-	return slices.Repeat([]Replica{{"query", &seguepb.ReplicaReport{PinnedRevision: math.MaxUint64}}}, c.replicaCount)
+func (c *soakCluster) ListReplicas(uint64, uint32) []state.Replica {
+	return slices.Repeat([]state.Replica{{NodeID: "query", Report: &seguepb.ReplicaReport{PinnedRevision: math.MaxUint64}}}, c.replicaCount)
 }
 
 func (c *soakCluster) ReadIndex(context.Context, uint32) (uint64, error) {

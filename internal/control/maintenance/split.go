@@ -7,6 +7,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
@@ -14,54 +15,52 @@ import (
 func (m *Manager) scheduleSplitLocked(collection *collectionState, now time.Time) {
 	// A child splits only after it serves, so that its readers have replaced the parent's.
 	index := slices.IndexFunc(collection.shards, func(shard *shardState) bool {
-		return shard.Manifest.GetSealed() || shard.needsSplit && shard.replica != nil
+		return shard.Manifest.GetSealed() || shard.needsSplit && shard.Replica != nil
 	})
-	if index < 0 || collection.splitting || collection.splitBackoff.isWaiting(now) {
+	if index < 0 || collection.splitting || collection.splitBackoff.IsWaiting(now) {
 		return
 	}
 	collection.splitting = true
-	shardID := collection.shards[index].Shard.Shard.GetId()
-	m.startJob(func() error { return m.splitShard(collection, shardID) }, func(err error) {
+	shardID := collection.shards[index].Description.GetId()
+	m.runner.StartJob(func() error { return m.splitShard(collection, shardID) }, func(err error) {
 		collection.splitting = false
-		collection.splitBackoff.record(err)
+		collection.splitBackoff.Record(err)
 	})
 }
 
 // splitShard seals a shard, writes the manifests of its children, and lists them by one swap. Each
 // step can be repeated. If another shard is sealed already, it finishes that split instead.
 func (m *Manager) splitShard(collection *collectionState, shardID uint32) error {
-	release, err := collection.acquireOperation(m.ctx)
+	release, err := collection.AcquireOperation(m.cluster.Context)
 	if err != nil {
 		return err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(m.ctx, recordTimeout)
+	ctx, cancel := context.WithTimeout(m.cluster.Context, state.RecordTimeout)
 	defer cancel()
-	if err := m.mirror.ResolvePendingSwaps(ctx, collection.id); err != nil {
+	if err := m.cluster.Mirror.ResolvePendingSwaps(ctx, collection.ID); err != nil {
 		return err
 	}
-	record := m.mirror.GetCollection(collection.id)
+	record := m.cluster.Mirror.GetCollection(collection.ID)
 	parent := schema.FindShard(record, shardID)
 	for _, shard := range record.GetShards() {
-		if m.mirror.GetManifest(collection.id, shard.GetId()).GetSealed() {
+		if m.cluster.Mirror.GetManifest(collection.ID, shard.GetId()).GetSealed() {
 			parent = shard
 		}
 	}
 	if parent == nil {
 		return nil
 	}
-	collection.garbage.shardIDs[parent.GetId()] = true
-	err = m.updateManifest(ctx, collection.id, parent.GetId(), func(manifest *seguepb.Manifest) error {
+	err = m.cluster.UpdateManifest(ctx, collection.ID, parent.GetId(), func(manifest *seguepb.Manifest) error {
 		manifest.Sealed = true
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	sealed, children := m.mirror.GetManifest(collection.id, parent.GetId()), compaction.PlanChildren(record, parent)
+	sealed, children := m.cluster.Mirror.GetManifest(collection.ID, parent.GetId()), compaction.PlanChildren(record, parent)
 	for _, child := range children {
-		collection.garbage.shardIDs[child.GetId()] = true
-		_, err := m.mirror.UpdateManifest(ctx, collection.id, child.GetId(), func(manifest *seguepb.Manifest) error {
+		_, err := m.cluster.Mirror.UpdateManifest(ctx, collection.ID, child.GetId(), func(manifest *seguepb.Manifest) error {
 			compaction.FillChildManifest(manifest, sealed)
 			return nil
 		})
@@ -69,14 +68,14 @@ func (m *Manager) splitShard(collection *collectionState, shardID uint32) error 
 			return err
 		}
 	}
-	_, err = m.mirror.UpdateCollection(ctx, collection.id, func(record *seguepb.CollectionRecord) error {
+	_, err = m.cluster.Mirror.UpdateCollection(ctx, collection.ID, func(record *seguepb.CollectionRecord) error {
 		if !compaction.CommitSplit(record, parent.GetId(), children) {
 			return catalog.ErrUnchanged
 		}
 		return nil
 	})
 	if err == nil {
-		m.logger.Info("shard split", "collection", collection.id, "parent", parent.GetId(), "left", children[0].GetId(), "right", children[1].GetId())
+		m.cluster.Logger.Info("shard split", "collection", collection.ID, "parent", parent.GetId(), "left", children[0].GetId(), "right", children[1].GetId())
 	}
 	return err
 }

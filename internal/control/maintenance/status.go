@@ -2,48 +2,26 @@ package maintenance
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/control/state"
 )
 
 const maxBlockerCount = 32
 
-var errStopped = status.Error(codes.Unavailable, "the coordinator has stopped leading")
-
-// convertError returns err as a gRPC status. An error of the bucket or of a log can be retried.
-func convertError(err error) error {
-	if _, isStatus := status.FromError(err); isStatus {
-		return err
-	}
-	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
-		return status.FromContextError(err).Err()
-	}
-	return status.Error(codes.Unavailable, err.Error())
-}
-
-// waitForCollection is waitUntil for a condition on a collection that must exist.
+// waitForCollection is WaitForCollection with this package's state of the collection.
 func (m *Manager) waitForCollection(ctx context.Context, collectionID uint64, isDone func(*collectionState) bool) error {
-	return m.waitUntil(ctx, func() (bool, error) {
-		collection := m.collections[collectionID]
-		if collection == nil || collection.dropped {
-			return false, status.Errorf(codes.NotFound, "collection %d does not exist", collectionID)
-		}
-		return isDone(collection), nil
-	})
+	return m.cluster.WaitForCollection(ctx, collectionID, func(*state.Collection) bool { return isDone(m.collections[collectionID]) })
 }
 
 // FlushCollection returns when every write acknowledged before the call is in a segment.
 func (m *Manager) FlushCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
-	if err := m.flushCollection(ctx, request.GetCollectionId()); err != nil {
-		return nil, convertError(err)
+	if err := m.cluster.WaitForFlush(ctx, request.GetCollectionId()); err != nil {
+		return nil, state.ConvertError(err)
 	}
 	return m.GetCollectionState(ctx, request)
 }
@@ -57,31 +35,31 @@ func (m *Manager) CompactCollection(ctx context.Context, request *seguepb.Collec
 		return true
 	})
 	if err != nil {
-		return nil, convertError(err)
+		return nil, state.ConvertError(err)
 	}
 	return m.GetCollectionState(ctx, request)
 }
 
 // GetCollectionState returns a collection's segments and its pending work.
 func (m *Manager) GetCollectionState(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
-	state := &seguepb.CollectionState{}
+	result := &seguepb.CollectionState{}
 	err := m.waitForCollection(ctx, request.GetCollectionId(), func(collection *collectionState) bool {
-		state.PendingIndexRowCount, state.Compacting = collection.countPendingIndexRows(), collection.training.running
+		result.PendingIndexRowCount, result.Compacting = collection.countPendingIndexRows(), collection.training.running
 		listed := map[string]bool{}
 		for _, shard := range collection.shards {
-			state.Compacting = state.Compacting || shard.manual || shard.isStale || len(shard.planned)+len(shard.running) > 0
+			result.Compacting = result.Compacting || shard.manual || shard.isStale || len(shard.planned)+len(shard.running) > 0
 			for _, segment := range shard.Manifest.GetContents().GetSegments() {
 				if !listed[segment.GetId()] {
-					state.Segments, listed[segment.GetId()] = append(state.Segments, segment), true
+					result.Segments, listed[segment.GetId()] = append(result.Segments, segment), true
 				}
 			}
 		}
 		return true
 	})
 	if err != nil {
-		return nil, convertError(err)
+		return nil, state.ConvertError(err)
 	}
-	return state, nil
+	return result, nil
 }
 
 func (c *collectionState) countPendingIndexRows() (rowCount uint64) {
@@ -98,20 +76,19 @@ func (c *collectionState) countPendingIndexRows() (rowCount uint64) {
 // GetStorageStatus returns the state of the stored data as of the last step.
 func (m *Manager) GetStorageStatus() *seguepb.StorageStatus {
 	storage := &seguepb.StorageStatus{SegmentCounts: map[uint32]uint64{}, BytesByVersion: map[uint32]uint64{}}
-	m.budget.fillStatus(storage)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.runner.Budget.FillStatus(storage)
+	m.cluster.Mutex.Lock()
+	defer m.cluster.Mutex.Unlock()
 	// The gate may have changed since the step.
-	cluster := m.env.Gate.GetCluster()
+	cluster := m.cluster.Env.Gate.GetCluster()
 	storage.Converted = m.conversion.filesConverted && !gate.IsPending(cluster.GetGate()) &&
 		gate.IsConverted(cluster) && m.conversion.generation == gate.GetWriteGeneration(cluster.GetGate())
 	storage.ConversionRemainingBytes, storage.ConversionBytesPerSecond = m.conversion.remainingBytes, uint64(m.conversion.byteRate.perSecond)
 	for _, collection := range m.collections {
-		storage.RunningTaskCount += uint32(len(collection.attempts))
-		storage.UnreferencedBytes += collection.garbage.unreferencedBytes
+		storage.RunningTaskCount += uint32(len(m.runner.ListAttemptsLocked(collection.ID)))
 		storage.PendingIndexRowCount += collection.countPendingIndexRows()
 		for _, shard := range collection.shards {
-			storage.UnflushedBytes += shard.logState.GetUnflushedBytes()
+			storage.UnflushedBytes += shard.LogState.GetUnflushedBytes()
 			storage.CompactionPressure = max(storage.CompactionPressure, float32(shard.debt.Pressure))
 			for version, count := range shard.summary.SegmentCounts {
 				storage.SegmentCounts[version] += count
@@ -121,52 +98,51 @@ func (m *Manager) GetStorageStatus() *seguepb.StorageStatus {
 			}
 		}
 	}
-	for _, log := range m.logs {
-		trimPoint := max(log.trimPoint, 1)
-		storage.UntrimmedChunkCount += max(log.report.GetEndSequence(), trimPoint) - trimPoint
+	for _, log := range m.cluster.Logs {
+		trimPoint := max(log.TrimPoint, 1)
+		storage.UntrimmedChunkCount += max(log.Report.GetEndSequence(), trimPoint) - trimPoint
 	}
-	storage.Blockers = m.listBlockersLocked()
+	m.garbage.FillStatusLocked(storage)
+	storage.Blockers = m.appendBlockersLocked(storage.Blockers)
 	return storage
 }
 
-func (m *Manager) listBlockersLocked() []string {
-	var blockers []string
-	if m.pool.readerError != nil {
-		blockers = append(blockers, m.pool.readerError.Error())
+func (m *Manager) appendBlockersLocked(blockers []string) []string {
+	if m.runner.Pool.ReaderError != nil {
+		blockers = append(blockers, m.runner.Pool.ReaderError.Error())
 	}
-	if m.cluster.GetConversionPaused() && (m.conversion.remainingBytes > 0 || !gate.IsConverted(m.cluster)) {
+	if m.cluster.Record.GetConversionPaused() && (m.conversion.remainingBytes > 0 || !gate.IsConverted(m.cluster.Record)) {
 		blockers = append(blockers, "conversion is paused")
 	}
-	if nodeID := m.findOldProxyLocked(); nodeID != "" && !gate.IsConverted(m.cluster) {
+	if nodeID := m.findOldProxyLocked(); nodeID != "" && !gate.IsConverted(m.cluster.Record) {
 		blockers = append(blockers, fmt.Sprintf("proxy %s has not reported write generation %d", nodeID, m.conversion.generation))
 	}
-	blockers = m.conversion.backoff.appendBlocker(blockers, "the completion of conversion")
+	blockers = m.conversion.backoff.AppendBlocker(blockers, "the completion of conversion")
 	required := map[string]bool{}
 	for _, collection := range m.collections {
 		required[node.CapabilityIndex] = required[node.CapabilityIndex] || collection.training.planned != nil
-		blockers = collection.training.backoff.appendBlocker(blockers, "the training of collection %s", collection.name)
-		blockers = collection.splitBackoff.appendBlocker(blockers, "the split of collection %s", collection.name)
-		blockers = collection.garbage.backoff.appendBlocker(blockers, "the garbage collection of collection %s", collection.name)
+		blockers = collection.training.backoff.AppendBlocker(blockers, "the training of collection %s", collection.Name)
+		blockers = collection.splitBackoff.AppendBlocker(blockers, "the split of collection %s", collection.Name)
 		for _, shard := range collection.shards {
-			shardID := shard.Shard.Shard.GetId()
+			shardID := shard.Description.GetId()
 			required[node.CapabilityFlush] = required[node.CapabilityFlush] || !shard.flush.dirtyTime.IsZero()
 			if len(shard.planned) > 0 {
 				required[getCapability(shard.planned[0])] = true
 			}
 			if shard.isOverloaded() {
-				blockers = append(blockers, fmt.Sprintf("writes are refused until the compaction of shard %d of collection %s catches up", shardID, collection.name))
+				blockers = append(blockers, fmt.Sprintf("writes are refused until the compaction of shard %d of collection %s catches up", shardID, collection.Name))
 			}
-			if shard.flush.backoff.failureCount > 0 {
-				blockers = shard.flush.backoff.appendBlocker(blockers, "the flush of shard %d of collection %s", shardID, collection.name)
+			if shard.flush.backoff.FailureCount > 0 {
+				blockers = shard.flush.backoff.AppendBlocker(blockers, "the flush of shard %d of collection %s", shardID, collection.Name)
 			}
 			for inputID, failure := range shard.failures {
-				blockers = failure.appendBlocker(blockers, "the compaction of %s in shard %d of collection %s", inputID, shardID, collection.name)
+				blockers = failure.AppendBlocker(blockers, "the compaction of %s in shard %d of collection %s", inputID, shardID, collection.Name)
 			}
 		}
 	}
 	for capability, isRequired := range required {
-		if isRequired && !m.pool.hasWorker(capability) {
-			blockers = append(blockers, fmt.Sprintf("no available node has the capability %s for generation %d", capability, m.pool.generation))
+		if isRequired && !m.runner.Pool.HasWorker(capability) {
+			blockers = append(blockers, fmt.Sprintf("no available node has the capability %s for generation %d", capability, m.runner.Pool.Generation))
 		}
 	}
 	slices.Sort(blockers)

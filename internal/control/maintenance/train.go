@@ -4,12 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/control/jobs"
+	"github.com/segue-db/segue/internal/control/state"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 
 type trainingState struct {
 	isStale, running bool
-	backoff          backoff
+	backoff          jobs.Backoff
 	// planTime is the earliest time of the next plan.
 	planTime time.Time
 	// planned is the training that is due. pendingRowCount is set also if loading defers it.
@@ -46,10 +47,10 @@ type trainingState struct {
 func (c *collectionState) countRows() (flushedRowCount, totalRowCount uint64) {
 	for _, shard := range c.shards {
 		flushedRowCount += shard.liveRowCount
-		if shard.replica != nil {
-			totalRowCount += shard.replica.GetLiveRowCount()
+		if shard.Replica != nil {
+			totalRowCount += shard.Replica.GetLiveRowCount()
 		} else {
-			totalRowCount += shard.liveRowCount + shard.logState.GetUnflushedRows()
+			totalRowCount += shard.liveRowCount + shard.LogState.GetUnflushedRows()
 		}
 	}
 	return flushedRowCount, totalRowCount
@@ -65,60 +66,61 @@ func (t *trainingState) sampleGrowth(rowCount uint64, now time.Time) {
 }
 
 func (m *Manager) scheduleTrainingLocked(collection *collectionState, now time.Time) {
-	state := &collection.training
+	training := &collection.training
 	flushedRowCount, totalRowCount := collection.countRows()
-	state.sampleGrowth(totalRowCount, now)
-	state.needsFlush = flushedRowCount < m.config.MinTrainingRows && totalRowCount >= m.config.MinTrainingRows && compaction.LacksCodebook(collection.record)
-	if state.isStale && !now.Before(state.planTime) {
-		state.planTime = now.Add(time.Duration(len(collection.shards)) * trainingPlanIntervalPerShard)
+	training.sampleGrowth(totalRowCount, now)
+	training.needsFlush = flushedRowCount < m.config.MinTrainingRows && totalRowCount >= m.config.MinTrainingRows && compaction.LacksCodebook(collection.Record)
+	if training.isStale && !now.Before(training.planTime) {
+		training.planTime = now.Add(time.Duration(len(collection.shards)) * trainingPlanIntervalPerShard)
 		input := compaction.TrainingInput{
-			MinRowCount: m.config.MinTrainingRows, Provisional: state.provisional,
-			Recent:     !state.trainingTime.IsZero() && now.Sub(state.trainingTime) < minDriftInterval,
-			Converting: slices.ContainsFunc(collection.shards, func(shard *shardState) bool { return shard.summary.OldBytes > 0 }),
+			MinRowCount: m.config.MinTrainingRows, Provisional: training.provisional,
+			Recent:     !training.trainingTime.IsZero() && now.Sub(training.trainingTime) < minDriftInterval,
+			Converting: collection.HasOldFiles,
 		}
 		for _, shard := range collection.shards {
-			input.Shards = append(input.Shards, shard.Shard)
+			input.Shards = append(input.Shards, shard.stored)
 		}
-		state.isStale, state.planned, state.pendingRowCount = false, compaction.PlanTraining(input), 0
-		if state.planned != nil {
-			state.pendingRowCount = state.planned.RowCount
-			input.Loading = state.loading
-			state.planned = compaction.PlanTraining(input)
+		training.isStale, training.planned, training.pendingRowCount = false, compaction.PlanTraining(input), 0
+		if training.planned != nil {
+			training.pendingRowCount = training.planned.RowCount
+			input.Loading = training.loading
+			training.planned = compaction.PlanTraining(input)
 		}
 	}
-	if state.planned == nil || state.isStale || state.running || state.backoff.isWaiting(now) {
+	if training.planned == nil || training.isStale || training.running || training.backoff.IsWaiting(now) {
 		return
 	}
-	inputs := &seguepb.ShardContents{Segments: state.planned.Segments}
-	if worker := m.pool.selectWorker(workerRequest{capability: node.CapabilityIndex, inputs: inputs}); worker != nil {
+	inputs := &seguepb.ShardContents{Segments: training.planned.Segments}
+	if worker := m.runner.Pool.SelectWorker(jobs.WorkerRequest{Capability: node.CapabilityIndex, Inputs: inputs}); worker != nil {
 		m.startTrainingLocked(collection, worker, inputs)
 	}
 }
 
 func (m *Manager) startTrainingLocked(collection *collectionState, worker *seguepb.NodeRegistration, inputs *seguepb.ShardContents) {
-	state := &collection.training
-	planned, wasLoading := state.planned, state.loading
-	state.running = true
+	training := &collection.training
+	planned, wasLoading := training.planned, training.loading
+	training.running = true
 	// The ID is random, because the record forgets retired codebooks.
 	train := &seguepb.TrainTask{FieldId: planned.FieldID, CodebookId: rand.Uint64N(1<<63) + 1, CollectionRowCount: planned.RowCount}
 	task := &seguepb.Task{Inputs: inputs, Operation: &seguepb.Task_Train{Train: train}}
-	m.startAttemptLocked(collection, nil, worker, task, func(ctx context.Context, result *seguepb.TaskResult) error {
+	attempt := &jobs.Attempt{Task: task, Worker: worker, Collection: collection.Collection}
+	m.runner.StartAttemptLocked(attempt, func(ctx context.Context, result *seguepb.TaskResult) error {
 		codebook := result.GetCodebook()
 		if codebook.GetId() != train.GetCodebookId() || codebook.GetFieldId() != train.GetFieldId() || codebook.GetFile() == nil {
 			return fmt.Errorf("%w: codebook %d of field %d, expected codebook %d of field %d with a file",
 				compaction.ErrInvalidResult, codebook.GetId(), codebook.GetFieldId(), train.GetCodebookId(), train.GetFieldId())
 		}
 		codebook.TrainedRowCount, codebook.FlushedRowCount = planned.RowCount, planned.FlushedRowCount
-		ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+		ctx, cancel := context.WithTimeout(ctx, state.RecordTimeout)
 		defer cancel()
-		_, err := m.mirror.UpdateCollection(ctx, collection.id, func(record *seguepb.CollectionRecord) error { return compaction.CommitCodebook(record, codebook) })
+		_, err := m.cluster.Mirror.UpdateCollection(ctx, collection.ID, func(record *seguepb.CollectionRecord) error { return compaction.CommitCodebook(record, codebook) })
 		return err
 	}, func(err error) {
-		state.running, state.isStale = false, true
-		state.backoff.recordOutcome(err)
+		training.running, training.isStale = false, true
+		training.backoff.RecordUnlessTransient(err)
 		if err == nil {
-			state.provisional, state.trainingTime = wasLoading || state.loading, time.Now()
-			m.logger.Info("codebook trained", "collection", collection.id, "field", planned.FieldID, "reason", planned.Reason, "row_count", planned.RowCount)
+			training.provisional, training.trainingTime = wasLoading || training.loading, time.Now()
+			m.cluster.Logger.Info("codebook trained", "collection", collection.ID, "field", planned.FieldID, "reason", planned.Reason, "row_count", planned.RowCount)
 		}
 	})
 }

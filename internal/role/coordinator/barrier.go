@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/segue-db/segue/internal/control/maintenance"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
@@ -90,7 +89,7 @@ func (e *catalogEditor) prepareNameReuse(ctx context.Context, name string) error
 
 // prepareCreation requires the slot. It fails unless a new collection may have name.
 func (e *catalogEditor) prepareCreation(ctx context.Context, name string) error {
-	if err := maintenance.CheckNameIsFree(e.mirror.GetDirectory(), name, 0); err != nil {
+	if err := catalog.CheckNameIsFree(e.mirror.GetDirectory(), name, 0); err != nil {
 		return err
 	}
 	if err := e.prepareNameReuse(ctx, name); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/maintenance"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -98,7 +99,7 @@ type coordinator struct {
 	keeper       *gate.Keeper
 	registry     registry
 	// newMaintainer creates the maintenance loop of one term.
-	newMaintainer  func(*catalog.Mirror, maintenance.Host) (maintainer, error)
+	newMaintainer  func(*catalog.Mirror, state.Host) (maintainer, error)
 	runLogBarrier  logBarrierFunc
 	clusterChanges chan struct{}
 
@@ -115,7 +116,7 @@ func New(env *node.Env, config Config) (node.Component, error) {
 	}
 	c := newCoordinator(env, config, env.Membership)
 	c.runLogBarrier = env.Log.RunBarrier
-	c.newMaintainer = func(mirror *catalog.Mirror, host maintenance.Host) (maintainer, error) {
+	c.newMaintainer = func(mirror *catalog.Mirror, host state.Host) (maintainer, error) {
 		return maintenance.New(env, mirror, host, config.Maintenance)
 	}
 	if env.Metrics != nil {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
-	"github.com/segue-db/segue/internal/control/maintenance"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -113,7 +112,7 @@ func (e *catalogEditor) undropCollection(ctx context.Context, request *seguepb.U
 		if e.mirror.GetCollection(collectionID) == nil {
 			return status.Errorf(codes.FailedPrecondition, "the record of collection %d is missing", collectionID)
 		}
-		if err := maintenance.CheckNameIsFree(directory, name, collectionID); err != nil {
+		if err := catalog.CheckNameIsFree(directory, name, collectionID); err != nil {
 			return err
 		}
 		if err := e.updateRecord(ctx, collectionID, catalog.SetUndropMark); err != nil {

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/control/maintenance"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
@@ -100,7 +99,7 @@ func checkCollectionIsLive(directory *seguepb.Directory, collectionID uint64) er
 // setCollectionName makes name the only name of a collection.
 func (e *catalogEditor) setCollectionName(ctx context.Context, collectionID uint64, name string) error {
 	_, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-		if err := maintenance.CheckNameIsFree(directory, name, collectionID); err != nil {
+		if err := catalog.CheckNameIsFree(directory, name, collectionID); err != nil {
 			return err
 		}
 		if directory.Collections == nil {
@@ -229,7 +228,7 @@ func (e *catalogEditor) alterCollection(ctx context.Context, request *seguepb.Al
 			return err
 		}
 		if request.GetNewName() != "" {
-			if err := maintenance.CheckNameIsFree(e.mirror.GetDirectory(), request.GetNewName(), collectionID); err != nil {
+			if err := catalog.CheckNameIsFree(e.mirror.GetDirectory(), request.GetNewName(), collectionID); err != nil {
 				return err
 			}
 		}

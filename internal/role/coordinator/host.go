@@ -4,11 +4,11 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/segue-db/segue/internal/control/maintenance"
 	"github.com/segue-db/segue/internal/control/placement"
+	"github.com/segue-db/segue/internal/control/state"
 )
 
-var _ maintenance.Host = (*scheduler)(nil)
+var _ state.Host = (*scheduler)(nil)
 
 // listMembersLocked returns, in ID order, the nodes that are registered in etcd or live. A node
 // whose process has not reported gets a state without a report.
@@ -31,36 +31,36 @@ func (s *scheduler) listMembersLocked() []*nodeState {
 	return sorted
 }
 
-// ListNodes implements maintenance.Host.
-func (s *scheduler) ListNodes() []maintenance.Node {
+// ListNodes implements state.Host.
+func (s *scheduler) ListNodes() []state.Node {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var nodes []maintenance.Node
+	var nodes []state.Node
 	for _, node := range s.listMembersLocked() {
-		nodes = append(nodes, maintenance.Node{
+		nodes = append(nodes, state.Node{
 			Registration: node.registration, Report: node.report, ReportTime: node.reportTime, Draining: node.drain.granted,
 		})
 	}
 	return nodes
 }
 
-// ListReplicas implements maintenance.Host.
-func (s *scheduler) ListReplicas(collectionID uint64, shardID uint32) []maintenance.Replica {
+// ListReplicas implements state.Host.
+func (s *scheduler) ListReplicas(collectionID uint64, shardID uint32) []state.Replica {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	key := placement.ShardKey{CollectionID: collectionID, ShardID: shardID}
 	nodeIDs := slices.Concat(s.replicas[key], s.reporters[key])
 	slices.Sort(nodeIDs)
-	var replicas []maintenance.Replica
+	var replicas []state.Replica
 	for _, id := range slices.Compact(nodeIDs) {
 		if node := s.nodes[id]; node != nil && (node.live || s.registrations[id] != nil) {
-			replicas = append(replicas, maintenance.Replica{NodeID: id, Report: node.replicas[key]})
+			replicas = append(replicas, state.Replica{NodeID: id, Report: node.replicas[key]})
 		}
 	}
 	return replicas
 }
 
-// HasCompletePins implements maintenance.Host.
+// HasCompletePins implements state.Host.
 func (s *scheduler) HasCompletePins() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -72,7 +72,7 @@ func (s *scheduler) HasCompletePins() bool {
 	return s.revision > 0
 }
 
-// GetLogOwner implements maintenance.Host.
+// GetLogOwner implements state.Host.
 func (s *scheduler) GetLogOwner(log uint32) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -82,7 +82,7 @@ func (s *scheduler) GetLogOwner(log uint32) string {
 	return s.logs[log].ownerID
 }
 
-// SetOverloadedLogs implements maintenance.Host.
+// SetOverloadedLogs implements state.Host.
 func (s *scheduler) SetOverloadedLogs(logs map[uint32]bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -19,8 +19,8 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
-	"github.com/segue-db/segue/internal/control/maintenance"
 	"github.com/segue-db/segue/internal/control/placement"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -181,7 +181,7 @@ func (c *testCluster) startNode(id string, generation format.Generation, capabil
 		records := catalog.New(member.bucket)
 		env := &node.Env{Registration: member.registration, Logger: slog.New(slog.DiscardHandler), Catalog: records, Gate: gate.NewKeeper(records, generation)}
 		member.coordinator = newCoordinator(env, c.config, c)
-		member.coordinator.newMaintainer = func(*catalog.Mirror, maintenance.Host) (maintainer, error) { return idleMaintainer{}, nil }
+		member.coordinator.newMaintainer = func(*catalog.Mirror, state.Host) (maintainer, error) { return idleMaintainer{}, nil }
 		member.coordinator.runLogBarrier = func(_ context.Context, log uint32) (wal.BarrierResult, error) {
 			c.runLocked(func() { c.barrierLogs = append(c.barrierLogs, log) })
 			return wal.BarrierResult{}, nil

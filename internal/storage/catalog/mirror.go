@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
 )
 
 const mirrorLoadConcurrency = 64
@@ -130,6 +131,27 @@ func (m *Mirror) GetManifest(collectionID uint64, shardID uint32) *seguepb.Manif
 	return getMirrored[*seguepb.Manifest](m, collectionID, locateManifest(collectionID, shardID))
 }
 
+// GetCollectionRecords returns the records of a collection, with every manifest that the mirror has loaded.
+func (m *Mirror) GetCollectionRecords(collectionID uint64) CollectionRecords {
+	records := NewCollectionRecords(m.GetDirectory(), collectionID)
+	records.Collection = m.GetCollection(collectionID)
+	for _, at := range m.listLocations(collectionID) {
+		if at.kind != format.KindManifest {
+			continue
+		}
+		if manifest := m.GetManifest(collectionID, at.shardID); manifest != nil {
+			records.Manifests[at.shardID] = manifest
+		}
+	}
+	return records
+}
+
+func (m *Mirror) listLocations(collectionID uint64) []location {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.Collect(maps.Keys(m.entries[collectionID]))
+}
+
 func updateMirrored[R Record](ctx context.Context, m *Mirror, collectionID uint64, at location, mutate func(R) error) (record R, err error) {
 	updated, err := m.update(ctx, collectionID, at, func(next Record) error { return mutate(next.(R)) })
 	if err != nil {
@@ -157,10 +179,7 @@ func (m *Mirror) UpdateManifest(ctx context.Context, collectionID uint64, shardI
 // Afterwards the mirror shows whether that swap was applied, and it cannot be applied later. Garbage
 // collection calls it before it reads references.
 func (m *Mirror) ResolvePendingSwaps(ctx context.Context, collectionID uint64) error {
-	m.mutex.RLock()
-	locations := slices.Collect(maps.Keys(m.entries[collectionID]))
-	m.mutex.RUnlock()
-	for _, at := range locations {
+	for _, at := range m.listLocations(collectionID) {
 		if _, err := m.update(ctx, collectionID, at, func(Record) error { return ErrUnchanged }); err != nil {
 			return err
 		}

@@ -3,6 +3,11 @@ package catalog
 import (
 	"regexp"
 	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
 )
 
 // CollectionNamePattern matches the names that every client can use. It matches no reserved name.
@@ -18,4 +23,15 @@ func ListAliases(targetIDs map[string]uint64, collectionID uint64) []string {
 	}
 	slices.Sort(aliases)
 	return aliases
+}
+
+// CheckNameIsFree fails if name is an alias, or names a collection other than collectionID.
+func CheckNameIsFree(directory *seguepb.Directory, name string, collectionID uint64) error {
+	if id, found := directory.GetCollections()[name]; found && id != collectionID {
+		return status.Errorf(codes.AlreadyExists, "collection %q already exists", name)
+	}
+	if _, found := directory.GetAliases()[name]; found {
+		return status.Errorf(codes.AlreadyExists, "%q is already an alias", name)
+	}
+	return nil
 }

@@ -1,9 +1,8 @@
-package maintenance
+package snapshot
 
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,8 +12,9 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
-	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/control/jobs"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -23,62 +23,47 @@ const (
 	maxCopyFailures = 5
 )
 
-var collectionNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]{0,254}$`)
-
 // RestoreSnapshot copies a snapshot into a new collection, and returns the snapshot. The collection
 // shares no file with its source, and appears only when it is complete.
-func (m *Manager) RestoreSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (s *Service) RestoreSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
 	name, target := request.GetName(), request.GetCollectionName()
-	if !collectionNamePattern.MatchString(target) {
-		return nil, status.Errorf(codes.InvalidArgument, "collection name %q does not match %s", target, collectionNamePattern)
+	if !catalog.CollectionNamePattern.MatchString(target) {
+		return nil, status.Errorf(codes.InvalidArgument, "collection name %q does not match %s", target, catalog.CollectionNamePattern)
 	}
-	snapshot := m.mirror.GetDirectory().GetSnapshots()[name]
-	ctx, end := m.beginOperation(ctx, snapshot.GetId())
+	snapshot := s.cluster.Mirror.GetDirectory().GetSnapshots()[name]
+	ctx, end := s.beginOperation(ctx, snapshot.GetId())
 	defer end()
 	// This swap follows beginOperation, so a drop either precedes it or is refused.
-	directory, err := m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+	directory, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		if !snapshot.GetComplete() || directory.GetSnapshots()[name].GetId() != snapshot.GetId() {
 			return status.Errorf(codes.NotFound, "snapshot %q does not exist", name)
 		}
 		directory.LastCollectionId++
-		return CheckNameIsFree(directory, target, 0)
+		return catalog.CheckNameIsFree(directory, target, 0)
 	})
 	if err != nil {
-		return nil, m.convertOperationError(err)
+		return nil, s.convertOperationError(err)
 	}
 	collectionID := directory.GetLastCollectionId()
-	if err := m.restoreSnapshot(ctx, snapshot, collectionID, target); err != nil {
-		m.mutex.Lock()
-		m.deletedCollectionIDs[collectionID] = true
-		m.mutex.Unlock()
-		cleanupContext, cancel := context.WithTimeout(m.ctx, recordTimeout)
+	if err := s.restoreSnapshot(ctx, snapshot, collectionID, target); err != nil {
+		s.sweeper.NoteDeletion(collectionID)
+		cleanupContext, cancel := context.WithTimeout(s.cluster.Context, state.RecordTimeout)
 		defer cancel()
-		if err := m.dropUnlistedCollections(cleanupContext, collectionID); err != nil {
-			m.logger.Warn("the files of a failed restore remain until the next sweep", "collection", collectionID, "error", err)
+		if err := s.sweeper.DropUnlistedCollections(cleanupContext, collectionID); err != nil {
+			s.cluster.Logger.Warn("the files of a failed restore remain until the next sweep", "collection", collectionID, "error", err)
 		}
-		return nil, m.convertOperationError(err)
+		return nil, s.convertOperationError(err)
 	}
 	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(name, snapshot)}}, nil
 }
 
-// CheckNameIsFree fails if name is an alias, or names a collection other than collectionID.
-func CheckNameIsFree(directory *seguepb.Directory, name string, collectionID uint64) error {
-	if id, found := directory.GetCollections()[name]; found && id != collectionID {
-		return status.Errorf(codes.AlreadyExists, "collection %q already exists", name)
-	}
-	if _, found := directory.GetAliases()[name]; found {
-		return status.Errorf(codes.AlreadyExists, "%q is already an alias", name)
-	}
-	return nil
-}
-
-func (m *Manager) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapshot, collectionID uint64, name string) error {
+func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapshot, collectionID uint64, name string) error {
 	record := proto.CloneOf(snapshot.GetCollection())
 	record.Id, record.CreatedUnixMs = collectionID, time.Now().UnixMilli()
 	contentsByShard := map[uint32]*seguepb.ShardContents{}
 	var files []*seguepb.FileReference
 	for _, shard := range record.GetShards() {
-		manifest, err := m.env.Catalog.ReadManifest(ctx, snapshot.GetCollection().GetId(), shard.GetId())
+		manifest, err := s.cluster.Env.Catalog.ReadManifest(ctx, snapshot.GetCollection().GetId(), shard.GetId())
 		if err != nil {
 			return err
 		}
@@ -91,7 +76,7 @@ func (m *Manager) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 	for _, codebook := range record.GetCodebooks() {
 		codebook.FlushedRowCount, files = 0, append(files, codebook.GetFile())
 	}
-	copiedKeys, err := m.copyFiles(ctx, proto.CloneOf(record), files)
+	copiedKeys, err := s.copyFiles(ctx, proto.CloneOf(record), files)
 	if err != nil {
 		return err
 	}
@@ -100,13 +85,13 @@ func (m *Manager) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 	}
 	for _, shard := range record.GetShards() {
 		// The log has no record of the new collection, so its readers can start at the end.
-		readIndex, err := m.logClient.ReadIndex(ctx, shard.GetLog())
+		readIndex, err := s.cluster.LogClient.ReadIndex(ctx, shard.GetLog())
 		if err != nil {
 			return err
 		}
 		contents := contentsByShard[shard.GetId()]
 		contents.FlushSequence = max(contents.GetFlushSequence(), readIndex)
-		_, err = m.mirror.UpdateManifest(ctx, collectionID, shard.GetId(), func(manifest *seguepb.Manifest) error {
+		_, err = s.cluster.Mirror.UpdateManifest(ctx, collectionID, shard.GetId(), func(manifest *seguepb.Manifest) error {
 			manifest.Contents = contents
 			return nil
 		})
@@ -114,7 +99,7 @@ func (m *Manager) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 			return err
 		}
 	}
-	_, err = m.mirror.UpdateCollection(ctx, collectionID, func(stored *seguepb.CollectionRecord) error {
+	_, err = s.cluster.Mirror.UpdateCollection(ctx, collectionID, func(stored *seguepb.CollectionRecord) error {
 		proto.Reset(stored)
 		proto.Merge(stored, record)
 		return nil
@@ -122,8 +107,8 @@ func (m *Manager) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 	if err != nil {
 		return err
 	}
-	_, err = m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-		if err := CheckNameIsFree(directory, name, collectionID); err != nil {
+	_, err = s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		if err := catalog.CheckNameIsFree(directory, name, collectionID); err != nil {
 			return err
 		}
 		if directory.Collections == nil {
@@ -136,18 +121,18 @@ func (m *Manager) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 		return err
 	}
 	// The storage status must show the collection's old files before the call returns.
-	return m.waitUntil(ctx, func() (bool, error) { return true, nil })
+	return s.cluster.WaitUntil(ctx, func() (bool, error) { return true, nil })
 }
 
 // copyFiles copies each distinct file into collection, and returns the new key of each old key.
-func (m *Manager) copyFiles(ctx context.Context, collection *seguepb.CollectionRecord, files []*seguepb.FileReference) (map[string]string, error) {
+func (s *Service) copyFiles(ctx context.Context, collection *seguepb.CollectionRecord, files []*seguepb.FileReference) (map[string]string, error) {
 	var batches [][]*seguepb.FileReference
-	copiedKeys, batchBytes := map[string]string{}, m.config.SegmentBytes
+	copiedKeys, batchBytes := map[string]string{}, s.copyBatchBytes
 	for _, file := range files {
 		if _, isListed := copiedKeys[file.GetKey()]; isListed {
 			continue
 		}
-		if batchBytes >= m.config.SegmentBytes {
+		if batchBytes >= s.copyBatchBytes {
 			batches, batchBytes = append(batches, nil), 0
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], file)
@@ -158,16 +143,16 @@ func (m *Manager) copyFiles(ctx context.Context, collection *seguepb.CollectionR
 	group.SetLimit(copyConcurrency)
 	for index, batch := range batches {
 		group.Go(func() error {
-			var retry backoff
+			var retry jobs.Backoff
 			for {
 				var err error
-				if copies[index], err = m.copyBatch(groupContext, collection, batch); err == nil || groupContext.Err() != nil {
+				if copies[index], err = s.copyBatch(groupContext, collection, batch); err == nil || groupContext.Err() != nil {
 					return err
 				}
-				if retry.recordOutcome(err); retry.failureCount == maxCopyFailures {
+				if retry.RecordUnlessTransient(err); retry.FailureCount == maxCopyFailures {
 					return status.Errorf(codes.Internal, "the copy of %s has failed %d times: %v", batch[0].GetKey(), maxCopyFailures, err)
 				}
-				syncutil.Sleep(groupContext, time.Until(retry.retryTime))
+				syncutil.Sleep(groupContext, time.Until(retry.RetryTime))
 			}
 		})
 	}
@@ -184,20 +169,9 @@ func (m *Manager) copyFiles(ctx context.Context, collection *seguepb.CollectionR
 
 // copyBatch runs one copy task. Garbage collection ignores the outputs, since no directory entry
 // names their collection yet.
-func (m *Manager) copyBatch(ctx context.Context, collection *seguepb.CollectionRecord, files []*seguepb.FileReference) ([]*seguepb.FileReference, error) {
-	task := &seguepb.Task{AttemptId: catalog.NewAttemptID(m.mirror.Epoch()), Collection: collection, Operation: &seguepb.Task_Copy{Copy: &seguepb.CopyTask{Files: files}}}
-	var worker *seguepb.NodeRegistration
-	err := m.waitUntil(ctx, func() (bool, error) {
-		if worker = m.pool.selectWorker(workerRequest{capability: node.CapabilityCompact}); worker != nil {
-			m.pool.usedSlots[slotKey{nodeID: worker.GetId()}]++
-			task.WriteGeneration = m.pool.generation
-		}
-		return worker != nil, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	result, err := m.runTask(ctx, slotKey{nodeID: worker.GetId()}, worker, task)
+func (s *Service) copyBatch(ctx context.Context, collection *seguepb.CollectionRecord, files []*seguepb.FileReference) ([]*seguepb.FileReference, error) {
+	task := &seguepb.Task{Collection: collection, Operation: &seguepb.Task_Copy{Copy: &seguepb.CopyTask{Files: files}}}
+	result, err := s.runner.RunTask(ctx, task)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
-package maintenance
+package state
 
 import (
+	"slices"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -17,6 +18,13 @@ type Node struct {
 	Draining bool
 }
 
+// HasCapability reports whether the node has one of capabilities.
+func (n Node) HasCapability(capabilities ...string) bool {
+	return slices.ContainsFunc(capabilities, func(capability string) bool {
+		return slices.Contains(n.Registration.GetCapabilities(), capability)
+	})
+}
+
 // Replica is a copy of a shard that a node holds or has been assigned.
 type Replica struct {
 	NodeID string
@@ -24,7 +32,7 @@ type Replica struct {
 	Report *seguepb.ReplicaReport
 }
 
-// Host is what the maintenance loop needs from the coordinator. The methods are called from several
+// Host is what background work needs from the coordinator. The methods are called from several
 // goroutines, never from within ObserveReport, and must not block on I/O. The results are read-only.
 type Host interface {
 	// ListNodes returns every registered node, with or without a gate check.

@@ -1,4 +1,4 @@
-package maintenance
+package jobs
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/control/throttle"
 )
 
@@ -23,8 +24,9 @@ const (
 	maxStepSamples = 1 << 16
 )
 
-// budget runs the throttle: it feeds the controller and makes callers wait for the bucket.
-type budget struct {
+// Budget runs the throttle: it feeds the controller and makes callers wait for the bucket.
+type Budget struct {
+	termEnded  <-chan struct{}
 	isDisabled bool
 	logger     *slog.Logger
 	wake       chan struct{}
@@ -41,24 +43,27 @@ type budget struct {
 	limitedTime time.Time
 }
 
-func newBudget(isDisabled bool, logger *slog.Logger) *budget {
-	return &budget{isDisabled: isDisabled, logger: logger, wake: make(chan struct{}, 1), controller: throttle.NewController()}
+func newBudget(termEnded <-chan struct{}, isDisabled bool, logger *slog.Logger) *Budget {
+	return &Budget{
+		termEnded: termEnded, isDisabled: isDisabled, logger: logger, wake: make(chan struct{}, 1), controller: throttle.NewController(),
+	}
 }
 
-func (b *budget) setLimit(bytesPerSecond uint64) {
+func (b *Budget) setLimit(bytesPerSecond uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.limit = bytesPerSecond
 }
 
-func (b *budget) setRequiredRate(bytesPerSecond float64) {
+// SetRequiredRate sets the rate that compaction needs to keep up with the writes.
+func (b *Budget) SetRequiredRate(bytesPerSecond float64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.requiredRate = bytesPerSecond
 }
 
-// getUsage returns the rate, which may be infinite, and the last time at which a request waited.
-func (b *budget) getUsage(now time.Time) (bytesPerSecond float64, limitedTime time.Time) {
+// GetUsage returns the rate, which may be infinite, and the last time at which a request waited.
+func (b *Budget) GetUsage(now time.Time) (bytesPerSecond float64, limitedTime time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.bucket.CountWaiting() > 0 {
@@ -67,7 +72,7 @@ func (b *budget) getUsage(now time.Time) (bytesPerSecond float64, limitedTime ti
 	return b.getRateLocked(), b.limitedTime
 }
 
-func (b *budget) getRateLocked() float64 {
+func (b *Budget) getRateLocked() float64 {
 	rate := math.Inf(1)
 	if !b.isDisabled {
 		rate = b.controller.GetRate()
@@ -78,7 +83,8 @@ func (b *budget) getRateLocked() float64 {
 	return rate
 }
 
-func (b *budget) fillStatus(storage *seguepb.StorageStatus) {
+// FillStatus sets the rate and the search latency in storage.
+func (b *Budget) FillStatus(storage *seguepb.StorageStatus) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if rate := b.getRateLocked(); !math.IsInf(rate, 1) {
@@ -91,7 +97,8 @@ func appendSamples(samples, added []uint32) []uint32 {
 	return append(samples, added[:min(len(added), maxStepSamples-len(samples))]...)
 }
 
-func (b *budget) observe(report *seguepb.NodeReport) {
+// ObserveReport takes the latencies and errors of a report.
+func (b *Budget) ObserveReport(report *seguepb.NodeReport) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.observation.SearchLatencies = appendSamples(b.observation.SearchLatencies, report.GetSearchLatenciesUs())
@@ -102,7 +109,8 @@ func (b *budget) observe(report *seguepb.NodeReport) {
 	b.observation.ErrorCount += report.GetStoreErrorCount()
 }
 
-func (b *budget) run(ctx context.Context) {
+// Run adjusts the rate and grants requests until ctx ends.
+func (b *Budget) Run(ctx context.Context) {
 	for stepTime := time.Now().Add(throttle.StepInterval); ctx.Err() == nil; {
 		b.mutex.Lock()
 		now := time.Now()
@@ -119,7 +127,7 @@ func (b *budget) run(ctx context.Context) {
 	}
 }
 
-func (b *budget) stepLocked() {
+func (b *Budget) stepLocked() {
 	b.observation.RequiredRate = b.requiredRate
 	if congestion := b.controller.Step(b.observation); congestion != "" {
 		b.logger.Info("budget lowered", "cause", congestion, "bytes_per_second", uint64(b.controller.GetRate()), "required_bytes_per_second", uint64(b.requiredRate))
@@ -133,7 +141,7 @@ func (b *budget) stepLocked() {
 }
 
 // grantLocked releases the requests that the bucket permits, and returns the time until the next, or 0.
-func (b *budget) grantLocked(now time.Time) time.Duration {
+func (b *Budget) grantLocked(now time.Time) time.Duration {
 	b.bucket.SetRate(now, b.getRateLocked())
 	granted, delay := b.bucket.Grant(now)
 	for _, request := range granted {
@@ -147,11 +155,11 @@ func (b *budget) grantLocked(now time.Time) time.Duration {
 }
 
 // AcquireBudget returns when the caller may transfer the bytes to or from the bucket.
-func (m *Manager) AcquireBudget(ctx context.Context, request *seguepb.BudgetRequest) (*seguepb.BudgetResponse, error) {
+func (b *Budget) AcquireBudget(ctx context.Context, request *seguepb.BudgetRequest) (*seguepb.BudgetResponse, error) {
 	if request.GetBytes() > maxRequestBytes {
 		return nil, status.Errorf(codes.InvalidArgument, "bytes is %d, expected at most %d", request.GetBytes(), uint64(maxRequestBytes))
 	}
-	b, waiting := m.budget, &throttle.Request{ByteCount: request.GetBytes(), Conversion: request.GetConversion(), Granted: make(chan struct{})}
+	waiting := &throttle.Request{ByteCount: request.GetBytes(), Conversion: request.GetConversion(), Granted: make(chan struct{})}
 	b.mutex.Lock()
 	if b.bucket.CountWaiting() >= maxWaitingRequests {
 		b.mutex.Unlock()
@@ -162,16 +170,16 @@ func (m *Manager) AcquireBudget(ctx context.Context, request *seguepb.BudgetRequ
 		syncutil.Notify(b.wake)
 	}
 	b.mutex.Unlock()
-	err := errStopped
+	err := state.ErrStopped
 	select {
 	case <-waiting.Granted:
 		return &seguepb.BudgetResponse{}, nil
 	case <-ctx.Done():
 		err = ctx.Err()
-	case <-m.ctx.Done():
+	case <-b.termEnded:
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.bucket.Remove(waiting)
-	return nil, convertError(err)
+	return nil, state.ConvertError(err)
 }

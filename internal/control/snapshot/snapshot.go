@@ -1,4 +1,5 @@
-package maintenance
+// Package snapshot creates, restores and drops snapshots inside the leading coordinator.
+package snapshot
 
 import (
 	"cmp"
@@ -13,76 +14,94 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/control/gc"
+	"github.com/segue-db/segue/internal/control/jobs"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 var snapshotNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,254}$`)
 
+// Service runs the snapshot calls of one term.
+type Service struct {
+	cluster *state.Cluster
+	runner  *jobs.Runner
+	sweeper *gc.Sweeper
+	// copyBatchBytes is the volume of one copy task.
+	copyBatchBytes uint64
+	// useCounts counts the running creations and restores by snapshot ID. The cluster's mutex guards it.
+	useCounts map[string]int
+}
+
+// NewService returns the service for the term of cluster.
+func NewService(cluster *state.Cluster, runner *jobs.Runner, sweeper *gc.Sweeper, copyBatchBytes uint64) *Service {
+	return &Service{cluster, runner, sweeper, copyBatchBytes, map[string]int{}}
+}
+
 // beginOperation returns a context that also ends with the term, and marks a snapshot as in use
 // until end is called.
-func (m *Manager) beginOperation(ctx context.Context, snapshotID string) (operationContext context.Context, end func()) {
+func (s *Service) beginOperation(ctx context.Context, snapshotID string) (operationContext context.Context, end func()) {
 	operationContext, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(m.ctx, cancel)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.snapshotUseCounts[snapshotID]++
+	stop := context.AfterFunc(s.cluster.Context, cancel)
+	s.cluster.Mutex.Lock()
+	defer s.cluster.Mutex.Unlock()
+	s.useCounts[snapshotID]++
 	return operationContext, func() {
 		stop()
 		cancel()
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		if m.snapshotUseCounts[snapshotID]--; m.snapshotUseCounts[snapshotID] == 0 {
-			delete(m.snapshotUseCounts, snapshotID)
+		s.cluster.Mutex.Lock()
+		defer s.cluster.Mutex.Unlock()
+		if s.useCounts[snapshotID]--; s.useCounts[snapshotID] == 0 {
+			delete(s.useCounts, snapshotID)
 		}
 	}
 }
 
-func (m *Manager) isSnapshotInUse(snapshotID string) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.snapshotUseCounts[snapshotID] > 0
+func (s *Service) isSnapshotInUse(snapshotID string) bool {
+	s.cluster.Mutex.Lock()
+	defer s.cluster.Mutex.Unlock()
+	return s.useCounts[snapshotID] > 0
 }
 
-// convertOperationError is convertError for a context of beginOperation.
-func (m *Manager) convertOperationError(err error) error {
-	if m.ctx.Err() != nil {
-		return errStopped
+// convertOperationError is state.ConvertError for a context of beginOperation.
+func (s *Service) convertOperationError(err error) error {
+	if s.cluster.Context.Err() != nil {
+		return state.ErrStopped
 	}
-	return convertError(err)
+	return state.ConvertError(err)
 }
 
 // CreateSnapshot stores a snapshot that has every write acknowledged before the call, and returns it.
-func (m *Manager) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (s *Service) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
 	if !snapshotNamePattern.MatchString(request.GetName()) {
 		return nil, status.Errorf(codes.InvalidArgument, "snapshot name %q does not match %s", request.GetName(), snapshotNamePattern)
 	}
-	snapshot, err := m.createSnapshot(ctx, request)
+	snapshot, err := s.createSnapshot(ctx, request)
 	if err != nil {
-		cleanupContext, cancel := context.WithTimeout(m.ctx, recordTimeout)
+		cleanupContext, cancel := context.WithTimeout(s.cluster.Context, state.RecordTimeout)
 		defer cancel()
-		if err := m.dropIncompleteSnapshots(cleanupContext); err != nil {
-			m.logger.Warn("an incomplete snapshot remains until the next sweep", "snapshot", request.GetName(), "error", err)
+		if err := s.DropIncompleteSnapshots(cleanupContext); err != nil {
+			s.cluster.Logger.Warn("an incomplete snapshot remains until the next sweep", "snapshot", request.GetName(), "error", err)
 		}
-		return nil, m.convertOperationError(err)
+		return nil, s.convertOperationError(err)
 	}
 	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(request.GetName(), snapshot)}}, nil
 }
 
 // createSnapshot writes the directory entry first, because garbage collection removes every
 // reference that has none, and marks it complete last.
-func (m *Manager) createSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.Snapshot, error) {
+func (s *Service) createSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.Snapshot, error) {
 	name := request.GetName()
-	snapshot := &seguepb.Snapshot{Id: catalog.NewAttemptID(m.mirror.Epoch()), CollectionName: request.GetCollectionName(), CreatedUnixMs: time.Now().UnixMilli()}
-	ctx, end := m.beginOperation(ctx, snapshot.GetId())
+	snapshot := &seguepb.Snapshot{Id: catalog.NewAttemptID(s.cluster.Mirror.Epoch()), CollectionName: request.GetCollectionName(), CreatedUnixMs: time.Now().UnixMilli()}
+	ctx, end := s.beginOperation(ctx, snapshot.GetId())
 	defer end()
 	var collectionID uint64
-	_, err := m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+	_, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		collectionID = cmp.Or(directory.GetCollections()[request.GetCollectionName()], directory.GetAliases()[request.GetCollectionName()])
 		if collectionID == 0 {
 			return status.Errorf(codes.NotFound, "collection %q does not exist", request.GetCollectionName())
 		}
-		if other := directory.GetSnapshots()[name]; other.GetComplete() || other != nil && other.GetId() != snapshot.GetId() && m.isSnapshotInUse(other.GetId()) {
+		if other := directory.GetSnapshots()[name]; other.GetComplete() || other != nil && other.GetId() != snapshot.GetId() && s.isSnapshotInUse(other.GetId()) {
 			return status.Errorf(codes.AlreadyExists, "snapshot %q exists", name)
 		}
 		if directory.Snapshots == nil {
@@ -95,23 +114,23 @@ func (m *Manager) createSnapshot(ctx context.Context, request *seguepb.SnapshotR
 	if err != nil {
 		return nil, err
 	}
-	if err := m.flushCollection(ctx, collectionID); err != nil {
+	if err := s.cluster.WaitForFlush(ctx, collectionID); err != nil {
 		return nil, err
 	}
-	var collection *collectionState
-	if err := m.waitForCollection(ctx, collectionID, func(found *collectionState) bool { collection = found; return true }); err != nil {
+	var collection *state.Collection
+	if err := s.cluster.WaitForCollection(ctx, collectionID, func(found *state.Collection) bool { collection = found; return true }); err != nil {
 		return nil, err
 	}
-	release, err := collection.acquireOperation(ctx)
+	release, err := collection.AcquireOperation(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	if err := m.addSnapshotReferences(ctx, collectionID, snapshot); err != nil {
+	if err := s.addSnapshotReferences(ctx, collectionID, snapshot); err != nil {
 		return nil, err
 	}
 	snapshot.Complete = true
-	_, err = m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+	_, err = s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		if directory.GetSnapshots()[name].GetId() != snapshot.GetId() {
 			return status.Errorf(codes.Aborted, "snapshot %q was dropped during its creation", name)
 		}
@@ -122,15 +141,15 @@ func (m *Manager) createSnapshot(ctx context.Context, request *seguepb.SnapshotR
 }
 
 // addSnapshotReferences stores each manifest's contents under the snapshot's ID, and fills in the
-// snapshot's collection and size. It requires the collection's operationSlot.
-func (m *Manager) addSnapshotReferences(ctx context.Context, collectionID uint64, snapshot *seguepb.Snapshot) error {
-	if err := m.mirror.ResolvePendingSwaps(ctx, collectionID); err != nil {
+// snapshot's collection and size. It requires the collection's operation slot.
+func (s *Service) addSnapshotReferences(ctx context.Context, collectionID uint64, snapshot *seguepb.Snapshot) error {
+	if err := s.cluster.Mirror.ResolvePendingSwaps(ctx, collectionID); err != nil {
 		return err
 	}
 	sizes, usedCodebooks := map[string]uint64{}, map[uint64]bool{}
-	for _, shard := range m.mirror.GetCollection(collectionID).GetShards() {
+	for _, shard := range s.cluster.Mirror.GetCollection(collectionID).GetShards() {
 		var contents *seguepb.ShardContents
-		err := m.updateManifest(ctx, collectionID, shard.GetId(), func(manifest *seguepb.Manifest) error {
+		err := s.cluster.UpdateManifest(ctx, collectionID, shard.GetId(), func(manifest *seguepb.Manifest) error {
 			// Only the revision that this swap replaces is certain to have all of its files.
 			if manifest.Snapshots == nil {
 				manifest.Snapshots = map[string]*seguepb.ShardContents{}
@@ -152,7 +171,7 @@ func (m *Manager) addSnapshotReferences(ctx context.Context, collectionID uint64
 		}
 	}
 	// The record is read last, so it has the codebook of every segment above.
-	record := proto.CloneOf(m.mirror.GetCollection(collectionID))
+	record := proto.CloneOf(s.cluster.Mirror.GetCollection(collectionID))
 	if record == nil {
 		return status.Errorf(codes.NotFound, "collection %d does not exist", collectionID)
 	}
@@ -172,8 +191,8 @@ func describeSnapshot(name string, snapshot *seguepb.Snapshot) *seguepb.Snapshot
 
 // ListSnapshots returns the complete snapshots in name order. A name or a collection name in the
 // request restricts the list.
-func (m *Manager) ListSnapshots(_ context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
-	list, snapshots := &seguepb.SnapshotList{}, m.mirror.GetDirectory().GetSnapshots()
+func (s *Service) ListSnapshots(_ context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+	list, snapshots := &seguepb.SnapshotList{}, s.cluster.Mirror.GetDirectory().GetSnapshots()
 	for _, name := range slices.Sorted(maps.Keys(snapshots)) {
 		snapshot := snapshots[name]
 		if snapshot.GetComplete() && cmp.Or(request.GetName(), name) == name && cmp.Or(request.GetCollectionName(), snapshot.GetCollectionName()) == snapshot.GetCollectionName() {
@@ -184,16 +203,16 @@ func (m *Manager) ListSnapshots(_ context.Context, request *seguepb.SnapshotRequ
 }
 
 // DropSnapshot removes a snapshot and returns it. Garbage collection deletes its files later.
-func (m *Manager) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (s *Service) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
 	var dropped *seguepb.Snapshot
-	_, err := m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+	_, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		snapshot := directory.GetSnapshots()[request.GetName()]
 		switch {
 		case snapshot == nil && dropped != nil:
 			return catalog.ErrUnchanged
 		case snapshot == nil:
 			return status.Errorf(codes.NotFound, "snapshot %q does not exist", request.GetName())
-		case m.isSnapshotInUse(snapshot.GetId()):
+		case s.isSnapshotInUse(snapshot.GetId()):
 			return status.Errorf(codes.FailedPrecondition, "snapshot %q is being created or restored", request.GetName())
 		}
 		dropped = snapshot
@@ -201,29 +220,19 @@ func (m *Manager) DropSnapshot(ctx context.Context, request *seguepb.SnapshotReq
 		return nil
 	})
 	if err != nil {
-		return nil, convertError(err)
+		return nil, state.ConvertError(err)
 	}
-	m.requestCollectionPass(dropped.GetCollection().GetId())
+	s.cluster.RequestListing(dropped.GetCollection().GetId())
 	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(request.GetName(), dropped)}}, nil
 }
 
-// requestCollectionPass schedules garbage collection with a listing.
-func (m *Manager) requestCollectionPass(collectionID uint64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if collection := m.collections[collectionID]; collection != nil {
-		collection.garbage.listTime = time.Time{}
-		syncutil.Notify(m.wake)
-	}
-}
-
-// dropIncompleteSnapshots removes the snapshots whose creation has ended without completing them.
-func (m *Manager) dropIncompleteSnapshots(ctx context.Context) error {
+// DropIncompleteSnapshots removes the snapshots whose creation has ended without completing them.
+func (s *Service) DropIncompleteSnapshots(ctx context.Context) error {
 	var collectionIDs []uint64
-	_, err := m.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+	_, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		result := catalog.ErrUnchanged
 		for name, snapshot := range directory.GetSnapshots() {
-			if !snapshot.GetComplete() && !m.isSnapshotInUse(snapshot.GetId()) {
+			if !snapshot.GetComplete() && !s.isSnapshotInUse(snapshot.GetId()) {
 				delete(directory.Snapshots, name)
 				collectionIDs, result = append(collectionIDs, snapshot.GetCollection().GetId()), nil
 			}
@@ -231,7 +240,7 @@ func (m *Manager) dropIncompleteSnapshots(ctx context.Context) error {
 		return result
 	})
 	for _, collectionID := range collectionIDs {
-		m.requestCollectionPass(collectionID)
+		s.cluster.RequestListing(collectionID)
 	}
 	return err
 }

@@ -1,0 +1,307 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/control/jobs"
+	"github.com/segue-db/segue/internal/control/state"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+const (
+	// A pass reads every manifest of the collection, so the time between two grows with the shard count.
+	passInterval, passIntervalPerShard = time.Second, 10 * time.Millisecond
+	passTimeout                        = 5 * time.Minute
+	maxPassCount                       = 16
+	// listingInterval is the mean time between two listings of a collection in which no task has failed. A PUT
+	// can arrive after the listing that follows a failure, so the delay then doubles up to this interval.
+	listingInterval   = 10 * time.Minute
+	deleteConcurrency = 16
+)
+
+type collectionState struct {
+	*state.Collection
+	// The collection's operation slot guards these two fields.
+	collector *Collector
+	// listing has the files that the last pass could not delete yet.
+	listing map[string]uint64
+
+	// changeCount is the ChangeCount at the last step.
+	changeCount        uint64
+	running, isPending bool
+	backoff            jobs.Backoff
+	// passTime and listTime are the earliest times of the next pass and the next listing.
+	passTime, listTime time.Time
+	// listDelay is the mean time from the next listing to the one after it.
+	listDelay         time.Duration
+	unreferencedBytes uint64
+
+	// Every file outside snapshots is of cleanGeneration. While suspects is not nil, it has
+	// the unreferenced files that may not be of suspectGeneration.
+	cleanGeneration, suspectGeneration format.Generation
+	suspects                           map[string]uint64
+}
+
+// applyChanges takes the changes of the records and the request for a listing since the last step.
+func (c *collectionState) applyChanges() {
+	c.isPending = c.isPending || c.changeCount != c.ChangeCount
+	c.changeCount = c.ChangeCount
+	if c.ListingRequestTime.IsZero() {
+		return
+	}
+	if c.ListingRequestTime.Before(c.listTime) {
+		c.listTime = c.ListingRequestTime
+	}
+	c.listDelay, c.ListingRequestTime = jobs.OrphanListingDelay, time.Time{}
+}
+
+// referencesOldFilesLocked reports whether a manifest or a running task can have a file of another generation.
+func (s *Service) referencesOldFilesLocked(collection *collectionState, generation format.Generation) bool {
+	for _, attempt := range s.runner.ListAttemptsLocked(collection.ID) {
+		if attempt.Task.GetWriteGeneration() != generation {
+			return true
+		}
+	}
+	return collection.HasOldFiles
+}
+
+// SchedulePassesLocked starts the passes that are due.
+func (s *Service) SchedulePassesLocked(now time.Time) {
+	for _, collection := range s.collections {
+		collection.applyChanges()
+		s.schedulePassLocked(collection, now)
+	}
+}
+
+func (s *Service) schedulePassLocked(collection *collectionState, now time.Time) {
+	generation := gate.GetWriteGeneration(s.cluster.Record.GetGate())
+	hasOldFiles := s.referencesOldFilesLocked(collection, generation)
+	if hasOldFiles {
+		collection.cleanGeneration, collection.suspects = 0, nil
+	}
+	// A listing does not show formats, so every file that is unreferenced after the last conversion is suspect.
+	verifies := !hasOldFiles && collection.cleanGeneration != generation && (collection.suspects == nil || collection.suspectGeneration != generation)
+	lists := verifies || !now.Before(collection.listTime)
+	if collection.running || !collection.isPending && !lists || now.Before(collection.passTime) || collection.backoff.IsWaiting(now) ||
+		s.passCount >= maxPassCount || s.graceTimes == nil || !s.cluster.Host.HasCompletePins() {
+		return
+	}
+	collection.running, collection.isPending = true, false
+	s.passCount++
+	if lists {
+		collection.listTime, collection.listDelay = now.Add(collection.listDelay/2+rand.N(collection.listDelay)), min(2*collection.listDelay, listingInterval)
+	}
+	var plan Plan
+	s.runner.StartJob(func() (err error) {
+		plan, err = s.runPass(collection, lists)
+		return err
+	}, func(err error) {
+		s.passCount--
+		collection.running, collection.passTime = false, time.Now().Add(max(passInterval, time.Duration(len(collection.Shards))*passIntervalPerShard))
+		collection.backoff.Record(err)
+		if err != nil {
+			collection.isPending = true
+			if lists {
+				collection.listTime = time.Time{}
+			}
+			return
+		}
+		collection.isPending, collection.unreferencedBytes = collection.isPending || plan.Pending, 0
+		maps.DeleteFunc(plan.Remaining, func(key string, _ uint64) bool {
+			_, attemptID, _ := catalog.ParseDataKey(key)
+			return s.runner.ListAttemptsLocked(collection.ID)[attemptID] != nil
+		})
+		for _, sizeBytes := range plan.Remaining {
+			collection.unreferencedBytes += sizeBytes
+		}
+		if verifies && !s.referencesOldFilesLocked(collection, generation) {
+			collection.suspects, collection.suspectGeneration = selectSuspects(plan.Remaining, s.graceTimes[collection.ID], generation), generation
+		}
+		if collection.suspects != nil {
+			maps.DeleteFunc(collection.suspects, func(key string, _ uint64) bool { _, remains := plan.Remaining[key]; return !remains })
+			if len(collection.suspects) == 0 {
+				collection.cleanGeneration, collection.suspects = collection.suspectGeneration, nil
+			}
+		}
+		s.recordGraceTimesLocked(collection, plan.GraceTimes)
+	})
+}
+
+// runPass deletes the garbage of one collection. The first pass of a term must list it: only
+// a listing finds the manifests of split parents, which can hold snapshots.
+func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error) {
+	release, err := collection.AcquireOperation(s.cluster.Context)
+	if err != nil {
+		return Plan{}, err
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(s.cluster.Context, passTimeout)
+	defer cancel()
+	if lists {
+		if err := s.listCollection(ctx, collection); err != nil {
+			return Plan{}, err
+		}
+	}
+	input, err := s.readCollectionState(ctx, collection)
+	if err != nil {
+		return Plan{}, err
+	}
+	plan := collection.collector.Plan(input, time.Now())
+	if err := s.applyPlan(ctx, collection, input, plan); err != nil {
+		return Plan{}, err
+	}
+	collection.listing = maps.Clone(plan.Remaining)
+	for _, codebook := range input.Collection.GetCodebooks() {
+		if slices.Contains(plan.RemovedCodebookIDs, codebook.GetId()) {
+			collection.listing[codebook.GetFile().GetKey()] = codebook.GetFile().GetSizeBytes()
+		}
+	}
+	plan.Pending = plan.Pending || len(collection.listing) > 0 || len(plan.RemovedShardIDs) > 0
+	if input.Dropped && !plan.Pending && len(input.Tasks)+len(input.Manifests)+len(input.Snapshots) == 0 {
+		plan.Pending = true
+		return plan, s.deleteCollection(ctx, collection)
+	}
+	return plan, nil
+}
+
+// listCollection adds the collection's data files to the listing, and stores this epoch in each manifest.
+func (s *Service) listCollection(ctx context.Context, collection *collectionState) error {
+	objects, err := objstore.List(ctx, s.cluster.Env.Store, catalog.FormatCollectionPrefix(collection.ID), "", 0)
+	if err != nil {
+		return err
+	}
+	for _, object := range objects {
+		shardID, isManifest := parseManifestKey(collection.ID, object.Key)
+		if !isManifest {
+			collection.listing[object.Key] = uint64(object.SizeBytes)
+			continue
+		}
+		_, err := s.cluster.Mirror.UpdateManifest(ctx, collection.ID, shardID, func(manifest *seguepb.Manifest) error {
+			if manifest.GetHeader() == nil || manifest.GetHeader().GetEpoch() == s.cluster.Mirror.Epoch() {
+				return catalog.ErrUnchanged
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readCollectionState fills a Input in the order that package gc requires.
+func (s *Service) readCollectionState(ctx context.Context, collection *collectionState) (Input, error) {
+	input := Input{Listing: collection.listing, Epoch: s.cluster.Mirror.Epoch(), Pins: map[uint32]uint64{}}
+	s.cluster.Mutex.Lock()
+	input.GraceTimes = s.graceTimes[collection.ID].GetStartUnixMs()
+	for _, attempt := range s.runner.ListAttemptsLocked(collection.ID) {
+		input.Tasks = append(input.Tasks, attempt.Task)
+	}
+	s.cluster.Mutex.Unlock()
+	if err := s.cluster.Mirror.ResolvePendingSwaps(ctx, collection.ID); err != nil {
+		return input, err
+	}
+	records := s.cluster.Mirror.GetCollectionRecords(collection.ID)
+	snapshotIDs := map[string]bool{}
+	for _, snapshot := range records.Snapshots {
+		snapshotIDs[snapshot.GetId()] = true
+	}
+	for shardID := range records.Manifests {
+		if err := s.releaseDroppedSnapshots(ctx, collection.ID, shardID, snapshotIDs); err != nil {
+			return input, err
+		}
+	}
+	input.CollectionRecords = s.cluster.Mirror.GetCollectionRecords(collection.ID)
+	if !s.cluster.Host.HasCompletePins() {
+		return input, errors.New("a query node has not reported its pins")
+	}
+	for shardID := range input.Manifests {
+		for _, replica := range s.cluster.Host.ListReplicas(collection.ID, shardID) {
+			if pin, known := input.Pins[shardID]; !known || replica.Report.GetPinnedRevision() < pin {
+				input.Pins[shardID] = replica.Report.GetPinnedRevision()
+			}
+		}
+	}
+	return input, nil
+}
+
+// releaseDroppedSnapshots retires the files of the manifest's snapshots that are not in snapshotIDs.
+func (s *Service) releaseDroppedSnapshots(ctx context.Context, collectionID uint64, shardID uint32, snapshotIDs map[string]bool) error {
+	isDropped := func(snapshotID string) bool { return !snapshotIDs[snapshotID] }
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(s.cluster.Mirror.GetManifest(collectionID, shardID).GetSnapshots())), isDropped) {
+		return nil
+	}
+	return s.cluster.UpdateManifest(ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error {
+		current := map[string]bool{}
+		for _, file := range catalog.ListFiles(manifest.GetContents()) {
+			// A sealed manifest's contents keep nothing once its readers are gone.
+			current[file.GetKey()] = !manifest.GetSealed()
+		}
+		for snapshotID, contents := range manifest.GetSnapshots() {
+			if isDropped(snapshotID) {
+				compaction.RetireFiles(manifest, slices.DeleteFunc(catalog.ListFiles(contents), func(file *seguepb.FileReference) bool { return current[file.GetKey()] })...)
+				delete(manifest.Snapshots, snapshotID)
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Service) applyPlan(ctx context.Context, collection *collectionState, input Input, plan Plan) error {
+	// Some stores accept If-Match on a missing key, so a deposed leader's swap can recreate a manifest that
+	// its successor deleted, and retire files that a split's children use (journal/conditional-writes.md).
+	if len(plan.DeletedKeys) > 0 {
+		if err := s.cluster.Mirror.VerifyEpoch(ctx); err != nil {
+			return err
+		}
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(deleteConcurrency)
+	for _, key := range plan.DeletedKeys {
+		group.Go(func() error { return objstore.Delete(groupContext, s.cluster.Env.Store, key) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for shardID, keys := range plan.ReleasedKeys {
+		slices.Sort(keys)
+		err := s.cluster.UpdateManifest(ctx, collection.ID, shardID, func(manifest *seguepb.Manifest) error {
+			manifest.RetiredFiles = slices.DeleteFunc(manifest.RetiredFiles, func(file *seguepb.RetiredFile) bool {
+				_, isReleased := slices.BinarySearch(keys, file.GetKey())
+				return isReleased && file.GetRevision() <= input.Manifests[shardID].GetHeader().GetRevision()
+			})
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, shardID := range plan.RemovedShardIDs {
+		if err := objstore.Delete(ctx, s.cluster.Env.Store, catalog.FormatManifestKey(collection.ID, shardID)); err != nil {
+			return err
+		}
+		s.cluster.Mirror.ForgetManifest(collection.ID, shardID)
+	}
+	if len(plan.RemovedCodebookIDs) == 0 {
+		return nil
+	}
+	_, err := s.cluster.Mirror.UpdateCollection(ctx, collection.ID, func(record *seguepb.CollectionRecord) error {
+		record.Codebooks = slices.DeleteFunc(record.Codebooks, func(codebook *seguepb.CodebookReference) bool {
+			return slices.Contains(plan.RemovedCodebookIDs, codebook.GetId()) && (input.Dropped || !codebook.GetActive())
+		})
+		return nil
+	})
+	return err
+}
