@@ -67,7 +67,9 @@ func listDroppedCollections(ctx context.Context, client *admin.Client, command *
 func formatUnixMs(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }
 
 // selectDropped returns the dropped collections that NAME and --id select, or an error if there is none.
-func (f *collectionFlags) selectDropped(ctx context.Context, client *admin.Client, arguments []string) ([]*seguepb.DroppedCollectionStatus, error) {
+func (f *collectionFlags) selectDropped(
+	ctx context.Context, client *admin.Client, arguments []string,
+) ([]*seguepb.DroppedCollectionStatus, error) {
 	name := cmp.Or(arguments...)
 	if name == "" && f.collectionID == 0 {
 		return nil, errors.New("NAME or --id is required")
@@ -87,7 +89,9 @@ func (f *collectionFlags) selectDropped(ctx context.Context, client *admin.Clien
 	return dropped, nil
 }
 
-func (f *collectionFlags) undropCollection(ctx context.Context, client *admin.Client, command *cobra.Command, arguments []string) error {
+func (f *collectionFlags) undropCollection(
+	ctx context.Context, client *admin.Client, command *cobra.Command, arguments []string,
+) error {
 	dropped, err := f.selectDropped(ctx, client, arguments)
 	if err != nil {
 		return err
@@ -107,7 +111,9 @@ func (f *collectionFlags) undropCollection(ctx context.Context, client *admin.Cl
 	return err
 }
 
-func (f *collectionFlags) purgeCollections(ctx context.Context, client *admin.Client, command *cobra.Command, arguments []string) error {
+func (f *collectionFlags) purgeCollections(
+	ctx context.Context, client *admin.Client, command *cobra.Command, arguments []string,
+) error {
 	dropped, err := f.selectDropped(ctx, client, arguments)
 	if err != nil {
 		return err
@@ -120,7 +126,8 @@ func (f *collectionFlags) purgeCollections(ctx context.Context, client *admin.Cl
 		if err := client.PurgeCollection(ctx, collection.GetCollectionId()); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "collection %s (ID %d) purged\n", collection.GetName(), collection.GetCollectionId())
+		fmt.Fprintf(command.OutOrStdout(), "collection %s (ID %d) purged\n",
+			collection.GetName(), collection.GetCollectionId())
 	}
 	return nil
 }

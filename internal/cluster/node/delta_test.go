@@ -59,7 +59,9 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 // A field that EncodeDirective does not copy would reach a node only in a stream's first directive.
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
-		&seguepb.NodeDirective{}: 9, &seguepb.ReplicaAssignment{}: 4, &seguepb.Routing{}: 3, &seguepb.CollectionRoute{}: 5,
+		&seguepb.NodeDirective{}: 9, &seguepb.ReplicaAssignment{}: 4, &seguepb.Routing{}: 3,
+		// CollectionRoute.alias is never sent.
+		&seguepb.CollectionRoute{}: 6,
 	} {
 		require.Equal(t, expectedCount, message.ProtoReflect().Descriptor().Fields().Len(), "%T has a field that delta.go does not handle", message)
 	}

@@ -62,7 +62,8 @@ func (s *Server) getCurrentRouting(ctx context.Context) (*seguepb.Routing, error
 func (s *Server) findByOwnName(ctx context.Context, name string) (*Collection, error) {
 	collection, err := s.backend.FindCollection(ctx, name)
 	if collection.GetAlias() != "" {
-		return nil, newInvalidError("%q is an alias, and this call needs the collection's own name %q", name, collection.GetName())
+		return nil, newInvalidError("%q is an alias, and this call needs the collection's own name %q",
+			name, collection.GetName())
 	}
 	return collection, err
 }

@@ -20,7 +20,9 @@ const maxPurgeInterval = time.Minute
 
 // dropCollection gives a collection its reserved name, and then stores the time in its record. The automatic
 // purge needs both, so one outdated object cannot cause it.
-func (e *catalogEditor) dropCollection(ctx context.Context, request *seguepb.DropCollectionRequest) (collectionID uint64, err error) {
+func (e *catalogEditor) dropCollection(
+	ctx context.Context, request *seguepb.DropCollectionRequest,
+) (collectionID uint64, err error) {
 	name := request.GetName()
 	err = e.changeNames(ctx, func(ctx context.Context) error {
 		directory := e.mirror.GetDirectory()
@@ -75,10 +77,14 @@ func (e *catalogEditor) storeDropTime(ctx context.Context, collectionID uint64) 
 		return nil
 	}
 	dropTime := time.Now()
-	return e.updateRecord(ctx, collectionID, func(record *seguepb.CollectionRecord) { catalog.SetDropTime(record, dropTime) })
+	return e.updateRecord(ctx, collectionID, func(record *seguepb.CollectionRecord) {
+		catalog.SetDropTime(record, dropTime)
+	})
 }
 
-func (e *catalogEditor) updateRecord(ctx context.Context, collectionID uint64, mutate func(*seguepb.CollectionRecord)) error {
+func (e *catalogEditor) updateRecord(
+	ctx context.Context, collectionID uint64, mutate func(*seguepb.CollectionRecord),
+) error {
 	_, err := e.mirror.UpdateCollection(ctx, collectionID, func(record *seguepb.CollectionRecord) error {
 		mutate(record)
 		return nil
@@ -96,7 +102,9 @@ func (e *catalogEditor) findDropped(collectionID uint64) (dropped catalog.Droppe
 }
 
 // undropCollection marks the record before it restores the name, so that an old directory cannot cause a purge.
-func (e *catalogEditor) undropCollection(ctx context.Context, request *seguepb.UndropCollectionRequest) (uint64, error) {
+func (e *catalogEditor) undropCollection(
+	ctx context.Context, request *seguepb.UndropCollectionRequest,
+) (uint64, error) {
 	collectionID, name := request.GetCollectionId(), request.GetName()
 	if !catalog.CollectionNamePattern.MatchString(name) {
 		return 0, newInvalidError("collection name %q does not match %s", name, catalog.CollectionNamePattern)
@@ -218,18 +226,24 @@ func (e *catalogEditor) listDropped() *seguepb.DroppedCollectionList {
 }
 
 // ListDroppedCollections implements seguepb.AdminServer.
-func (c *coordinator) ListDroppedCollections(ctx context.Context, _ *seguepb.ListDroppedCollectionsRequest) (*seguepb.DroppedCollectionList, error) {
+func (c *coordinator) ListDroppedCollections(
+	ctx context.Context, _ *seguepb.ListDroppedCollectionsRequest,
+) (*seguepb.DroppedCollectionList, error) {
 	return callLeader(ctx, c, func(_ context.Context, t *term) (*seguepb.DroppedCollectionList, error) {
 		return t.editor.listDropped(), nil
 	})
 }
 
 // UndropCollection implements seguepb.AdminServer.
-func (c *coordinator) UndropCollection(ctx context.Context, request *seguepb.UndropCollectionRequest) (*seguepb.CatalogChange, error) {
+func (c *coordinator) UndropCollection(
+	ctx context.Context, request *seguepb.UndropCollectionRequest,
+) (*seguepb.CatalogChange, error) {
 	return callEditor(ctx, c, (*catalogEditor).undropCollection, request)
 }
 
 // PurgeCollection implements seguepb.AdminServer.
-func (c *coordinator) PurgeCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CatalogChange, error) {
+func (c *coordinator) PurgeCollection(
+	ctx context.Context, request *seguepb.CollectionRequest,
+) (*seguepb.CatalogChange, error) {
 	return callEditor(ctx, c, (*catalogEditor).purgeCollection, request)
 }

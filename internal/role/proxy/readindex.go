@@ -25,7 +25,9 @@ type readIndexSource interface {
 
 // fetchReadIndexes returns read indexes by log number, with 0 for a log that is slow. It fails unless one of
 // logs answers within timeout, so after a success the router's names are current.
-func fetchReadIndexes(ctx context.Context, source readIndexSource, logs []uint32, timeout time.Duration) ([]uint64, error) {
+func fetchReadIndexes(
+	ctx context.Context, source readIndexSource, logs []uint32, timeout time.Duration,
+) ([]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	type answer struct {

@@ -82,6 +82,37 @@ func (c *testCluster) resolveAlias(cache *testNameCache) uint64 {
 	return cache.directory.GetAliases()[testAlias]
 }
 
+func (c *testCluster) makeWriteToAlias(collectionID uint64) *Request {
+	request := &Request{Log: testLog, ID: NewRequestID(), CollectionID: collectionID, CollectionName: testAlias}
+	return c.acquireToken(setRows(request, "1", "x"))
+}
+
+func TestOwnerRefusesAnOldNameAndReadsTheDirectoryForANewOne(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.startOwner("a", Limits{})
+		c.setAlias(testCollection)
+		require.NoError(c, c.appendIf(c.makeWriteToAlias(testCollection)))
+		c.setAlias(testCollection + 1)
+		c.runBarrier()
+		require.ErrorIs(c, c.appendIf(c.makeWriteToAlias(testCollection)), ErrCollectionDropped)
+		require.NoError(c, c.appendIf(c.makeWriteToAlias(testCollection+1)))
+	})
+}
+
+func TestNameIsCheckedUnderTheAdmissionMutex(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		c.setAlias(testCollection)
+		message := c.makeWriteToAlias(testCollection).encodeMessage()
+		message.Append.SeenSequence = owner.getStatedEnd()
+		require.NoError(c, owner.directory.refreshUnlessAccepted(c.ctx, testAlias, message.Append.Records))
+		c.setAlias(testCollection + 1)
+		c.runBarrier()
+		_, response := owner.findTerm(testLog).admitRequest(c.ctx, message, 1)
+		require.Equal(c, seguepb.AppendOutcome_APPEND_OUTCOME_COLLECTION_DROPPED, response.GetOutcome())
+	})
+}
+
 func TestBarrierWaitsForTheAdmittedAppends(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})

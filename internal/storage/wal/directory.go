@@ -36,7 +36,9 @@ func newDirectoryIndex(directory *seguepb.Directory) *directoryIndex {
 }
 
 // newDirectoryView returns an empty view. Each refresh also calls checkGate.
-func newDirectoryView(ctx context.Context, records *catalog.Catalog, checkGate func(context.Context) error) *directoryView {
+func newDirectoryView(
+	ctx context.Context, records *catalog.Catalog, checkGate func(context.Context) error,
+) *directoryView {
 	view := &directoryView{}
 	view.latest.Store(newDirectoryIndex(nil))
 	readDirectory := func(ctx context.Context) error {
