@@ -18,6 +18,9 @@ func newExportCommand(connection *connectionFlags) *cobra.Command {
 		Short: "Write a collection to a Parquet, JSON Lines, NumPy or fvecs file",
 		Args:  cobra.ExactArgs(1),
 		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, paths []string) error {
+			if err := checkRetryTimeout(options.RetryTimeout); err != nil {
+				return err
+			}
 			display := newProgressDisplay(command.ErrOrStderr(), "export")
 			options.Path, options.Observer = paths[0], display
 			rowCount, err := bulk.Export(ctx, milvuspb.NewMilvusServiceClient(client.GetConnection()), options)

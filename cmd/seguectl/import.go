@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/spf13/cobra"
@@ -12,6 +13,13 @@ import (
 )
 
 const formatUsage = "parquet, jsonl, npy or fvecs (default: by the file extension)"
+
+func checkRetryTimeout(timeout time.Duration) error {
+	if timeout <= 0 {
+		return fmt.Errorf("--retry-timeout is %v, expected a positive duration", timeout)
+	}
+	return nil
+}
 
 func newImportCommand(connection *connectionFlags) *cobra.Command {
 	var options bulk.ImportOptions
@@ -24,6 +32,12 @@ func newImportCommand(connection *connectionFlags) *cobra.Command {
 		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, paths []string) error {
 			if command.Flags().Changed("first-key") {
 				options.FirstKey = &firstKey
+			}
+			if options.Parallelism < 1 {
+				return fmt.Errorf("--parallelism is %d, expected a positive number", options.Parallelism)
+			}
+			if err := checkRetryTimeout(options.RetryTimeout); err != nil {
+				return err
 			}
 			display := newProgressDisplay(command.ErrOrStderr(), "import")
 			options.Paths, options.Observer = paths, display
@@ -42,10 +56,10 @@ func newImportCommand(connection *connectionFlags) *cobra.Command {
 	flags.StringVar(&options.Collection, "collection", "", "the collection")
 	flags.StringVar((*string)(&options.Format), "format", "", formatUsage)
 	flags.BoolVar(&options.Create, "create", false, "create the collection if it is absent, from the schema that export stored or from the first row")
-	flags.StringVar(&options.KeyField, "key-field", "", "with --create, the column of the primary key (default id)")
-	flags.StringSliceVar(&options.VectorFields, "vector-field", nil, "with --create, the vector columns; for npy and fvecs, the field that receives the vectors")
-	flags.StringVar(&options.Metric, "metric", "", "with --create and no stored schema: L2, IP or COSINE (default COSINE)")
-	flags.Int32Var(&options.ShardCount, "shards", 0, "with --create, the number of shards (default: the stored number, or 4)")
+	flags.StringVar(&options.KeyField, "key-field", "", "the column of the primary key (default id)")
+	flags.StringSliceVar(&options.VectorFields, "vector-field", nil, "the vector columns; for npy and fvecs, the field that receives the vectors")
+	flags.StringVar(&options.Metric, "metric", "", "L2, IP or COSINE (default: the stored or existing metric, or COSINE)")
+	flags.Int32Var(&options.ShardCount, "shards", 0, "the initial number of shards (default: the stored number, or 4)")
 	flags.Int64Var(&firstKey, "first-key", 0, "number the rows of files without keys from this key")
 	flags.StringToStringVar(&options.Renames, "rename", nil, "COLUMN=FIELD pairs")
 	flags.StringSliceVar(&options.Ignored, "ignore", nil, "columns to omit")

@@ -36,6 +36,21 @@ func Check(text []byte) error {
 	return fmt.Errorf("the escape %.6s is an unpaired surrogate, which is not valid Unicode", text[cause.ByteOffset:])
 }
 
+// RemoveRepeatedKeys returns text with only the last value of each key, which is the one that clients and filters
+// read. It returns text itself unless repeated keys are its only fault.
+func RemoveRepeatedKeys(text []byte) ([]byte, error) {
+	if jsontext.Value(text).IsValid() || !jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true)) {
+		return text, nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	var value any
+	if err := decoder.Decode(&value); err != nil {
+		return nil, err
+	}
+	return json.Marshal(value)
+}
+
 // ParseString returns the content of a JSON string.
 func ParseString(quoted []byte) ([]byte, error) {
 	content, err := jsontext.AppendUnquote(nil, quoted)
@@ -101,8 +116,7 @@ func ParseInt64(number string) (int64, error) {
 	if value, err := strconv.ParseInt(number, 10, 64); err == nil {
 		return value, nil
 	}
-	value, _ := strconv.ParseFloat(number, 64)
-	if math.Abs(value) < 1<<53 {
+	if value, err := strconv.ParseFloat(number, 64); err == nil && math.Abs(value) < 1<<53 {
 		exact, isParsed := new(big.Rat).SetString(number)
 		if isParsed && exact.IsInt() {
 			return int64(value), nil

@@ -25,6 +25,8 @@ type rowBuilder struct {
 	// rowNumbers has RowError.Row of each finished row.
 	rowNumbers    []int64
 	generatesKeys bool
+	// partitions has the values that each row gets.
+	partitions []partition
 
 	targets       []target
 	targetsByName map[string]*target
@@ -98,8 +100,13 @@ func cutBraces(text string) (members string, isObject bool) {
 	return text[1 : len(text)-1], true
 }
 
-// finishRow gives each field without a value its default or null.
+// finishRow adds the partitions, and gives each field without a value its default or null.
 func (b *rowBuilder) finishRow(rowNumber int64) error {
+	for _, source := range b.partitions {
+		if err := b.appendPartition(source); err != nil {
+			return &RowError{rowNumber, fmt.Errorf("directory %s=%s: %w", source.name, source.text, err)}
+		}
+	}
 	for _, output := range b.targets {
 		switch field := output.field; {
 		case output.values.Len() > len(b.rowNumbers) || field.GetPrimaryKey() && b.generatesKeys:

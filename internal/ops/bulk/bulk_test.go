@@ -163,7 +163,7 @@ func TestAFailedExportKeepsThePreviousFile(t *testing.T) {
 			}
 			return nil
 		}
-		_, err := Export(t.Context(), service, ExportOptions{Collection: "items", Path: path, VectorField: "vector"})
+		_, err := Export(t.Context(), service, ExportOptions{Collection: "items", Path: path, VectorField: map[Format]string{NumPy: "vector"}[format]})
 		require.ErrorContains(t, err, "interrupted")
 		require.Equal(t, "previous", bulktest.ReadFile(t, path))
 		entries, err := os.ReadDir(filepath.Dir(path))

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -55,8 +56,23 @@ func decodeDefinition(text []byte) (*definition, error) {
 	return &decoded, nil
 }
 
-// readDefinition returns the encoded definition of source.
-func (c *client) readDefinition(ctx context.Context, source *collection) ([]byte, error) {
+func (d *definition) decodeMilvusSchema() (*schemapb.CollectionSchema, error) {
+	decoded := &schemapb.CollectionSchema{}
+	if err := protojson.Unmarshal(d.Schema, decoded); err != nil {
+		return nil, fmt.Errorf("decode the stored schema: %w", err)
+	}
+	return decoded, nil
+}
+
+func (d *definition) decodeSchema() (*seguepb.Schema, error) {
+	decoded, err := d.decodeMilvusSchema()
+	if err != nil {
+		return nil, err
+	}
+	return milvusapi.DecodeSchema(decoded)
+}
+
+func (c *client) readDefinition(ctx context.Context, source *collection) (*definition, error) {
 	description := source.description
 	stored := proto.CloneOf(description.GetSchema())
 	stored.Properties = description.GetProperties()
@@ -64,7 +80,7 @@ func (c *client) readDefinition(ctx context.Context, source *collection) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	result := definition{Schema: schemaText, ShardCount: description.GetShardsNum(), ConsistencyLevel: description.GetConsistencyLevel().String()}
+	result := &definition{Schema: schemaText, ShardCount: description.GetShardsNum(), ConsistencyLevel: description.GetConsistencyLevel().String()}
 	indexes, err := callWithRetry(ctx, c, c.service.DescribeIndex, &milvuspb.DescribeIndexRequest{CollectionName: description.GetCollectionName()})
 	if err != nil && !isRefusal(err, milvusapi.ErrIndexNotFound) {
 		return nil, err
@@ -72,14 +88,14 @@ func (c *client) readDefinition(ctx context.Context, source *collection) ([]byte
 	for _, index := range indexes.GetIndexDescriptions() {
 		result.Indexes = append(result.Indexes, indexDefinition{index.GetIndexName(), index.GetFieldName(), index.GetParams()})
 	}
-	return json.MarshalIndent(result, "", "  ")
+	return result, nil
 }
 
 // createCollection succeeds also if an interrupted call has created the collection or some of its indexes.
 func (c *client) createCollection(ctx context.Context, name string, source *definition) error {
-	collectionSchema := &schemapb.CollectionSchema{}
-	if err := protojson.Unmarshal(source.Schema, collectionSchema); err != nil {
-		return fmt.Errorf("decode the stored schema: %w", err)
+	collectionSchema, err := source.decodeMilvusSchema()
+	if err != nil {
+		return err
 	}
 	collectionSchema.Name = name
 	encoded, err := proto.Marshal(collectionSchema)
@@ -138,9 +154,7 @@ func inferDefinition(columns []inputColumn, hasOnlyVectors bool, options *Import
 		case slices.Contains(vectorNames, input.name):
 			field.DataType, field.Nullable = schemapb.DataType_FloatVector, false
 			field.TypeParams = []*commonpb.KeyValuePair{{Key: "dim", Value: strconv.Itoa(input.dimension)}}
-			result.Indexes = append(result.Indexes, indexDefinition{
-				Field: input.name, Parameters: []*commonpb.KeyValuePair{{Key: "metric_type", Value: cmp.Or(options.Metric, "COSINE")}},
-			})
+			result.setMetric(input.name, "COSINE")
 		case input.dataType == schemapb.DataType_None || input.name == dynamicFieldName:
 			continue
 		}

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -14,7 +15,10 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/jsonvalue"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 const (
@@ -49,12 +53,19 @@ func Export(ctx context.Context, service milvuspb.MilvusServiceClient, options E
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", options.Path, err)
 	}
+	if options.VectorField != "" && format != NumPy && format != Fvecs {
+		return 0, fmt.Errorf("--vector-field applies to npy and fvecs; a %s file has every field", format)
+	}
 	c := newClient(service, options.RetryTimeout, options.Observer)
 	source, err := c.describeCollection(ctx, options.Collection)
 	if err != nil {
 		return 0, err
 	}
-	definitionText, err := c.readDefinition(ctx, source)
+	stored, err := c.readDefinition(ctx, source)
+	if err != nil {
+		return 0, err
+	}
+	definitionText, err := json.MarshalIndent(stored, "", "  ")
 	if err != nil {
 		return 0, err
 	}
@@ -130,8 +141,32 @@ func (e *exporter) encodePage(ctx context.Context, keys keyRange, limit int) (pa
 	if keys.above = getKey(rows.Keys(), rows.Len()-1); hasMore && !proto.Equal(keys.above, keys.atMost) {
 		result.remainder = &keys
 	}
+	if err := removeRepeatedKeys(e.source.schema, rows); err != nil {
+		return page{}, err
+	}
 	result.writeRows, err = e.output.encodeRows(rows)
 	return result, err
+}
+
+// removeRepeatedKeys makes the JSON values importable: a stored row can repeat a key, and a write cannot.
+func removeRepeatedKeys(collectionSchema *seguepb.Schema, rows column.Batch) error {
+	for index, stored := range rows {
+		field := schema.FindField(collectionSchema, stored.FieldID)
+		if field.GetType() != schema.TypeJSON {
+			continue
+		}
+		values := schema.NewColumn(field)
+		for row := range stored.Len() {
+			text, err := jsonvalue.RemoveRepeatedKeys(stored.Bytes(row))
+			if err != nil {
+				return newFieldError(field, err)
+			}
+			values.Append(text)
+		}
+		values.Nulls = stored.Nulls
+		rows[index] = values
+	}
+	return nil
 }
 
 // writeRange also reads the rest of a range that has grown since it was planned, or has very long rows.

@@ -35,6 +35,8 @@ type memoryService struct {
 	schema       *seguepb.Schema
 	rows         column.Batch
 	rowsByKey    map[string]uint32
+	shardCount   int32
+	indexes      []*milvuspb.IndexDescription
 }
 
 func newRefusal(class error) *commonpb.Status {
@@ -45,13 +47,14 @@ func (s *memoryService) DescribeCollection(context.Context, *milvuspb.DescribeCo
 	if s.schema == nil {
 		return &milvuspb.DescribeCollectionResponse{Status: newRefusal(milvusapi.ErrCollectionNotFound)}, nil
 	}
-	return &milvuspb.DescribeCollectionResponse{Schema: s.milvusSchema}, nil
+	return &milvuspb.DescribeCollectionResponse{Schema: s.milvusSchema, ShardsNum: s.shardCount}, nil
 }
 
 func (s *memoryService) CreateCollection(_ context.Context, request *milvuspb.CreateCollectionRequest, _ ...grpc.CallOption) (_ *commonpb.Status, err error) {
 	if s.schema != nil {
 		return newRefusal(milvusapi.ErrAlreadyExists), nil
 	}
+	s.shardCount = request.GetShardsNum()
 	s.milvusSchema, s.rowsByKey = &schemapb.CollectionSchema{}, map[string]uint32{}
 	if err := proto.Unmarshal(request.GetSchema(), s.milvusSchema); err != nil {
 		return nil, err
@@ -62,12 +65,13 @@ func (s *memoryService) CreateCollection(_ context.Context, request *milvuspb.Cr
 	return nil, err
 }
 
-func (*memoryService) CreateIndex(context.Context, *milvuspb.CreateIndexRequest, ...grpc.CallOption) (*commonpb.Status, error) {
+func (s *memoryService) CreateIndex(_ context.Context, request *milvuspb.CreateIndexRequest, _ ...grpc.CallOption) (*commonpb.Status, error) {
+	s.indexes = append(s.indexes, &milvuspb.IndexDescription{FieldName: request.GetFieldName(), Params: request.GetExtraParams()})
 	return nil, nil
 }
 
-func (*memoryService) DescribeIndex(context.Context, *milvuspb.DescribeIndexRequest, ...grpc.CallOption) (*milvuspb.DescribeIndexResponse, error) {
-	return &milvuspb.DescribeIndexResponse{Status: newRefusal(milvusapi.ErrIndexNotFound)}, nil
+func (s *memoryService) DescribeIndex(context.Context, *milvuspb.DescribeIndexRequest, ...grpc.CallOption) (*milvuspb.DescribeIndexResponse, error) {
+	return &milvuspb.DescribeIndexResponse{IndexDescriptions: s.indexes}, nil
 }
 
 func (*memoryService) GetCollectionStatistics(context.Context, *milvuspb.GetCollectionStatisticsRequest, ...grpc.CallOption) (*milvuspb.GetCollectionStatisticsResponse, error) {
@@ -127,7 +131,12 @@ func (s *memoryService) Query(_ context.Context, request *milvuspb.QueryRequest,
 
 // importFile imports with chunks of a few rows.
 func (s *memoryService) importFile(t testing.TB, paths ...string) error {
-	_, err := Import(t.Context(), s, ImportOptions{Collection: "items", Paths: paths, Create: true, chunkBytes: 2000})
+	return s.importWithOptions(t, ImportOptions{}, paths...)
+}
+
+func (s *memoryService) importWithOptions(t testing.TB, options ImportOptions, paths ...string) error {
+	options.Collection, options.Paths, options.Create, options.chunkBytes = "items", paths, true, 2000
+	_, err := Import(t.Context(), s, options)
 	return err
 }
 
@@ -144,6 +153,7 @@ func (s *memoryService) exportText(t testing.TB) string {
 
 func writeInput(t testing.TB, name, text string) (path string) {
 	path = filepath.Join(t.TempDir(), name)
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
 	return path
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -38,12 +40,11 @@ type ImportOptions struct {
 	Format Format
 	// Create creates the collection, if it is absent, from the first file.
 	Create bool
-	// KeyField and Metric apply to a collection whose schema is inferred.
+	// KeyField, Metric, ShardCount and VectorFields define a created collection, and must agree with any other.
 	KeyField, Metric string
-	// VectorFields names the vector columns of an inferred schema, or the field of a NumPy or fvecs file.
+	ShardCount       int32
+	// VectorFields also names the field of a NumPy or fvecs file.
 	VectorFields []string
-	// ShardCount applies to a created collection.
-	ShardCount int32
 	// FirstKey numbers the rows of the files without keys.
 	FirstKey *int64
 	// Renames maps a column name to a field name. Ignored lists column names.
@@ -56,6 +57,8 @@ type ImportOptions struct {
 	Observer     Observer
 
 	chunkBytes int
+	// isNameFound has an entry for each column of Renames and Ignored.
+	isNameFound map[string]*atomic.Bool
 }
 
 func (o *ImportOptions) validate() error {
@@ -66,6 +69,13 @@ func (o *ImportOptions) validate() error {
 		return fmt.Errorf("--parallelism is %d, outside [1, %d]", o.Parallelism, maxParallelism)
 	case !slices.Contains([]string{"", "L2", "IP", "COSINE"}, strings.ToUpper(o.Metric)):
 		return fmt.Errorf("--metric is %q, expected L2, IP or COSINE", o.Metric)
+	case o.ShardCount < 0:
+		return fmt.Errorf("--shards is %d, expected a positive number", o.ShardCount)
+	}
+	for name, fieldName := range o.Renames {
+		if fieldName == "" || slices.Contains(o.Ignored, name) {
+			return fmt.Errorf("--rename has no effect on %q: its new name is empty, or --ignore names it too", name)
+		}
 	}
 	return nil
 }
@@ -80,9 +90,12 @@ type importer struct {
 	options    *ImportOptions
 	client     *client
 	collection *collection
-	totalBytes int64
-	writers    *errgroup.Group
-	pending    []pendingWrite
+	// layouts has an element for each of options.Paths.
+	layouts          []layout
+	partitionsByPath map[string][]partition
+	totalBytes       int64
+	writers          *errgroup.Group
+	pending          []pendingWrite
 	// numberedRowCount is the number of rows that have received sequential keys.
 	numberedRowCount int64
 }
@@ -94,9 +107,12 @@ func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options I
 	if err := options.validate(); err != nil {
 		return 0, err
 	}
+	options.isNameFound = map[string]*atomic.Bool{}
+	for _, name := range slices.AppendSeq(slices.Clone(options.Ignored), maps.Keys(options.Renames)) {
+		options.isNameFound[name] = &atomic.Bool{}
+	}
 	i := &importer{options: &options, client: newClient(service, options.RetryTimeout, options.Observer)}
-	// An absent file or a damaged header stops the import before its first change.
-	if err := i.visitInputs(options.Paths, func(file *input) error { i.totalBytes += file.size; return nil }); err != nil {
+	if err := i.surveyInputs(); err != nil {
 		return 0, err
 	}
 	if err := i.prepareCollection(ctx); err != nil {
@@ -106,12 +122,15 @@ func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options I
 	i.writers.SetLimit(options.Parallelism)
 	err = i.visitInputs(options.Paths, func(file *input) error { return i.importFile(ctx, file) })
 	err = cmp.Or(i.writers.Wait(), err)
+	if names := options.listAbsentNames(); err == nil && len(names) > 0 {
+		i.client.reportNotice("--rename or --ignore names %q, and no row had such a key", names)
+	}
 	return i.client.progress.RowCount, err
 }
 
 func (i *importer) visitInputs(paths []string, visit func(*input) error) error {
 	for _, path := range paths {
-		file, err := openInput(path, i.options)
+		file, err := openInput(path, i.partitionsByPath[path], i.options)
 		if err == nil {
 			err = visit(file)
 			file.file.Close()
@@ -123,51 +142,6 @@ func (i *importer) visitInputs(paths []string, visit func(*input) error) error {
 	return nil
 }
 
-func (i *importer) prepareCollection(ctx context.Context) (err error) {
-	name := i.options.Collection
-	i.collection, err = i.client.describeCollection(ctx, name)
-	isAbsent := isRefusal(err, milvusapi.ErrCollectionNotFound)
-	switch {
-	case isAbsent && !i.options.Create:
-		return fmt.Errorf("collection %q does not exist; pass --create to create it", name)
-	case !isAbsent && (err != nil || !i.options.Create):
-		return err
-	}
-	var created *definition
-	err = i.visitInputs(i.options.Paths[:1], func(file *input) (err error) {
-		if created = file.getDefinition(); created == nil {
-			created, err = inferDefinition(file.listColumns(), file.hasOnlyVectors, i.options)
-		}
-		return err
-	})
-	if !isAbsent {
-		// An interrupted run may have created only some of the indexes. The cluster refuses these calls,
-		// and changes nothing, if the collection has another schema or other indexes.
-		if err == nil {
-			if err := i.client.createCollection(ctx, name, created); !isRefusal(err, milvusapi.ErrAlreadyExists) {
-				return err
-			}
-		}
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	created.ShardCount = cmp.Or(i.options.ShardCount, created.ShardCount)
-	if err := i.client.createCollection(ctx, name, created); err != nil {
-		return fmt.Errorf("create collection %q: %w", name, err)
-	}
-	if i.collection, err = i.client.describeCollection(ctx, name); err != nil {
-		return err
-	}
-	var fields []string
-	for _, field := range i.collection.schema.GetFields() {
-		fields = append(fields, field.GetName()+" "+schema.GetTypeProperties(field.GetType()).Name)
-	}
-	i.client.reportNotice("created collection %s (%s)", name, strings.Join(fields, ", "))
-	return nil
-}
-
 // decodedChunk is the rows of a chunk. Its key column is empty if the rows get sequential keys.
 type decodedChunk struct {
 	rows       column.Batch
@@ -176,8 +150,8 @@ type decodedChunk struct {
 }
 
 func (i *importer) importFile(ctx context.Context, file *input) error {
-	key, columns := i.collection.key, file.listColumns()
-	hasKeys := !file.hasOnlyVectors && (len(columns) == 0 || slices.ContainsFunc(columns, func(input inputColumn) bool { return input.name == key.GetName() }))
+	key := i.collection.key
+	hasKeys := len(file.listColumns()) == 0 || file.hasColumn(key.GetName())
 	hashesKeys := !hasKeys && key.GetAutoId() && i.options.FirstKey == nil
 	if !hasKeys && !hashesKeys && !file.hasOnlyVectors && i.options.FirstKey == nil {
 		return fmt.Errorf("the first row has no column %q, the primary key; name it with --rename, or number the rows with --first-key", key.GetName())
@@ -186,6 +160,7 @@ func (i *importer) importFile(ctx context.Context, file *input) error {
 		next, err := file.readChunk(i.options.chunkBytes)
 		return func() (decodedChunk, error) {
 			builder := newRowBuilder(i.collection.schema, !hasKeys)
+			builder.partitions = file.partitions
 			err := next.decodeRows(builder)
 			if err == nil && hashesKeys {
 				appendHashedKeys(builder.rows, filepath.Base(file.file.Name()), builder.rowNumbers)

@@ -37,16 +37,50 @@ type inputFile interface {
 	io.ReaderAt
 }
 
-// input is an open file.
-type input struct {
-	source
-	file *os.File
-	size int64
+// layout is what the header and the path of a file say about its rows.
+type layout struct {
+	// columns includes the partitions.
+	columns    []inputColumn
+	partitions []partition
+	definition *definition
+	format     Format
 	// hasOnlyVectors is set for a format without keys and column names.
 	hasOnlyVectors bool
 }
 
-func openInput(path string, options *ImportOptions) (*input, error) {
+func (l *layout) hasColumn(name string) bool {
+	return slices.ContainsFunc(l.columns, func(input inputColumn) bool { return input.name == name })
+}
+
+// addPartitions adds those that the file does not store. An export has every value, unless another program has
+// partitioned it by a field, which then keeps only the Parquet metadata.
+func (l *layout) addPartitions(partitions []partition) error {
+	for _, source := range partitions {
+		if l.definition != nil {
+			stored, err := l.definition.decodeSchema()
+			if err != nil {
+				return err
+			}
+			if l.format != Parquet || schema.FindFieldByName(stored, source.name) == nil {
+				continue
+			}
+		}
+		if !l.hasColumn(source.name) {
+			l.columns, l.partitions = append(l.columns, source.inputColumn), append(l.partitions, source)
+		}
+	}
+	return nil
+}
+
+// input is an open file.
+type input struct {
+	source
+	layout
+	file *os.File
+	size int64
+}
+
+func openInput(path string, partitions []partition, options *ImportOptions) (*input, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -58,7 +92,7 @@ func openInput(path string, options *ImportOptions) (*input, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &input{size: info.Size()}
+	opened := &input{layout: layout{format: format}, size: info.Size()}
 	if opened.file, err = os.Open(path); err != nil {
 		return nil, err
 	}
@@ -71,6 +105,10 @@ func openInput(path string, options *ImportOptions) (*input, error) {
 		opened.hasOnlyVectors = true
 		opened.source, err = newVectorSource(vectorfile.Format(format), opened.file, opened.size, options)
 	}
+	if err == nil {
+		opened.columns, opened.definition = slices.Clone(opened.listColumns()), opened.getDefinition()
+		err = opened.addPartitions(partitions)
+	}
 	if err != nil {
 		opened.file.Close()
 		return nil, err
@@ -80,17 +118,24 @@ func openInput(path string, options *ImportOptions) (*input, error) {
 
 // mapName returns the field name of a column, and false if the column is ignored.
 func (o *ImportOptions) mapName(name string) (string, bool) {
+	if isFound := o.isNameFound[name]; isFound != nil && !isFound.Load() {
+		isFound.Store(true)
+	}
 	return cmp.Or(o.Renames[name], name), !slices.Contains(o.Ignored, name)
 }
 
-// chooseVectorField returns the vector field with the given name, or the only one if name is empty.
-func chooseVectorField(collectionSchema *seguepb.Schema, name string) (*seguepb.Field, error) {
-	var names []string
+func listVectorFields(collectionSchema *seguepb.Schema) (names []string) {
 	for _, field := range collectionSchema.GetFields() {
 		if schema.IsVector(field) {
 			names = append(names, field.GetName())
 		}
 	}
+	return names
+}
+
+// chooseVectorField returns the vector field with the given name, or the only one if name is empty.
+func chooseVectorField(collectionSchema *seguepb.Schema, name string) (*seguepb.Field, error) {
+	names := listVectorFields(collectionSchema)
 	if name == "" && len(names) == 1 {
 		name = names[0]
 	}
