@@ -24,7 +24,7 @@ import (
 
 // A supervisor should not restart a node that exits with one of these statuses.
 const (
-	// ExitClusterMismatch reports an etcd or a bucket that another cluster uses (EX_NOPERM).
+	// ExitClusterMismatch reports an etcd or a bucket of another cluster, or a copy of the bucket (EX_NOPERM).
 	ExitClusterMismatch = 77
 	// ExitRefused reports a binary that the version gate refuses (EX_CONFIG).
 	ExitRefused = 78
@@ -62,7 +62,7 @@ func Main(binary Binary) {
 		switch {
 		case errors.Is(err, gate.ErrRefused):
 			os.Exit(ExitRefused)
-		case errors.Is(err, node.ErrClusterMismatch):
+		case node.IsWrongCluster(err):
 			os.Exit(ExitClusterMismatch)
 		}
 		os.Exit(1)

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,9 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
+
+// ErrClusterReplaced reports a cluster record with another cluster ID than the first that the process has read.
+var ErrClusterReplaced = errors.New("the bucket now belongs to another cluster")
 
 // Keeper holds a process's latest copy of the cluster record and changes the gate in the bucket.
 type Keeper struct {
@@ -72,6 +76,10 @@ func (k *Keeper) Update(ctx context.Context, mutate func(*seguepb.ClusterRecord)
 	cluster, err := k.catalog.UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error {
 		if cluster.GetGate() == nil {
 			return fmt.Errorf("%s: %w", catalog.ClusterKey, objstore.ErrNotFound)
+		}
+		if known := k.GetCluster(); known != nil && known.GetClusterId() != cluster.GetClusterId() {
+			return fmt.Errorf("%w: it has cluster %s, and this process is in cluster %s",
+				ErrClusterReplaced, cluster.GetClusterId(), known.GetClusterId())
 		}
 		return mutate(cluster)
 	})

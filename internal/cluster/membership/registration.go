@@ -80,9 +80,18 @@ func (c *Client) putRegistration(granted *lease, node *seguepb.NodeRegistration,
 // ListNodes reads every registration linearizably. A restarted node can appear once per incarnation
 // for a few seconds.
 func (c *Client) ListNodes(ctx context.Context) ([]*seguepb.NodeRegistration, error) {
+	return c.listNodes(ctx, clientv3.SortByKey)
+}
+
+// ListNodesInRegistrationOrder is ListNodes with the earliest registration first.
+func (c *Client) ListNodesInRegistrationOrder(ctx context.Context) ([]*seguepb.NodeRegistration, error) {
+	return c.listNodes(ctx, clientv3.SortByCreateRevision)
+}
+
+func (c *Client) listNodes(ctx context.Context, order clientv3.SortTarget) ([]*seguepb.NodeRegistration, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := c.etcd.Get(ctx, nodesPrefix, clientv3.WithPrefix())
+	response, err := c.etcd.Get(ctx, nodesPrefix, clientv3.WithPrefix(), clientv3.WithSort(order, clientv3.SortAscend))
 	if err != nil {
 		return nil, fmt.Errorf("list the nodes in etcd: %w", err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/transport/clusterid"
 )
 
 const (
@@ -26,6 +27,11 @@ const (
 
 // ErrClusterMismatch reports that etcd and the bucket belong to different clusters.
 var ErrClusterMismatch = errors.New("etcd and the bucket belong to different clusters")
+
+// IsWrongCluster reports whether err means that the node's etcd or bucket is not that of its cluster.
+func IsWrongCluster(err error) bool {
+	return errors.Is(err, ErrClusterMismatch) || errors.Is(err, ErrBucketCopy) || errors.Is(err, gate.ErrClusterReplaced)
+}
 
 // valueStore is the part of membership.Client that a binding uses.
 type valueStore interface {
@@ -41,6 +47,8 @@ type binding struct {
 	etcd   valueStore
 	// boundID is the etcd ID that this process last saw in both its etcd and the bucket.
 	boundID atomic.Value
+	// identity has each value of boundID.
+	identity clusterid.Identity
 }
 
 // bind returns nil when etcd and the bucket name each other, and ErrClusterMismatch if either is in use
@@ -80,6 +88,7 @@ func (b *binding) bind(ctx context.Context) error {
 		return err
 	}
 	b.boundID.Store(etcdID)
+	b.identity.AddEtcd(cluster.GetClusterId(), etcdID)
 	// This comes last, so that a refused node leaves its etcd usable with the right bucket.
 	return checkClusterID(b.etcd.PutValueIfAbsent(ctx, clusterIDValue, []byte(cluster.GetClusterId())))
 }

@@ -26,7 +26,8 @@ const (
 
 // isPermanent reports whether err means that this process must not run in the cluster.
 func isPermanent(err error) bool {
-	return errors.Is(err, gate.ErrRefused) || errors.Is(err, format.ErrUnsupportedVersion) || errors.Is(err, ErrClusterMismatch)
+	return errors.Is(err, gate.ErrRefused) || errors.Is(err, format.ErrUnsupportedVersion) ||
+		errors.Is(err, ErrDuplicateID) || IsWrongCluster(err)
 }
 
 // retryWithWarning repeats attempt until it succeeds, ctx ends, or a retry cannot help.

@@ -70,6 +70,8 @@ type process struct {
 	env     *Env
 	store   *objstore.S3
 	binding *binding
+	// hasProvenBucket is used only by the registration's goroutine.
+	hasProvenBucket bool
 	// fail ends the process without draining.
 	fail          context.CancelCauseFunc
 	gateChecked   atomic.Bool
@@ -98,6 +100,11 @@ func Run(ctx context.Context, config Config, drainRequested <-chan struct{}, log
 	defer p.env.Membership.Close()
 	defer p.env.Peers.Close()
 	defer p.env.Log.Close()
+	unlockCache, err := p.env.Cache.LockDirectory(config.ID)
+	if err != nil {
+		return err
+	}
+	defer unlockCache()
 	httpListener, err := net.Listen("tcp", config.HTTPListenAddress)
 	if err != nil {
 		return err
@@ -133,6 +140,8 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 	if p.store, err = objstore.NewS3(config.S3); err != nil {
 		return err
 	}
+	p.binding = &binding{nodeID: config.ID}
+	identity := &p.binding.identity
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	p.env = &Env{
@@ -144,7 +153,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 		},
 		Logger: logger, Metrics: metrics, HTTP: http.NewServeMux(), Store: p.store, Catalog: catalog.New(p.store),
 		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1),
-		Peers: NewPeers(append(config.Security.GetNodeDialOptions(), grpc.WithContextDialer(dial))...),
+		Peers: NewPeers(append(config.Security.GetNodeDialOptions(), identity.GetDialOption(), grpc.WithContextDialer(dial))...),
 	}
 	p.env.ReadDialer = framed.Dialer{DialTCP: dial, Security: config.Security}
 	p.env.Gate = gate.NewKeeper(p.env.Catalog, config.Generation)
@@ -161,7 +170,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 	if p.env.Membership, err = membership.New(config.Etcd, logger); err != nil {
 		return err
 	}
-	p.binding = &binding{nodeID: config.ID, keeper: p.env.Gate, etcd: p.env.Membership}
+	p.binding.keeper, p.binding.etcd = p.env.Gate, p.env.Membership
 	p.registerMetrics()
 	return nil
 }
@@ -205,7 +214,10 @@ func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) e
 			Check: func(ctx context.Context) error {
 				// While etcd is down the node keeps working: it polls the gate, and no finalization can list nodes.
 				p.gateChecked.Store(false)
-				return p.checkRegistration(ctx)
+				if err := p.checkRegistration(ctx); err != nil {
+					return err
+				}
+				return p.checkIdentity(ctx)
 			},
 			OnChecked: func() {
 				p.gateChecked.Store(true)
@@ -241,7 +253,9 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	if err != nil {
 		return err
 	}
-	server := NewServer(p.config.Security.GetNodeServerOptions()...)
+	identity := &p.binding.identity
+	server := NewServer(append(p.config.Security.GetNodeServerOptions(), identity.GetServerOptions()...)...)
+	seguepb.RegisterPeerServer(server, peerService{env: p.env})
 	defer func() {
 		timer := time.AfterFunc(serverStopTimeout, server.Stop)
 		defer timer.Stop()
@@ -265,7 +279,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	go func() { _ = server.Serve(listener) }()
 	coordinatorSession := &session{
 		env: p.env, components: components, gateChecked: &p.gateChecked, leaderChanges: p.leaderChanges,
-		drainChanges: p.drainChanges, getRequestCounts: p.store.GetRequestCounts,
+		drainChanges: p.drainChanges, getRequestCounts: p.store.GetRequestCounts, resolveDuplicate: p.resolveDuplicate,
 	}
 	background.Go(func() { coordinatorSession.run(ctx) })
 	p.env.Logger.Info("node started", "generation", p.config.Generation, "address", p.config.AdvertiseAddress)

@@ -31,6 +31,8 @@ type session struct {
 	// drainChanges is notified after the components have applied a directive.
 	drainChanges     chan<- struct{}
 	getRequestCounts func() (requestCount, errorCount uint64)
+	// resolveDuplicate is called when a process with the same node ID has replaced the stream.
+	resolveDuplicate func(context.Context)
 
 	lastWarning time.Time
 	cpuMeter    cpuMeter
@@ -50,7 +52,7 @@ func (s *session) run(ctx context.Context) {
 		go func() {
 			defer close(finished)
 			if err := s.synchronize(streamContext); streamContext.Err() == nil {
-				s.logStreamError(err)
+				s.handleStreamError(streamContext, err)
 			}
 			select {
 			case <-streamContext.Done():
@@ -70,10 +72,14 @@ func (s *session) run(ctx context.Context) {
 	}
 }
 
-// logStreamError warns of a refused token, and of any error before the first directive, which is how
-// a TLS mismatch appears. Other errors are normal during a failover.
-func (s *session) logStreamError(err error) {
-	needsOperator := status.Code(err) == codes.Unauthenticated || s.env.GetDirective() == nil
+// handleStreamError warns of a refused token, of a duplicate ID, and of any error before the first directive,
+// which is how a TLS mismatch appears. Other errors are normal during a failover.
+func (s *session) handleStreamError(ctx context.Context, err error) {
+	isReplaced := status.Code(err) == codes.Aborted
+	if isReplaced {
+		s.resolveDuplicate(ctx)
+	}
+	needsOperator := isReplaced || status.Code(err) == codes.Unauthenticated || s.env.GetDirective() == nil
 	if needsOperator && time.Since(s.lastWarning) > warningInterval {
 		s.lastWarning = time.Now()
 		s.env.Logger.Warn("no stream to the coordinator", "error", err)

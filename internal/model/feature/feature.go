@@ -17,6 +17,8 @@ const (
 	StrictDecoding Set = 1 << iota
 	// ExactNumbers is the exact comparison, in filters, of integers above 2^63 and of whole Double elements above 2^53.
 	ExactNumbers
+	// PeerService is the service with which a starting node checks its ID and its bucket.
+	PeerService
 )
 
 // definitions has a row for each feature that this binary supports.
@@ -29,6 +31,7 @@ var definitions = []struct {
 }{
 	{StrictDecoding, "strict_decoding", 3},
 	{ExactNumbers, "exact_numbers", 0},
+	{PeerService, "peer_service", 0},
 }
 
 // GetSupported returns the features of this binary.

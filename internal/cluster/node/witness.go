@@ -1,0 +1,127 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+const (
+	bucketNameValue = "bucket-name"
+	// witnessCount nodes are asked at once, so that a dead or paused one causes no delay.
+	witnessCount   = 3
+	witnessTimeout = 2 * time.Second
+)
+
+// ErrBucketCopy reports a bucket that has the cluster's records, but is not the one that its nodes use.
+var ErrBucketCopy = errors.New("the bucket is a copy of the cluster's bucket")
+
+// checkBucket writes a probe, which a witness must find in its own bucket. The starting node is the writer,
+// because a replication target also has what the running nodes write. The cluster's only node has no witness,
+// and compares the bucket's name instead.
+func (p *process) checkBucket(ctx context.Context, others []*seguepb.NodeRegistration) (err error) {
+	others = slices.DeleteFunc(others, func(node *seguepb.NodeRegistration) bool {
+		return node.GetId() == p.config.ID
+	})
+	witnesses := selectWitnesses(others)
+	if len(witnesses) > 0 {
+		err = objstore.RunProbe(ctx, p.store, func(ctx context.Context, key string) error {
+			return p.confirmProbe(ctx, key, witnesses)
+		})
+	} else if len(others) > 0 {
+		// Nodes of the first release cannot be asked, and an unproven name must not be stored.
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	storedName, err := p.storeBucketName(ctx)
+	if err == nil && len(witnesses) == 0 && storedName != p.config.S3.Bucket {
+		return fmt.Errorf("%w: --s3-bucket is %q, and this etcd's nodes have used %q; to move the cluster, start an empty etcd",
+			ErrBucketCopy, p.config.S3.Bucket, storedName)
+	}
+	p.hasProvenBucket = err == nil
+	return err
+}
+
+// storeBucketName returns the first name that was stored in this etcd.
+func (p *process) storeBucketName(ctx context.Context) (string, error) {
+	storedName, err := p.env.Membership.PutValueIfAbsent(ctx, bucketNameValue, []byte(p.config.S3.Bucket))
+	return string(storedName), err
+}
+
+// restoreBucketName stores the name again, in case etcd has lost its data.
+func (p *process) restoreBucketName(ctx context.Context) (err error) {
+	if p.hasProvenBucket {
+		_, err = p.storeBucketName(ctx)
+	}
+	return err
+}
+
+// selectWitnesses returns a sample of the nodes that have passed their checks. If all still start, it returns
+// the first, which waits for no other node.
+func selectWitnesses(others []*seguepb.NodeRegistration) []*seguepb.NodeRegistration {
+	var starting, checked []*seguepb.NodeRegistration
+	for _, node := range others {
+		if hasPeerService(node) && node.GetGateChecked() {
+			checked = append(checked, node)
+		} else if hasPeerService(node) {
+			starting = append(starting, node)
+		}
+	}
+	if len(checked) == 0 {
+		return starting[:min(len(starting), 1)]
+	}
+	rand.Shuffle(len(checked), func(left, right int) { checked[left], checked[right] = checked[right], checked[left] })
+	return checked[:min(len(checked), witnessCount)]
+}
+
+func (p *process) confirmProbe(ctx context.Context, key string, witnesses []*seguepb.NodeRegistration) error {
+	if err := objstore.Create(ctx, p.store, key, []byte(p.config.ID), nil); err != nil {
+		return err
+	}
+	witness, isFound, err := p.findProbe(ctx, key, witnesses)
+	if err != nil || isFound {
+		return err
+	}
+	// A coordinator deletes the probe of a process that is paused for long.
+	if _, _, err := objstore.Read(ctx, p.store, key); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: node %s does not find %s, which this node has written to %q; check --s3-bucket and --s3-endpoint",
+		ErrBucketCopy, witness.GetId(), key, p.config.S3.Bucket)
+}
+
+// findProbe returns the first answer of a witness.
+func (p *process) findProbe(
+	ctx context.Context, key string, witnesses []*seguepb.NodeRegistration,
+) (witness *seguepb.NodeRegistration, isFound bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	type answer struct {
+		witness  *seguepb.NodeRegistration
+		response *seguepb.FindProbeResponse
+		err      error
+	}
+	answers := make(chan answer, len(witnesses))
+	for _, witness := range witnesses {
+		go func() {
+			response, err := p.connectPeer(witness).FindProbe(ctx, &seguepb.FindProbeRequest{Key: key})
+			answers <- answer{witness, response, err}
+		}()
+	}
+	for range witnesses {
+		received := <-answers
+		if received.err == nil {
+			return received.witness, received.response.GetFound(), nil
+		}
+		err = errors.Join(err, fmt.Errorf("node %s: %w", received.witness.GetId(), received.err))
+	}
+	return nil, false, err
+}
