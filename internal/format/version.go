@@ -59,6 +59,16 @@ func GetVersion(generation Generation, kind Kind) Version {
 	return max(Generations[generation][kind], 1)
 }
 
+// FindLatestGeneration returns the highest generation whose version of kind is at most version.
+func FindLatestGeneration(kind Kind, version Version) (latest Generation) {
+	for generation := range Generations {
+		if GetVersion(generation, kind) <= version {
+			latest = max(latest, generation)
+		}
+	}
+	return latest
+}
+
 // HasRerankRows reports whether the generations that write segmentVersion write indexes with rerank rows,
 // so that a search reads only the float32 vectors of its results.
 func HasRerankRows(segmentVersion Version) bool { return segmentVersion >= 2 }

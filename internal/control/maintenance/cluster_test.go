@@ -106,6 +106,8 @@ type testCluster struct {
 	tasks          []*seguepb.Task
 	taskNodeIDs    []string
 	prefetched     map[string]bool
+	// listUnknownNodes, if set, returns the registrations in etcd that ListNodes omits.
+	listUnknownNodes func() []*seguepb.NodeRegistration
 	// etcdValues has the stored values by name.
 	etcdValues sync.Map
 	// realWorker, if set, runs the tasks instead of the simulation.
@@ -156,7 +158,7 @@ func (c *testCluster) startLeader() {
 	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Store: c.leaderStore, Catalog: catalog.New(c.leaderStore), Gate: c.keeper}
 	mirror, err := catalog.LoadMirror(c.t.Context(), env.Catalog, cluster.GetHeader().GetEpoch())
 	require.NoError(c.t, err)
-	manager := newManager(state.New(env, mirror, c, c), c.config, c, func(address string) (grpc.ClientConnInterface, error) {
+	manager := newManager(state.New(env, mirror, c, c), c.config, c, c.listRegistrations, func(address string) (grpc.ClientConnInterface, error) {
 		return testConnection{cluster: c, nodeID: address}, nil
 	})
 	c.change(func() { c.manager, c.mirror = manager, mirror })
@@ -222,6 +224,15 @@ func (c *testCluster) ListNodes() (nodes []state.Node) {
 		})
 	}
 	return nodes
+}
+
+func (c *testCluster) listRegistrations(context.Context) ([]*seguepb.NodeRegistration, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.listUnknownNodes == nil {
+		return nil, nil
+	}
+	return c.listUnknownNodes(), nil
 }
 
 func (c *testCluster) ListReplicas(collectionID uint64, shardID uint32) []state.Replica {

@@ -112,24 +112,44 @@ func (m *Manager) scheduleConversionLocked(now time.Time) {
 		}
 		return
 	}
-	for log, logState := range m.cluster.Logs {
-		if !logState.IsTrimmed || logState.TrimPoint < conversion.endSequences[log] {
-			syncutil.Notify(m.trimWake)
-			return
-		}
+	if !m.areLogsConvertedLocked() {
+		syncutil.Notify(m.trimWake)
+		return
 	}
-	if conversion.filesConverted {
+	if conversion.filesConverted && m.cluster.RestoreCount == 0 {
 		m.startConversionJobLocked(func(ctx context.Context) error {
-			_, err := m.cluster.Env.Gate.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
-				if gate.IsConverted(cluster) || gate.GetWriteGeneration(cluster.GetGate()) != generation {
-					return catalog.ErrUnchanged
-				}
-				cluster.ConvertedGeneration = generation
-				return nil
-			})
+			_, err := m.cluster.Env.Gate.Update(ctx, m.markConverted)
 			return err
 		})
 	}
+}
+
+// markConverted raises converted_generation, which admits binaries without the older codecs. It checks its
+// conditions in each attempt of the swap, because a restore by this leader or a later one may have begun.
+func (m *Manager) markConverted(cluster *seguepb.ClusterRecord) error {
+	m.cluster.Mutex.Lock()
+	defer m.cluster.Mutex.Unlock()
+	isLeader := cluster.GetHeader().GetEpoch() == m.cluster.Mirror.Epoch()
+	isCurrent := gate.GetWriteGeneration(cluster.GetGate()) == m.conversion.generation
+	if !isLeader || !isCurrent || !m.isConvertedLocked() || m.cluster.RestoreCount > 0 || gate.IsConverted(cluster) {
+		return catalog.ErrUnchanged
+	}
+	cluster.ConvertedGeneration = m.conversion.generation
+	return nil
+}
+
+// isConvertedLocked reports whether this term has found no old file, and has trimmed the old records.
+func (m *Manager) isConvertedLocked() bool {
+	return m.conversion.filesConverted && m.areLogsConvertedLocked()
+}
+
+func (m *Manager) areLogsConvertedLocked() bool {
+	for log, logState := range m.cluster.Logs {
+		if !logState.IsTrimmed || logState.TrimPoint < m.conversion.getEndSequence(uint32(log)) {
+			return false
+		}
+	}
+	return m.conversion.endSequences != nil
 }
 
 func (m *Manager) startConversionJobLocked(work func(context.Context) error) {

@@ -55,14 +55,17 @@ func New(env *node.Env, mirror *catalog.Mirror, host state.Host, config Config) 
 	connect := func(address string) (grpc.ClientConnInterface, error) {
 		return env.Peers.GetTransientConnection(address), nil
 	}
-	return newManager(state.New(env, mirror, host, env.Log), config, env.Membership, connect), nil
+	return newManager(state.New(env, mirror, host, env.Log), config, env.Membership, env.Membership.ListNodes, connect), nil
 }
 
-func newManager(cluster *state.Cluster, config Config, values gc.ValueStore, connect jobs.ConnectFunc) *Manager {
+func newManager(
+	cluster *state.Cluster, config Config, values gc.ValueStore, listRegistrations snapshot.ListRegistrationsFunc,
+	connect jobs.ConnectFunc,
+) *Manager {
 	config = config.applyDefaults()
 	runner, sweeper := jobs.NewRunner(cluster, connect, config.DisableThrottle), gc.NewSweeper(cluster)
 	return &Manager{
-		Service: snapshot.NewService(cluster, runner, sweeper, config.SegmentBytes),
+		Service: snapshot.NewService(cluster, runner, sweeper, listRegistrations, config.SegmentBytes),
 		garbage: gc.NewService(cluster, runner, sweeper, values, config.GracePeriod),
 		config:  config, cluster: cluster, runner: runner, sweeper: sweeper,
 		trimWake: make(chan struct{}, 1), collections: map[uint64]*collectionState{},

@@ -47,7 +47,7 @@ func BenchmarkStep(b *testing.B) {
 			}
 			_, err = mirror.UpdateDirectory(b.Context(), func(directory *seguepb.Directory) error { directory.Collections = collections; return nil })
 			require.NoError(b, err)
-			manager := newManager(state.New(env, mirror, &testCluster{incompletePins: true}, nil), Config{}, nil, nil)
+			manager := newManager(state.New(env, mirror, &testCluster{incompletePins: true}, nil), Config{}, nil, nil, nil)
 			manager.cluster.RunStep(manager.scheduleLocked)
 			for b.Loop() {
 				b.StopTimer()

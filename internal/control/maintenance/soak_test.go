@@ -77,7 +77,7 @@ func newSoakCluster(t *testing.T, seed uint64, replicaCount int, storeMiBPerSeco
 	for _, nodeID := range []string{"data-1", "data-2"} {
 		c.nodes[nodeID].registration.CoreCount = 16
 	}
-	manager := newManager(state.New(c.manager.cluster.Env, c.mirror, c, c), Config{}, c, func(string) (grpc.ClientConnInterface, error) { return c, nil })
+	manager := newManager(state.New(c.manager.cluster.Env, c.mirror, c, c), Config{}, c, c.listRegistrations, func(string) (grpc.ClientConnInterface, error) { return c, nil })
 	c.manager = manager
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup

@@ -33,6 +33,8 @@ func (s *Service) RestoreSnapshot(ctx context.Context, request *seguepb.Snapshot
 	snapshot := s.cluster.Mirror.GetDirectory().GetSnapshots()[name]
 	ctx, end := s.beginOperation(ctx, snapshot.GetId())
 	defer end()
+	// The release also makes the storage status show the collection's old files before the call returns.
+	defer s.holdLowerBound()()
 	// This swap follows beginOperation, so a drop either precedes it or is refused.
 	directory, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		if !snapshot.GetComplete() || directory.GetSnapshots()[name].GetId() != snapshot.GetId() {
@@ -72,6 +74,9 @@ func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 			return status.Errorf(codes.DataLoss, "the manifest of shard %d lacks snapshot %s", shard.GetId(), snapshot.GetId())
 		}
 		contentsByShard[shard.GetId()], files = contents, append(files, catalog.ListFiles(contents)...)
+	}
+	if err := s.admitFiles(ctx, files); err != nil {
+		return err
 	}
 	for _, codebook := range record.GetCodebooks() {
 		codebook.FlushedRowCount, files = 0, append(files, codebook.GetFile())
@@ -117,11 +122,7 @@ func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 		directory.Collections[name] = collectionID
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	// The storage status must show the collection's old files before the call returns.
-	return s.cluster.WaitUntil(ctx, func() (bool, error) { return true, nil })
+	return err
 }
 
 // copyFiles copies each distinct file into collection, and returns the new key of each old key.

@@ -24,9 +24,10 @@ var snapshotNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,254
 
 // Service runs the snapshot calls of one term.
 type Service struct {
-	cluster *state.Cluster
-	runner  *jobs.Runner
-	sweeper *gc.Sweeper
+	cluster           *state.Cluster
+	runner            *jobs.Runner
+	sweeper           *gc.Sweeper
+	listRegistrations ListRegistrationsFunc
 	// copyBatchBytes is the volume of one copy task.
 	copyBatchBytes uint64
 	// useCounts counts the running creations and restores by snapshot ID. The cluster's mutex guards it.
@@ -34,8 +35,11 @@ type Service struct {
 }
 
 // NewService returns the service for the term of cluster.
-func NewService(cluster *state.Cluster, runner *jobs.Runner, sweeper *gc.Sweeper, copyBatchBytes uint64) *Service {
-	return &Service{cluster, runner, sweeper, copyBatchBytes, map[string]int{}}
+func NewService(
+	cluster *state.Cluster, runner *jobs.Runner, sweeper *gc.Sweeper, listRegistrations ListRegistrationsFunc,
+	copyBatchBytes uint64,
+) *Service {
+	return &Service{cluster, runner, sweeper, listRegistrations, copyBatchBytes, map[string]int{}}
 }
 
 // beginOperation returns a context that also ends with the term, and marks a snapshot as in use

@@ -62,6 +62,8 @@ type Cluster struct {
 	Record      *seguepb.ClusterRecord
 	Collections map[uint64]*Collection
 	ShardCount  int
+	// RestoreCount is the number of restores whose files Collections may not show yet.
+	RestoreCount int
 	// Logs has a constant length, which may be read without the mutex.
 	Logs []Log
 	// stepped is closed and replaced after each step.
