@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -189,7 +189,8 @@ func (r *Runner) CommitResult(ctx context.Context, task *seguepb.Task, result *s
 
 // PrefetchResult loads a task's outputs into the caches of the shard's replicas under the budget, so
 // that loading the next manifest downloads nothing. A replica that fails or is lost loads them later.
-func (r *Runner) PrefetchResult(ctx context.Context, task *seguepb.Task, result *seguepb.TaskResult) {
+// It returns an error, and the result must not be committed, if a replica finds an output damaged or absent.
+func (r *Runner) PrefetchResult(ctx context.Context, task *seguepb.Task, result *seguepb.TaskResult) error {
 	request := &seguepb.PrefetchRequest{
 		Files:      catalog.ListFiles(&seguepb.ShardContents{Segments: result.GetSegments(), TombstoneFiles: result.GetTombstoneFiles()}),
 		Conversion: task.GetConversion(),
@@ -204,17 +205,20 @@ func (r *Runner) PrefetchResult(ctx context.Context, task *seguepb.Task, result 
 	r.cluster.Mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, taskTimeout)
 	defer cancel()
-	var group sync.WaitGroup
+	group, ctx := errgroup.WithContext(ctx)
 	for _, target := range targets {
-		group.Go(func() {
+		group.Go(func() error {
 			err := r.callNode(ctx, target.Registration, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 				_, err := seguepb.NewQueryClient(connection).Prefetch(ctx, request)
 				return err
 			})
-			if err != nil {
+			if status.Code(err) == codes.DataLoss {
+				return fmt.Errorf("node %s has found a damaged output: %w", target.Registration.GetId(), err)
+			} else if err != nil {
 				r.cluster.Logger.Debug("prefetch failed", "node", target.Registration.GetId(), "attempt", task.GetAttemptId(), "error", err)
 			}
+			return nil
 		})
 	}
-	group.Wait()
+	return group.Wait()
 }

@@ -122,7 +122,9 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 	startTime := time.Now()
 	attempt := &jobs.Attempt{Task: task, Worker: worker, Collection: shard.collection.Collection, Shard: shard.Shard}
 	m.runner.StartAttemptLocked(attempt, func(ctx context.Context, result *seguepb.TaskResult) error {
-		m.runner.PrefetchResult(ctx, task, result)
+		if err := m.runner.PrefetchResult(ctx, task, result); err != nil {
+			return err
+		}
 		return m.runner.CommitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
 			return compaction.CommitTask(manifest, planned, result, task.GetAttemptId())
 		})

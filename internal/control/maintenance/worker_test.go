@@ -44,8 +44,11 @@ func (n testConnection) Invoke(ctx context.Context, _ string, request, response 
 	if isPaused {
 		<-ctx.Done()
 	}
-	if !syncutil.Sleep(ctx, taskDuration) || !isTask {
+	if !syncutil.Sleep(ctx, taskDuration) {
 		return status.FromContextError(ctx.Err()).Err()
+	}
+	if !isTask {
+		return c.checkPrefetchedFiles(ctx, request.(*seguepb.PrefetchRequest))
 	}
 	result := response.(*seguepb.TaskResult)
 	if realWorker != nil {

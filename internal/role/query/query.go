@@ -4,16 +4,21 @@ package query
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/query/shard"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 const prefetchConcurrency = 2
@@ -113,7 +118,7 @@ func (c *component) IsReady() bool {
 	return len(replicas) == 0 && c.env.GetDirective() != nil
 }
 
-// Prefetch implements seguepb.QueryServer.
+// Prefetch implements seguepb.QueryServer. It returns DATA_LOSS if a file is damaged or absent in the bucket.
 func (c *component) Prefetch(ctx context.Context, request *seguepb.PrefetchRequest) (*seguepb.PrefetchResponse, error) {
 	pacer := c.env.NewPacer(request.GetConversion())
 	group, ctx := errgroup.WithContext(ctx)
@@ -121,5 +126,9 @@ func (c *component) Prefetch(ctx context.Context, request *seguepb.PrefetchReque
 	for _, file := range request.GetFiles() {
 		group.Go(func() error { return c.env.Cache.Fetch(ctx, file, pacer) })
 	}
-	return &seguepb.PrefetchResponse{}, group.Wait()
+	err := group.Wait()
+	if errors.Is(err, format.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) {
+		return nil, status.Error(codes.DataLoss, err.Error())
+	}
+	return &seguepb.PrefetchResponse{}, err
 }
