@@ -73,6 +73,32 @@ func TestGeneration2RecoversAMixedLogWithoutRewritingIt(t *testing.T) {
 	}
 }
 
+func TestIdleClusterStaysArmedAndRollsBackUntilTheFirstWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Generation: 1, ServerFlags: map[string][]string{
+		localcluster.RoleCoordinator: {"--flush-interval=1s"},
+	}})
+	items := c.createCollection("items", 2)
+	for _, rollsBack := range []bool{true, false} {
+		c.upgradeUntil(localcluster.StageConverted)
+		items.checkRows()
+		status, err := c.admin.GetStatus(c.ctx)
+		require.NoError(t, err)
+		require.Equal(t, "armed", status.GetGate())
+		require.True(t, status.GetRollbackAllowed())
+		for _, step := range admin.PlanUpgrade(status) {
+			require.True(t, step.Done, "%+v", step)
+		}
+		if rollsBack {
+			require.NoError(t, c.Rollback(c.ctx, localcluster.UpgradeOptions{}))
+		}
+	}
+	items.writeRows(100)
+	items.checkRows()
+	require.Empty(t, c.readChunks()[1])
+	require.ErrorIs(t, c.Rollback(c.ctx, localcluster.UpgradeOptions{}), admin.ErrRefused)
+}
+
 func TestRollbackOntoEmptyCachesThenUpgradeToTheEnd(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Generation: 1, ServerFlags: map[string][]string{

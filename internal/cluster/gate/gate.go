@@ -48,6 +48,15 @@ func GetWriteGeneration(gate *seguepb.Gate) format.Generation { return gate.GetG
 // Admission and rollback depend on it, and not on the write generation.
 func GetMinReaderGeneration(gate *seguepb.Gate) format.Generation { return gate.GetGeneration() }
 
+// GetConversionTarget returns the generation that stored data is compared with. Under an armed gate it is not yet
+// the write generation.
+func GetConversionTarget(gate *seguepb.Gate) format.Generation {
+	if gate.GetState() == Armed {
+		return gate.GetTargetGeneration()
+	}
+	return GetWriteGeneration(gate)
+}
+
 // IsConverted reports whether every data file and log record outside snapshots has the write generation.
 func IsConverted(cluster *seguepb.ClusterRecord) bool {
 	return cluster.GetConvertedGeneration() == GetWriteGeneration(cluster.GetGate())

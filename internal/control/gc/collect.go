@@ -86,7 +86,7 @@ func (s *Service) SchedulePassesLocked(now time.Time) {
 }
 
 func (s *Service) schedulePassLocked(collection *collectionState, now time.Time) {
-	generation := gate.GetWriteGeneration(s.cluster.Record.GetGate())
+	generation := gate.GetConversionTarget(s.cluster.Record.GetGate())
 	hasOldFiles := s.referencesOldFilesLocked(collection, generation)
 	if hasOldFiles {
 		collection.cleanGeneration, collection.suspects = 0, nil

@@ -128,11 +128,7 @@ func (r *Runner) callWorker(ctx context.Context, slot slotKey, worker *seguepb.N
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	generation, err := r.cluster.Env.Gate.AcquireWriteGeneration(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if generation != task.GetWriteGeneration() {
+	if generation := r.cluster.Env.Gate.GetWriteGeneration(); generation != task.GetWriteGeneration() {
 		return nil, fmt.Errorf("%w: the write generation is %d, expected %d", errCancelled, generation, task.GetWriteGeneration())
 	}
 	err = r.callNode(ctx, worker, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {

@@ -59,7 +59,10 @@ func (p *Pool) isResponsive(candidate state.Node) bool {
 	return candidate.Report != nil && p.now.Sub(candidate.ReportTime) < ReportTimeout
 }
 
-func (p *Pool) refresh(nodes []state.Node, generation format.Generation, now time.Time) {
+// refresh keeps the previous generation under an armed gate, because a task may find nothing to write, and must
+// then not have ended the possibility of a rollback.
+func (p *Pool) refresh(nodes []state.Node, current *seguepb.Gate, now time.Time) {
+	generation := gate.GetWriteGeneration(current)
 	clear(p.Nodes)
 	p.now, p.Generation, p.workers = now, generation, p.workers[:0]
 	for _, candidate := range nodes {
@@ -71,7 +74,7 @@ func (p *Pool) refresh(nodes []state.Node, generation format.Generation, now tim
 			p.workers = append(p.workers, candidate)
 		}
 	}
-	p.ReaderError = checkReaders(nodes, generation)
+	p.ReaderError = checkReaders(nodes, gate.GetConversionTarget(current))
 	maps.DeleteFunc(p.refusedAt, func(_ string, refusedAt time.Time) bool { return now.Sub(refusedAt) >= refusalDelay })
 	for call := range p.calls {
 		if current := p.Nodes[call.target.GetId()]; current.Registration.GetIncarnation() != call.target.GetIncarnation() || !p.isResponsive(current) {

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/control/state"
 )
 
@@ -60,12 +59,7 @@ func (r *Runner) WaitForJobs() { r.running.Wait() }
 func (r *Runner) RefreshLocked(now time.Time) {
 	record := r.cluster.Record
 	r.Budget.setLimit(record.GetConversionLimitBytesPerSecond())
-	// A task that starts under an armed gate commits it.
-	generation := gate.GetWriteGeneration(record.GetGate())
-	if record.GetGate().GetState() == gate.Armed {
-		generation = record.GetGate().GetTargetGeneration()
-	}
-	r.Pool.refresh(r.cluster.Host.ListNodes(), generation, now)
+	r.Pool.refresh(r.cluster.Host.ListNodes(), record.GetGate(), now)
 	for _, attempts := range r.attempts {
 		for _, attempt := range attempts {
 			if attempt.isObsolete() || attempt.Task.GetConversion() && record.GetConversionPaused() {

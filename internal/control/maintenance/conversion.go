@@ -23,11 +23,28 @@ const (
 	rateTimeConstant = 5 * time.Second
 )
 
+// conversionGoal identifies one conversion. Its progress is void when the goal changes.
+type conversionGoal struct {
+	generation format.Generation
+	// armedProposal is the number of the armed proposal, or 0. While it is set, old records can still be written.
+	armedProposal uint64
+}
+
+func getConversionGoal(cluster *seguepb.ClusterRecord) conversionGoal {
+	goal := conversionGoal{generation: gate.GetConversionTarget(cluster.GetGate())}
+	if cluster.GetGate().GetState() == gate.Armed {
+		goal.armedProposal = cluster.GetGate().GetProposalNumber()
+	}
+	return goal
+}
+
+func (g conversionGoal) isArmed() bool { return g.armedProposal != 0 }
+
 // conversionState tracks what remains after the planners have converted every file: the log records.
 type conversionState struct {
-	generation format.Generation
-	running    bool
-	backoff    jobs.Backoff
+	conversionGoal
+	running bool
+	backoff jobs.Backoff
 	// proxiesTime is since when every proxy writes generation, or zero.
 	proxiesTime time.Time
 	// endSequences has, for each log, a sequence above every old record. It was read at endTime.
@@ -57,9 +74,9 @@ func (m *Manager) getConversionSequenceLocked(log uint32, now time.Time) uint64 
 }
 
 func (m *Manager) measureConversionLocked(now time.Time) {
-	conversion, generation := &m.conversion, gate.GetWriteGeneration(m.cluster.Record.GetGate())
-	if conversion.generation != generation {
-		conversion.generation, conversion.proxiesTime, conversion.endSequences = generation, time.Time{}, nil
+	conversion, goal := &m.conversion, getConversionGoal(m.cluster.Record)
+	if conversion.conversionGoal != goal {
+		conversion.conversionGoal, conversion.proxiesTime, conversion.endSequences = goal, time.Time{}, nil
 	}
 	var remainingBytes uint64
 	for _, collection := range m.collections {
@@ -67,13 +84,16 @@ func (m *Manager) measureConversionLocked(now time.Time) {
 			remainingBytes += shard.summary.OldBytes
 		}
 	}
-	conversion.filesConverted = remainingBytes == 0 && m.garbage.IsCleanLocked(generation)
+	conversion.filesConverted = remainingBytes == 0 && m.garbage.IsCleanLocked(goal.generation)
 	conversion.byteRate.addAmount(max(float64(conversion.remainingBytes)-float64(remainingBytes), 0), now, rateTimeConstant)
 	conversion.remainingBytes = remainingBytes
 }
 
-// findOldProxyLocked returns the ID of a proxy that may still write old records, or "".
+// findOldProxyLocked returns the ID of a proxy that has not seen the committed gate, or "".
 func (m *Manager) findOldProxyLocked() string {
+	if m.conversion.isArmed() {
+		return ""
+	}
 	for nodeID, proxy := range m.runner.Pool.Nodes {
 		if proxy.HasCapability(node.CapabilityProxy) && proxy.Registration.GetGateChecked() && proxy.Report.GetWriteGeneration() != m.conversion.generation {
 			return nodeID
@@ -83,22 +103,23 @@ func (m *Manager) findOldProxyLocked() string {
 }
 
 // scheduleConversionLocked drives an armed gate to a cluster without old files or log records, also
-// if no client writes.
+// if no client writes. It commits the gate only for a file that must be converted: old records become one
+// when they are flushed. So a cluster without data stays armed.
 func (m *Manager) scheduleConversionLocked(now time.Time) {
 	m.measureConversionLocked(now)
 	conversion := &m.conversion
-	generation := conversion.generation
+	goal, isPaused := conversion.conversionGoal, m.cluster.Record.GetConversionPaused()
 	if conversion.running || conversion.backoff.IsWaiting(now) {
 		return
 	}
-	if m.cluster.Record.GetGate().GetState() == gate.Armed && !m.cluster.Record.GetConversionPaused() && m.runner.Pool.ReaderError == nil {
+	if goal.isArmed() && conversion.remainingBytes > 0 && !isPaused && m.runner.Pool.ReaderError == nil {
 		m.startConversionJobLocked(func(ctx context.Context) error {
 			_, err := m.cluster.Env.Gate.AcquireWriteGeneration(ctx)
 			return err
 		})
 		return
 	}
-	if gate.IsConverted(m.cluster.Record) {
+	if !goal.isArmed() && gate.IsConverted(m.cluster.Record) {
 		return
 	}
 	if conversion.endSequences == nil {
@@ -106,9 +127,9 @@ func (m *Manager) scheduleConversionLocked(now time.Time) {
 			conversion.proxiesTime = time.Time{}
 		} else if conversion.proxiesTime.IsZero() {
 			conversion.proxiesTime = now
-		} else if now.Sub(conversion.proxiesTime) >= appendSettleDelay && conversion.remainingBytes == 0 && !m.cluster.Record.GetConversionPaused() {
+		} else if now.Sub(conversion.proxiesTime) >= appendSettleDelay && conversion.remainingBytes == 0 && !isPaused {
 			// The end sequences force a flush of every shard, which a paused conversion must not start.
-			m.startConversionJobLocked(func(ctx context.Context) error { return m.readEndSequences(ctx, generation) })
+			m.startConversionJobLocked(func(ctx context.Context) error { return m.readEndSequences(ctx, goal) })
 		}
 		return
 	}
@@ -116,7 +137,7 @@ func (m *Manager) scheduleConversionLocked(now time.Time) {
 		syncutil.Notify(m.trimWake)
 		return
 	}
-	if conversion.filesConverted && m.cluster.RestoreCount == 0 {
+	if !goal.isArmed() && conversion.filesConverted && m.cluster.RestoreCount == 0 {
 		m.startConversionJobLocked(func(ctx context.Context) error {
 			_, err := m.cluster.Env.Gate.Update(ctx, m.markConverted)
 			return err
@@ -130,12 +151,24 @@ func (m *Manager) markConverted(cluster *seguepb.ClusterRecord) error {
 	m.cluster.Mutex.Lock()
 	defer m.cluster.Mutex.Unlock()
 	isLeader := cluster.GetHeader().GetEpoch() == m.cluster.Mirror.Epoch()
-	isCurrent := gate.GetWriteGeneration(cluster.GetGate()) == m.conversion.generation
+	isCurrent := getConversionGoal(cluster) == m.conversion.conversionGoal && !m.conversion.isArmed()
 	if !isLeader || !isCurrent || !m.isConvertedLocked() || m.cluster.RestoreCount > 0 || gate.IsConverted(cluster) {
 		return catalog.ErrUnchanged
 	}
 	cluster.ConvertedGeneration = m.conversion.generation
 	return nil
+}
+
+// hasReachedGoalLocked reports whether the bucket has no old file or record. The gate may have changed since the step.
+func (m *Manager) hasReachedGoalLocked(unflushedBytes uint64) bool {
+	cluster := m.cluster.Env.Gate.GetCluster()
+	switch {
+	case getConversionGoal(cluster) != m.conversion.conversionGoal:
+		return false
+	case m.conversion.isArmed():
+		return m.isConvertedLocked() && unflushedBytes == 0
+	}
+	return m.conversion.filesConverted && gate.IsConverted(cluster) && !gate.IsPending(cluster.GetGate())
 }
 
 // isConvertedLocked reports whether this term has found no old file, and has trimmed the old records.
@@ -164,7 +197,7 @@ func (m *Manager) startConversionJobLocked(work func(context.Context) error) {
 	})
 }
 
-func (m *Manager) readEndSequences(ctx context.Context, generation format.Generation) (err error) {
+func (m *Manager) readEndSequences(ctx context.Context, goal conversionGoal) (err error) {
 	endSequences := make([]uint64, len(m.cluster.Logs))
 	for log := range endSequences {
 		if endSequences[log], err = m.cluster.LogClient.ReadIndex(ctx, uint32(log)); err != nil {
@@ -173,7 +206,7 @@ func (m *Manager) readEndSequences(ctx context.Context, generation format.Genera
 	}
 	m.cluster.Mutex.Lock()
 	defer m.cluster.Mutex.Unlock()
-	if m.conversion.generation == generation {
+	if m.conversion.conversionGoal == goal {
 		m.conversion.endSequences, m.conversion.endTime = endSequences, time.Now()
 	}
 	return nil

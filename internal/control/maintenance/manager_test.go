@@ -229,6 +229,7 @@ func TestPausedConversionLeavesTheGateArmedAndResumes(t *testing.T) {
 		c.armGate()
 		time.Sleep(time.Minute)
 		require.Equal(t, gate.Armed, c.keeper.GetCluster().GetGate().GetState())
+		c.commitAsProxy()
 		c.insertAndFlush(collectionID, 300, 100)
 		time.Sleep(time.Minute)
 		require.Equal(t, gate.Committed, c.keeper.GetCluster().GetGate().GetState())
@@ -245,8 +246,7 @@ func TestPausedConversionDoesNotFlushOldLogRecords(t *testing.T) {
 		c.write(c.createCollection("c", 1, noMetric), makeKeys(0, 5), false)
 		c.setConversionPaused(true)
 		c.armGate()
-		_, err := c.keeper.AcquireWriteGeneration(t.Context())
-		require.NoError(t, err)
+		c.commitAsProxy()
 		time.Sleep(time.Minute)
 		require.Empty(t, c.manager.GetStorageStatus().GetSegmentCounts())
 		require.Len(t, c.manager.GetStorageStatus().GetBlockers(), 1)
@@ -277,6 +277,7 @@ func TestReaderRangesAreCheckedAtPlanAndAtCommit(t *testing.T) {
 func TestTasksAvoidOldUncheckedAndDrainingNodes(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		c.armGate()
+		c.commitAsProxy()
 		c.change(func() {
 			c.nodes["data-1"].draining = true
 			c.nodes["a-old"] = &testNode{registration: newRegistration("a-old", 1, node.CapabilityFlush)}

@@ -61,7 +61,7 @@ type shardState struct {
 
 // planOptions are the inputs of a shard's plan that come from outside the shard.
 type planOptions struct {
-	generation                                    format.Generation
+	generation, conversionTarget                  format.Generation
 	paused, loading, training, manual, mergeEarly bool
 }
 
@@ -118,7 +118,8 @@ func (m *Manager) replanLocked(collection *collectionState, now time.Time) {
 		shard.compareDeadRows(now)
 		options := planOptions{
 			generation: gate.GetWriteGeneration(m.cluster.Record.GetGate()), paused: m.cluster.Record.GetConversionPaused(),
-			loading: collection.training.loading, training: collection.training.running, manual: shard.manual,
+			conversionTarget: gate.GetConversionTarget(m.cluster.Record.GetGate()),
+			loading:          collection.training.loading, training: collection.training.running, manual: shard.manual,
 			mergeEarly: shard == collection.earlyMergeShard,
 		}
 		if !shard.isStale && options == shard.options && (shard.replanTime.IsZero() || now.Before(shard.replanTime)) {
@@ -136,7 +137,7 @@ func (m *Manager) replanLocked(collection *collectionState, now time.Time) {
 		if shard.manual && len(shard.planned) == 0 && len(shard.running) == 0 {
 			shard.manual = false
 		}
-		shard.summary = compaction.Summarize(shard.stored, options.generation)
+		shard.summary = compaction.Summarize(shard.stored, options.conversionTarget)
 		shard.liveRowCount, _ = shard.stored.EstimateLiveSize()
 		shard.needsSplit = compaction.NeedsSplit(shard.stored, m.config.SplitBytes, m.config.SplitRows)
 		collection.training.isStale = true

@@ -79,10 +79,6 @@ func (m *Manager) GetStorageStatus() *seguepb.StorageStatus {
 	m.runner.Budget.FillStatus(storage)
 	m.cluster.Mutex.Lock()
 	defer m.cluster.Mutex.Unlock()
-	// The gate may have changed since the step.
-	cluster := m.cluster.Env.Gate.GetCluster()
-	storage.Converted = m.conversion.filesConverted && !gate.IsPending(cluster.GetGate()) &&
-		gate.IsConverted(cluster) && m.conversion.generation == gate.GetWriteGeneration(cluster.GetGate())
 	storage.ConversionRemainingBytes, storage.ConversionBytesPerSecond = m.conversion.remainingBytes, uint64(m.conversion.byteRate.perSecond)
 	for _, collection := range m.collections {
 		storage.RunningTaskCount += uint32(len(m.runner.ListAttemptsLocked(collection.ID)))
@@ -102,6 +98,7 @@ func (m *Manager) GetStorageStatus() *seguepb.StorageStatus {
 		trimPoint := max(log.TrimPoint, 1)
 		storage.UntrimmedChunkCount += max(log.Report.GetEndSequence(), trimPoint) - trimPoint
 	}
+	storage.Converted = m.hasReachedGoalLocked(storage.UnflushedBytes)
 	m.garbage.FillStatusLocked(storage)
 	storage.Blockers = m.appendBlockersLocked(storage.Blockers)
 	return storage

@@ -25,7 +25,7 @@ const (
 	StageRestarted Stage = "restarted"
 	// StageFinalized: the gate is armed or committed.
 	StageFinalized Stage = "finalized"
-	// StageConverted: the last old-format file is deleted.
+	// StageConverted: the last old-format file is deleted. The gate of a cluster without data is still armed.
 	StageConverted Stage = "converted"
 )
 
@@ -119,7 +119,7 @@ func (r *rollout) checkConverted(_ context.Context, _ *State, status *seguepb.Cl
 	switch {
 	case status == nil:
 		return noCoordinator, nil
-	case status.GetWriteGeneration() >= r.generation && storage.GetConverted():
+	case storage.GetConverted() && (status.GetWriteGeneration() >= r.generation || status.GetGate() == "armed"):
 		return "", nil
 	case status.GetGate() == "open":
 		return "", errors.New("the gate is open again: an old node started, or the upgrade was cancelled")

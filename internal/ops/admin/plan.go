@@ -33,7 +33,7 @@ func PlanUpgrade(cluster *seguepb.ClusterStatus) []Step {
 	if !finalized {
 		finalize.Blockers = append(finalize.Blockers, cluster.GetFinalizeBlockers()...)
 	}
-	return []Step{planRestart(cluster, target), finalize, planConversion(cluster, target)}
+	return []Step{planRestart(cluster, target), finalize, planConversion(cluster, finalized)}
 }
 
 func planRestart(cluster *seguepb.ClusterStatus, target format.Generation) Step {
@@ -56,17 +56,13 @@ func planRestart(cluster *seguepb.ClusterStatus, target format.Generation) Step 
 	return step
 }
 
-func planConversion(cluster *seguepb.ClusterStatus, target format.Generation) Step {
+func planConversion(cluster *seguepb.ClusterStatus, isFinalized bool) Step {
 	const pausedBlocker, pausedRemedy = "conversion is paused", "; run `seguectl conversion resume`"
 	storage := cluster.GetStorage()
 	step := Step{Name: "convert", Blockers: []string{}, Action: "wait for compaction to rewrite and delete the old files"}
 	switch {
-	case cluster.GetWriteGeneration() < target:
+	case !isFinalized:
 		step.Blockers = append(step.Blockers, fmt.Sprintf("the gate is %s at generation %d", cluster.GetGate(), cluster.GetWriteGeneration()))
-		// The leader does not commit an armed gate while conversion is paused.
-		if cluster.GetGate() == "armed" && cluster.GetConversionPaused() {
-			step.Blockers = append(step.Blockers, pausedBlocker+pausedRemedy)
-		}
 	case storage.GetConverted():
 		step.Done = true
 	default:

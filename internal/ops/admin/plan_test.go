@@ -11,11 +11,11 @@ import (
 func TestPlanListsAPausedConversionOnce(t *testing.T) {
 	const expectedBlocker = "conversion is paused; run `seguectl conversion resume`"
 	armed := &seguepb.ClusterStatus{Gate: "armed", WriteGeneration: 1, ConversionPaused: true}
-	require.Equal(t, []string{"the gate is armed at generation 1", expectedBlocker}, planConversion(armed, 2).Blockers)
+	require.Equal(t, []string{expectedBlocker}, planConversion(armed, true).Blockers)
 
 	committed := &seguepb.ClusterStatus{
 		Gate: "committed", WriteGeneration: 2, ConversionPaused: true,
 		Storage: &seguepb.StorageStatus{Blockers: []string{"conversion is paused", "another blocker"}},
 	}
-	require.Equal(t, []string{expectedBlocker, "another blocker"}, planConversion(committed, 2).Blockers)
+	require.Equal(t, []string{expectedBlocker, "another blocker"}, planConversion(committed, true).Blockers)
 }
