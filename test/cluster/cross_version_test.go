@@ -183,10 +183,7 @@ func TestUpgradeFromAPreviousReleaseAndRollbackToIt(t *testing.T) {
 	r.runUnderLoad("upgrade and conversion", func() error { return r.Upgrade(r.ctx, localcluster.UpgradeOptions{}) })
 	require.Equal(t, []uint32{2}, r.getSegmentVersions())
 	require.ErrorIs(t, r.Rollback(r.ctx, localcluster.UpgradeOptions{}), admin.ErrRefused)
-	_, err := r.AddNode(r.ctx, localcluster.RoleQuery, localcluster.NodeOptions{Generation: 1})
-	var exit *localcluster.ExitError
-	require.ErrorAs(t, err, &exit)
-	require.Equal(t, 78, exit.ExitCode)
+	r.requireNodeRefused(1, "committed to generation 2")
 	r.checkBucket()
 }
 

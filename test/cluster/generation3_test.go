@@ -20,10 +20,15 @@ func TestAThirdGenerationNeedsOnlyItsCodecsAndATableRow(t *testing.T) {
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	c := startCluster(t, localcluster.Config{Generation: 2, Binaries: map[uint32]string{3: binary}, ServerFlags: map[string][]string{
+	c := startCluster(t, localcluster.Config{Generation: 1, Binaries: map[uint32]string{3: binary}, ServerFlags: map[string][]string{
 		localcluster.RoleCoordinator: {"--min-training-rows=1000", "--gc-grace-period=-1s"},
 	}})
 	items := c.createCollection("items", 2)
+	items.writeRows(500)
+	require.NoError(t, c.admin.CreateSnapshot(c.ctx, "oldest", "items"))
+	// The third generation links no codec of the first.
+	c.requireNodeRefused(3, "cannot write generation 1")
+	c.upgradeUntil(localcluster.StageConverted)
 	items.writeRows(3000)
 	require.NoError(t, c.admin.CreateSnapshot(c.ctx, "before", "items"))
 	snapshot := *items
@@ -46,10 +51,16 @@ func TestAThirdGenerationNeedsOnlyItsCodecsAndATableRow(t *testing.T) {
 	require.Equal(t, []uint32{3}, c.getSegmentVersions())
 	require.NoError(t, c.admin.RestoreSnapshot(c.ctx, "before", snapshot.name))
 	snapshot.checkRows()
+	require.ErrorContains(t, c.admin.RestoreSnapshot(c.ctx, "oldest", "unreadable"), "cannot read the snapshot")
 
 	require.ErrorIs(t, c.Rollback(c.ctx, options), admin.ErrRefused)
-	_, err = c.AddNode(c.ctx, localcluster.RoleQuery, localcluster.NodeOptions{Generation: 2})
+	c.requireNodeRefused(2, "committed to generation 3")
+}
+
+func (c *testCluster) requireNodeRefused(generation uint32, expectedMessage string) {
+	_, err := c.AddNode(c.ctx, localcluster.RoleQuery, localcluster.NodeOptions{Generation: generation})
 	var exit *localcluster.ExitError
-	require.ErrorAs(t, err, &exit)
-	require.Equal(t, 78, exit.ExitCode)
+	require.ErrorAs(c.t, err, &exit)
+	require.Equal(c.t, 78, exit.ExitCode)
+	require.Contains(c.t, exit.Output, expectedMessage)
 }
