@@ -39,7 +39,7 @@ func checkKnownFields(message proto.Message) error {
 // messageFields caches listMessageFields.
 var messageFields sync.Map
 
-// listMessageFields returns the fields that hold messages. Visiting only those halves the cost of the check.
+// listMessageFields returns the fields that hold messages. The check skips the others, which are most.
 func listMessageFields(descriptor protoreflect.MessageDescriptor) []protoreflect.FieldDescriptor {
 	if cached, isCached := messageFields.Load(descriptor); isCached {
 		return cached.([]protoreflect.FieldDescriptor)

@@ -163,6 +163,43 @@ func TestInvalidRowsAreNamedAndNotWritten(t *testing.T) {
 	assert.Zero(t, f.rows.Len())
 }
 
+func TestAValueThatWouldChangeIsRefused(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	for members, expected := range map[string]string{
+		`"price2":1,"price2":2`:         `field \"$meta\": row 0: the JSON key \"price2\" occurs twice`,
+		`"details":{"a":1,"\u0061":2}`:  `field \"details\": row 0: the JSON key \"a\" occurs twice`,
+		`"details":"{\"a\":1,\"a\":2}"`: `field \"details\": row 0: the JSON key \"a\" occurs twice`,
+		`"tags":["\udcfc"]`:             "unpaired surrogate",
+		`"details":["\ud83d\u0041"]`:    "unpaired surrogate",
+		`"\udcfc":1`:                    "unpaired surrogate",
+		`"weight":9007199254740993`:     "more digits than a Double holds",
+	} {
+		assert.Contains(t, f.sendText("entities/insert", `{"collectionName":"c","data":{"id":1,"vector":[1,2],`+members+"}}"), expected)
+	}
+	assert.Zero(t, f.rows.Len())
+	for members, expected := range map[string]string{
+		`"filter":"color != '\udcfc'"`:                      "unpaired surrogate",
+		`"filter":"id == 1","filter":"id > 0"`:              "occurs twice",
+		`"filter":"id == {a}","exprParams":{"a":1,"a":2}`:   "occurs twice",
+		`"filter":"color != {a}","exprParams":{"a":null}`:   `exprParams \"a\"`,
+		`"filter":"color != {a}","exprParams":{"a":[null]}`: `template \"a\"`,
+	} {
+		assert.Contains(t, f.sendText("entities/delete", `{"collectionName":"c",`+members+"}"), expected)
+	}
+}
+
+func TestOnlyASerializedObjectOrArrayIsParsed(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	for sent, expected := range map[string]string{
+		`"{\"size\": 42}"`: `{"size": 42}`, `"[1]"`: `[1]`, `"42"`: `"42"`, `"[draft]"`: `"[draft]"`, `""`: `""`,
+	} {
+		f.sendText("entities/insert", `{"collectionName":"c","data":{"id":1,"vector":[1,2],"details":`+sent+`,"note":`+sent+"}}")
+		response := f.sendText("entities/query", `{"collectionName":"c"}`)
+		assert.Contains(t, response, `"details":`+expected)
+		assert.Contains(t, response, `"note":`+sent, "a dynamic key has no declared type")
+	}
+}
+
 func TestOnlyARequestWithoutEffectGetsARetryableStatus(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	for _, f.writeError = range []error{milvusapi.ErrUnavailable, milvusapi.ErrOutcomeUnknown} {
