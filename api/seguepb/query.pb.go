@@ -7,11 +7,12 @@
 package seguepb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -289,14 +290,18 @@ type Search struct {
 	CodebookId uint64 `protobuf:"varint,4,opt,name=codebook_id,json=codebookId,proto3" json:"codebook_id,omitempty"`
 	// One entry per query vector, in the encoding of package ivf.
 	Probes [][]byte `protobuf:"bytes,5,rep,name=probes,proto3" json:"probes,omitempty"`
-	// 0 selects the calibrated default.
+	// With is_probe_count_fixed, it replaces the calibrated number of lists. Without, it is a lower bound like
+	// min_probe_count: a proxy that predates the flag sends Milvus's nprobe here.
 	ProbeCount uint32 `protobuf:"varint,6,opt,name=probe_count,json=probeCount,proto3" json:"probe_count,omitempty"`
 	Exact      bool   `protobuf:"varint,7,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Only rows with min_distance <= distance < max_distance match.
 	MinDistance *float32 `protobuf:"fixed32,8,opt,name=min_distance,json=minDistance,proto3,oneof" json:"min_distance,omitempty"`
 	MaxDistance *float32 `protobuf:"fixed32,9,opt,name=max_distance,json=maxDistance,proto3,oneof" json:"max_distance,omitempty"`
 	// The share of the hash space that this request covers, in (0, 1].
-	HashFraction  float32 `protobuf:"fixed32,10,opt,name=hash_fraction,json=hashFraction,proto3" json:"hash_fraction,omitempty"`
+	HashFraction      float32 `protobuf:"fixed32,10,opt,name=hash_fraction,json=hashFraction,proto3" json:"hash_fraction,omitempty"`
+	IsProbeCountFixed bool    `protobuf:"varint,11,opt,name=is_probe_count_fixed,json=isProbeCountFixed,proto3" json:"is_probe_count_fixed,omitempty"`
+	// Raises the calibrated number of lists. A node that predates it uses the calibrated number.
+	MinProbeCount uint32 `protobuf:"varint,12,opt,name=min_probe_count,json=minProbeCount,proto3" json:"min_probe_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +402,20 @@ func (x *Search) GetMaxDistance() float32 {
 func (x *Search) GetHashFraction() float32 {
 	if x != nil {
 		return x.HashFraction
+	}
+	return 0
+}
+
+func (x *Search) GetIsProbeCountFixed() bool {
+	if x != nil {
+		return x.IsProbeCountFixed
+	}
+	return false
+}
+
+func (x *Search) GetMinProbeCount() uint32 {
+	if x != nil {
+		return x.MinProbeCount
 	}
 	return 0
 }
@@ -627,7 +646,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"timeout_ms\x18\n" +
 	" \x01(\rR\ttimeoutMs\x12!\n" +
 	"\fread_indexes\x18\v \x03(\x04R\vreadIndexes\x12+\n" +
-	"\x11required_features\x18\x0f \x01(\x04R\x10requiredFeatures\"\xeb\x02\n" +
+	"\x11required_features\x18\x0f \x01(\x04R\x10requiredFeatures\"\xc4\x03\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +
@@ -641,7 +660,9 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\fmin_distance\x18\b \x01(\x02H\x00R\vminDistance\x88\x01\x01\x12&\n" +
 	"\fmax_distance\x18\t \x01(\x02H\x01R\vmaxDistance\x88\x01\x01\x12#\n" +
 	"\rhash_fraction\x18\n" +
-	" \x01(\x02R\fhashFractionB\x0f\n" +
+	" \x01(\x02R\fhashFraction\x12/\n" +
+	"\x14is_probe_count_fixed\x18\v \x01(\bR\x11isProbeCountFixed\x12&\n" +
+	"\x0fmin_probe_count\x18\f \x01(\rR\rminProbeCountB\x0f\n" +
 	"\r_min_distanceB\x0f\n" +
 	"\r_max_distance\"\xc7\x02\n" +
 	"\fReadResponse\x12\x1d\n" +

@@ -42,7 +42,7 @@ func addScenarioFlags(flags *pflag.FlagSet, s *bench.Scenario) *pflag.FlagSet {
 	flags.Float64Var(&s.WriteRate, "write-rate", s.WriteRate, "written rows per second")
 	flags.Float64Var(&s.FilteredFraction, "filtered-fraction", s.FilteredFraction, "fraction of the searches that have a filter")
 	flags.Float64Var(&s.StrongFraction, "strong-fraction", s.StrongFraction, "fraction of the searches that are strong")
-	flags.StringVar(&s.SearchParameters, "search-params", "", `parameters of each search as JSON, such as {"nprobe": 64}`)
+	flags.StringVar(&s.SearchParameters, "search-params", "", `parameters of each search as JSON, such as {"probe_count": 64}`)
 	flags.Float64Var(&s.SurgeSearchRate, "surge-search-rate", 0, "extra searches per second, without retries, for one stage after the baseline")
 	flags.Float64Var(&s.SurgeWriteRate, "surge-write-rate", 0, "extra written rows per second in that stage")
 	flags.IntVar(&s.Concurrency, "concurrency", s.Concurrency, "search from this many closed-loop clients instead of at a rate")

@@ -195,7 +195,7 @@ class Segue(MilvusDatabase):
         return self.read_cpu_seconds() - cpu_seconds < 0.5
 
     def list_parameter_series(self) -> list[list[Parameters]]:
-        return [[{}], [{"nprobe": width} for width in WIDTHS]]
+        return [[{}], [{"probe_count": width} for width in WIDTHS]]
 
     def list_members(self, kind: str) -> list[psutil.Process]:
         return [psutil.Process(member["pid"]) for member in json.loads((self.directory / "cluster.json").read_text())[kind] if member["pid"]]

@@ -35,7 +35,7 @@ type Scenario struct {
 	WriteRate        float64 `json:"write_rate"`
 	FilteredFraction float64 `json:"filtered_fraction"`
 	StrongFraction   float64 `json:"strong_fraction"`
-	// SearchParameters is a JSON object, such as {"nprobe": 64}; empty selects the defaults.
+	// SearchParameters is a JSON object, such as {"probe_count": 64}; empty selects the defaults.
 	SearchParameters string `json:"search_parameters,omitempty"`
 	// SurgeSearchRate and SurgeWriteRate, if positive, are added for one stage after the baseline.
 	SurgeSearchRate float64 `json:"surge_search_rate,omitempty"`

@@ -76,9 +76,9 @@ type SearchRequest struct {
 	Metric seguepb.Metric
 	// Vectors holds the query vectors, concatenated.
 	Vectors []float32
-	// ProbeCount is 0 for the calibrated default.
-	ProbeCount int
-	Exact      bool
+	// A positive ProbeCount replaces the calibrated number of lists. Otherwise MinProbeCount raises that number.
+	ProbeCount, MinProbeCount int
+	Exact                     bool
 	// Only rows with MinDistance <= distance < MaxDistance match. A nil bound is absent.
 	MinDistance, MaxDistance *float32
 }

@@ -27,10 +27,11 @@ func newIndexedServer(t testing.TB, indexParameters ...string) (*Server, *memory
 func TestSearchConvertsSimilaritiesToDistancesAndBack(t *testing.T) {
 	server, backend := newIndexedServer(t, "metric_type", "IP")
 	response, err := server.Search(t.Context(), makeSearch(t, []float32{1, 0},
-		"offset", "3", "round_decimal", "2", "ignore_growing", "False", "params", `{"nprobe":7,"ef":null,"radius":0.5,"range_filter":0.75,"exact":true}`))
+		"offset", "3", "round_decimal", "2", "ignore_growing", "False", "params", `{"nprobe":9,"probe_count":7,"ef":null,"radius":0.5,"range_filter":0.75,"exact":true}`))
 	require.NoError(t, err)
 	search := backend.lastSearch
 	assert.Equal(t, []any{3, 2, 7, true}, []any{search.Offset, search.Limit, search.ProbeCount, search.Exact})
+	assert.Equal(t, 9, search.MinProbeCount)
 	assert.Equal(t, []float32{-0.75, -0.5}, []float32{*search.MinDistance, *search.MaxDistance})
 	assert.Equal(t, []float32{0.76, -0.25}, response.Results.Scores)
 	assert.Equal(t, []int64{2}, response.Results.Topks)
@@ -64,6 +65,7 @@ func TestInvalidSearchNamesItsParameter(t *testing.T) {
 		"group_by_field":             makeSearch(t, vector, "group_by_field", "label"),
 		"order_by_fields":            makeSearch(t, vector, "order_by_fields", "price:asc"),
 		"ignore_growing":             makeSearch(t, vector, "params", `{"ignore_growing":true}`),
+		"probe_count":                makeSearch(t, vector, "params", `{"probe_count":0}`),
 		"nprobe":                     makeSearch(t, vector, "params", `{"nprobe":0}`),
 		"must be nearer than radius": makeSearch(t, vector, "params", `{"radius":1,"range_filter":2}`),
 		"search by primary key":      {SearchInput: &milvuspb.SearchRequest_Ids{Ids: encodeKeys(backend.mutations[0].Rows.Keys())}},

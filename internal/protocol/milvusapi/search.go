@@ -20,7 +20,7 @@ import (
 
 // searchParameters is the decoded search_params of a request.
 type searchParameters struct {
-	limit, offset, probeCount int
+	limit, offset, probeCount, minProbeCount int
 	// roundDecimal is -1 to leave the scores as they are.
 	roundDecimal          int
 	fieldName, metricName string
@@ -127,6 +127,9 @@ func (p *searchParameters) setValue(key, value string) (err error) {
 	case "round_decimal":
 		p.roundDecimal, err = parseInteger(key, value, -1, 6)
 	case "nprobe":
+		// Its value was tuned for the lists of another index, so it can only raise the calibrated count.
+		p.minProbeCount, err = parseInteger(key, value, 1, math.MaxInt32)
+	case "probe_count":
 		p.probeCount, err = parseInteger(key, value, 1, math.MaxInt32)
 	case "anns_field":
 		p.fieldName = value
@@ -181,8 +184,9 @@ func buildSearch(collection *Collection, request *milvuspb.SearchRequest, parame
 		return nil, newInvalidError("limit (topk) is %d and offset is %d; limit must be positive and their sum at most %d", parameters.limit, parameters.offset, maxWindowRows)
 	}
 	search = &SearchRequest{
-		ReadOptions: ReadOptions{Strong: isStrong(collection, request), OutputFieldIDs: output.listFieldIDs(), Offset: parameters.offset, Limit: parameters.limit},
-		ProbeCount:  parameters.probeCount,
+		ReadOptions:   ReadOptions{Strong: isStrong(collection, request), OutputFieldIDs: output.listFieldIDs(), Offset: parameters.offset, Limit: parameters.limit},
+		ProbeCount:    parameters.probeCount,
+		MinProbeCount: parameters.minProbeCount,
 	}
 	if search.Field, err = resolveVectorField(getSchema(collection), parameters.fieldName); err != nil {
 		return nil, err

@@ -131,7 +131,7 @@ func TestRowsOfEveryTypeReadBack(t *testing.T) {
 
 	assert.Contains(t, f.sendText("entities/search", searchBody), `"tags":null,"distance":0}],"topks":[2]}`)
 	search := f.lastSearch
-	assert.Equal(t, []any{[]float32{1, 2}, 2, 3, float32(-0.25), true}, []any{search.Vectors, search.Limit, search.ProbeCount, *search.MaxDistance, search.Strong})
+	assert.Equal(t, []any{[]float32{1, 2}, 2, 3, float32(-0.25), true}, []any{search.Vectors, search.Limit, search.MinProbeCount, *search.MaxDistance, search.Strong})
 }
 
 func TestLargeBodiesOfUnknownLengthAreStreamedBothWays(t *testing.T) {

@@ -39,6 +39,7 @@ func (c *testCluster) checkProbingSearch(random *rand.Rand, view *View, liveRows
 	search := &seguepb.Search{
 		FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](query),
 		HashFraction: drawElement[float32](random, 1, 0.2), ProbeCount: drawElement[uint32](random, 0, 0, 2),
+		IsProbeCountFixed: random.IntN(2) == 0,
 	}
 	if random.IntN(2) == 0 {
 		search.Probes = [][]byte{c.codebook.Rank(nil, query, ivf.RankOptions{K: limit, ProbeCount: int(search.ProbeCount), Filtered: text != ""})}

@@ -81,8 +81,13 @@ func (e *executor) executeSearch(ctx context.Context, hasKeys bool) error {
 	}
 
 	e.query = ivf.Query{
-		Metric: search.GetMetric(), K: int(e.request.GetLimit()), ProbeCount: int(search.GetProbeCount()), Exact: search.GetExact(),
+		Metric: search.GetMetric(), K: int(e.request.GetLimit()), Exact: search.GetExact(),
 		MinDistance: search.MinDistance, MaxDistance: search.MaxDistance, HashFraction: search.GetHashFraction(), CompareTies: e.compareHits,
+	}
+	if search.GetIsProbeCountFixed() {
+		e.query.ProbeCount = int(search.GetProbeCount())
+	} else {
+		e.query.MinProbeCount = int(max(search.GetMinProbeCount(), search.GetProbeCount()))
 	}
 	searcher := ivf.AcquireSearcher()
 	defer searcher.Release()

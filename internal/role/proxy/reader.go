@@ -51,7 +51,8 @@ func (r *reader) Search(ctx context.Context, collection *milvusapi.Collection, r
 	plan := planRead(collection, request.ReadOptions, request.GetQueryCount())
 	plan.search = &seguepb.Search{
 		FieldId: request.Field.GetId(), Metric: request.Metric, Vectors: column.Cast[byte](request.Vectors), Exact: request.Exact,
-		ProbeCount: uint32(request.ProbeCount), MinDistance: request.MinDistance, MaxDistance: request.MaxDistance,
+		ProbeCount: uint32(request.ProbeCount), IsProbeCountFixed: request.ProbeCount > 0,
+		MinProbeCount: uint32(request.MinProbeCount), MinDistance: request.MinDistance, MaxDistance: request.MaxDistance,
 	}
 	plan.requestBytes += len(plan.search.Vectors)
 	if request.Exact {

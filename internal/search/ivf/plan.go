@@ -239,6 +239,7 @@ func (s *Searcher) planSearch() (isProbing bool) {
 		if len(p.probes) < p.targetCount && float32(p.targetCount) <= rankingTolerance*float32(len(p.probes)) && s.query.ProbeCount <= 0 {
 			p.targetCount = len(p.probes)
 		}
+		p.targetCount = max(p.targetCount, min(s.query.MinProbeCount, p.codebook.ListCount()))
 		p.sortedCount = len(p.probes)
 		for _, probe := range p.probes {
 			p.setListDistance(probe.list, probe.distance)

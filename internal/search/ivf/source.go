@@ -82,6 +82,8 @@ type Query struct {
 	Probes []byte
 	// ProbeCount overrides the calibrated number of lists if it is positive.
 	ProbeCount int
+	// MinProbeCount raises the calibrated number of lists.
+	MinProbeCount int
 	// Exact scans every matching row.
 	Exact bool
 	// Only rows with MinDistance <= distance < MaxDistance match. Nil means no bound.

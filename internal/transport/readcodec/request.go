@@ -88,6 +88,8 @@ func mergeSearch(encoded []byte, search *seguepb.Search) error {
 			search.ProbeCount = uint32(r.value)
 		case 10<<3 | fixed32Type:
 			search.HashFraction = math.Float32frombits(uint32(r.value))
+		case 12<<3 | varintType:
+			search.MinProbeCount = uint32(r.value)
 		default:
 			r.mergeField(search)
 		}
