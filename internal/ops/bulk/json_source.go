@@ -42,6 +42,8 @@ type jsonSource struct {
 	definition *definition
 	columns    []inputColumn
 	scanner    *bufio.Scanner
+	// isUTF16 is set for a file whose decoder replaces an unpaired surrogate with U+FFFD.
+	isUTF16 bool
 	// next is the next row. Its text is empty at the end of the file.
 	next       line
 	lastOffset int64
@@ -56,7 +58,10 @@ func newJSONSource(file inputFile, size int64, definitionPath string, options *I
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w", definitionPath, err)
 	}
-	s.scanner = bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(file, 256<<10), unicode.BOMOverride(transform.Nop)))
+	buffered := bufio.NewReaderSize(file, 256<<10)
+	mark, _ := buffered.Peek(2)
+	s.isUTF16 = string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+	s.scanner = bufio.NewScanner(transform.NewReader(buffered, unicode.BOMOverride(transform.Nop)))
 	s.scanner.Buffer(nil, maxLineBytes)
 	if err := s.readLine(); err != nil || s.next.text == "" {
 		return s, err
@@ -88,6 +93,9 @@ func (s *jsonSource) getDefinition() *definition { return s.definition }
 func (s *jsonSource) readLine() error {
 	for s.next.text = ""; s.next.text == "" && s.scanner.Scan(); {
 		s.next = line{s.next.number + 1, strings.TrimSpace(s.scanner.Text())}
+	}
+	if s.isUTF16 && strings.ContainsRune(s.next.text, utf8.RuneError) {
+		return &RowError{s.next.number, errors.New("the line has invalid UTF-16 or U+FFFD; convert the file to UTF-8 with iconv")}
 	}
 	if errors.Is(s.scanner.Err(), bufio.ErrTooLong) {
 		return &RowError{s.next.number + 1, fmt.Errorf("the line exceeds %d bytes; JSON Lines has one object on each line", maxLineBytes)}

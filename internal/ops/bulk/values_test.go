@@ -14,6 +14,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/memory"
 	"github.com/apache/arrow-go/v18/parquet/pqarrow"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/segue-db/segue/internal/dev/bulktest"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -86,6 +87,16 @@ func TestAValueThatWouldChangeIsRefused(t *testing.T) {
 		require.ErrorContains(t, service.importFile(t, bulktest.WriteFile(t, required+members+"}", false, false)), "row 1: "+expected)
 		require.Empty(t, service.rowsByKey)
 	}
+}
+
+func TestUTF16IsDecodedUnlessItIsInvalid(t *testing.T) {
+	encoded, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(`{"id":"😀","vector":[1.0]}` + "\n")
+	require.NoError(t, err)
+	service := &memoryService{}
+	require.NoError(t, service.importFile(t, writeInput(t, "rows.jsonl", encoded)))
+	unpaired := strings.Replace(encoded, "\xde\x00", "", 1)
+	require.ErrorContains(t, service.importFile(t, writeInput(t, "rows.jsonl", unpaired)), "row 1: the line has invalid UTF-16")
+	require.Equal(t, `{"id":"😀","vector":[1.0]}`+"\n", service.exportText(t))
 }
 
 func TestAStoredRepeatedKeyIsExportedWithItsLastValue(t *testing.T) {
