@@ -59,8 +59,8 @@ func (r *releaseTest) addIndexedCollection(name string) {
 	added.writeRows(indexedRowCount)
 	added.flush()
 	_, err := r.admin.WaitForStatus(r.ctx, func(status *seguepb.ClusterStatus) bool {
-		return status.GetStorage().GetPendingIndexRowCount() == 0 &&
-			!slices.ContainsFunc(added.listSegments(), func(segment *seguepb.Segment) bool { return len(segment.GetIndexes()) == 0 })
+		lacksIndex := func(segment *seguepb.Segment) bool { return len(segment.GetIndexes()) == 0 }
+		return status.GetStorage().GetPendingIndexRowCount() == 0 && !slices.ContainsFunc(added.listSegments(), lacksIndex)
 	})
 	require.NoError(r.t, err)
 	r.collections = append(r.collections, added)

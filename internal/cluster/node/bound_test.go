@@ -32,7 +32,8 @@ func (f *fixture) storeGenerations(writeGeneration, convertedGeneration uint32) 
 }
 
 func TestABinaryBelowTheLowerBoundIsRefusedWithoutEtcd(t *testing.T) {
-	for writeGeneration, expected := range map[uint32]string{1: "cannot write generation 1", 2: "cannot read generation 1"} {
+	expectedMessages := map[uint32]string{1: "cannot write generation 1", 2: "cannot read generation 1"}
+	for writeGeneration, expected := range expectedMessages {
 		t.Run(expected, func(t *testing.T) {
 			f := newFixtureWithoutVersion1(t, writeGeneration, 1)
 			f.etcd.Stop()

@@ -95,7 +95,8 @@ func (m *Manager) findOldProxyLocked() string {
 		return ""
 	}
 	for nodeID, proxy := range m.runner.Pool.Nodes {
-		if proxy.HasCapability(node.CapabilityProxy) && proxy.Registration.GetGateChecked() && proxy.Report.GetWriteGeneration() != m.conversion.generation {
+		mayWrite := proxy.HasCapability(node.CapabilityProxy) && proxy.Registration.GetGateChecked()
+		if mayWrite && proxy.Report.GetWriteGeneration() != m.conversion.generation {
 			return nodeID
 		}
 	}

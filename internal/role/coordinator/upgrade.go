@@ -166,7 +166,8 @@ func (u *upgrader) finalizeUpgrade(ctx context.Context, dryRun bool) error {
 func (u *upgrader) cancelUpgrade(ctx context.Context) error {
 	stored, err := u.applyTransition(ctx, gate.Cancel)
 	if err == nil && stored.GetState() == gate.Committed {
-		return status.Errorf(codes.FailedPrecondition, "cannot cancel: the cluster has committed to generation %d", gate.GetMinReaderGeneration(stored))
+		return status.Errorf(codes.FailedPrecondition, "cannot cancel: the cluster has committed to generation %d",
+			gate.GetMinReaderGeneration(stored))
 	}
 	return err
 }

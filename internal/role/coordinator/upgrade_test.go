@@ -91,7 +91,8 @@ func TestFinalizeRefusesALostReplicaAfterTheCrashGracePeriod(t *testing.T) {
 
 func TestFinalizeAcceptsTheSingleReplicaOfAStandaloneNode(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
-		c.startNode("standalone-0", 2, node.CapabilityCoordinate, node.CapabilityQuery, node.CapabilityLog, node.CapabilityProxy)
+		c.startNode("standalone-0", 2,
+			node.CapabilityCoordinate, node.CapabilityQuery, node.CapabilityLog, node.CapabilityProxy)
 		c.createCollection("items", 1)
 		require.NoError(c, c.finalizeUpgrade(false))
 	})

@@ -124,7 +124,8 @@ func (r *router) buildRoute(collection *milvusapi.Collection, previous *route) *
 	if previous != nil && previous.collection.GetCollection().GetSchema() == record.GetSchema() {
 		built.schemaError = previous.schemaError
 	} else if err := feature.CheckKnown(record.GetSchema()); err != nil {
-		built.schemaError = milvusapi.NewError(milvusapi.ErrUnavailable, "the schema of collection %d: %v", record.GetId(), err)
+		built.schemaError = milvusapi.NewError(milvusapi.ErrUnavailable, "the schema of collection %d: %v",
+			record.GetId(), err)
 	}
 	if previous != nil {
 		built.latencies, built.overload = previous.latencies, previous.overload
