@@ -152,9 +152,11 @@ type LogEnd struct {
 	// WaitForRelease: the node is still writing its last chunks, and the caller should ask again.
 	Releasing bool `protobuf:"varint,2,opt,name=releasing,proto3" json:"releasing,omitempty"`
 	// GetReadIndex: the header, collections and aliases of the owner's directory, if it follows known_directory.
-	Directory     *Directory `protobuf:"bytes,10,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Directory *Directory `protobuf:"bytes,10,opt,name=directory,proto3" json:"directory,omitempty"`
+	// GetReadIndex: unless it is 0, this unflushed chunk is lost, and the caller must refuse reads.
+	DamagedSequence uint64 `protobuf:"varint,11,opt,name=damaged_sequence,json=damagedSequence,proto3" json:"damaged_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogEnd) Reset() {
@@ -206,6 +208,13 @@ func (x *LogEnd) GetDirectory() *Directory {
 		return x.Directory
 	}
 	return nil
+}
+
+func (x *LogEnd) GetDamagedSequence() uint64 {
+	if x != nil {
+		return x.DamagedSequence
+	}
+	return 0
 }
 
 type LogRecord struct {
@@ -628,9 +637,11 @@ type AppendStatus struct {
 	// New requests must be refused. The owner still accepts those that have passed this check.
 	Backpressure bool `protobuf:"varint,2,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
 	// Absent if the owner lacks AppendIf.
-	Token         *AppendToken `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Token *AppendToken `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// Unless it is 0, the loss of this unflushed chunk causes the backpressure.
+	DamagedSequence uint64 `protobuf:"varint,10,opt,name=damaged_sequence,json=damagedSequence,proto3" json:"damaged_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AppendStatus) Reset() {
@@ -682,6 +693,13 @@ func (x *AppendStatus) GetToken() *AppendToken {
 		return x.Token
 	}
 	return nil
+}
+
+func (x *AppendStatus) GetDamagedSequence() uint64 {
+	if x != nil {
+		return x.DamagedSequence
+	}
+	return 0
 }
 
 type LogSelector struct {
@@ -948,8 +966,10 @@ type LogAssignment struct {
 	RefuseWrites bool `protobuf:"varint,5,opt,name=refuse_writes,json=refuseWrites,proto3" json:"refuse_writes,omitempty"`
 	// Only in the owner's directive: the coordinator cannot reach the previous owner, so it will not release.
 	PreviousOwnerDown bool `protobuf:"varint,6,opt,name=previous_owner_down,json=previousOwnerDown,proto3" json:"previous_owner_down,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in the owner's directive: an end that an owner has reported.
+	MinEndSequence uint64 `protobuf:"varint,10,opt,name=min_end_sequence,json=minEndSequence,proto3" json:"min_end_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogAssignment) Reset() {
@@ -1022,6 +1042,13 @@ func (x *LogAssignment) GetPreviousOwnerDown() bool {
 		return x.PreviousOwnerDown
 	}
 	return false
+}
+
+func (x *LogAssignment) GetMinEndSequence() uint64 {
+	if x != nil {
+		return x.MinEndSequence
+	}
+	return 0
 }
 
 // The coordinator sets the first four fields. The owner returns them with the others set.
@@ -1122,7 +1149,9 @@ type LogReport struct {
 	// Durations of the chunk PUTs since the previous report.
 	PutLatenciesUs []uint32 `protobuf:"varint,6,rep,packed,name=put_latencies_us,json=putLatenciesUs,proto3" json:"put_latencies_us,omitempty"`
 	// The owner has refused a write for unflushed bytes since the previous report.
-	Backpressure  bool `protobuf:"varint,7,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	Backpressure bool `protobuf:"varint,7,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	// The first lost chunks. While there is one, the log refuses reads and writes.
+	Damages       []*Damage `protobuf:"bytes,10,rep,name=damages,proto3" json:"damages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,21 +1235,185 @@ func (x *LogReport) GetBackpressure() bool {
 	return false
 }
 
+func (x *LogReport) GetDamages() []*Damage {
+	if x != nil {
+		return x.Damages
+	}
+	return nil
+}
+
+type LogRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Log           uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
+	FromSequence  uint64                 `protobuf:"varint,2,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	EndSequence   uint64                 `protobuf:"varint,3,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRange) Reset() {
+	*x = LogRange{}
+	mi := &file_seguepb_log_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRange) ProtoMessage() {}
+
+func (x *LogRange) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
+func (*LogRange) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LogRange) GetLog() uint32 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *LogRange) GetFromSequence() uint64 {
+	if x != nil {
+		return x.FromSequence
+	}
+	return 0
+}
+
+func (x *LogRange) GetEndSequence() uint64 {
+	if x != nil {
+		return x.EndSequence
+	}
+	return 0
+}
+
+type RepairLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Log           uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
+	Apply         bool                   `protobuf:"varint,2,opt,name=apply,proto3" json:"apply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairLogRequest) Reset() {
+	*x = RepairLogRequest{}
+	mi := &file_seguepb_log_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairLogRequest) ProtoMessage() {}
+
+func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairLogRequest.ProtoReflect.Descriptor instead.
+func (*RepairLogRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RepairLogRequest) GetLog() uint32 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *RepairLogRequest) GetApply() bool {
+	if x != nil {
+		return x.Apply
+	}
+	return false
+}
+
+type RepairLogResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Damages       []*Damage              `protobuf:"bytes,1,rep,name=damages,proto3" json:"damages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairLogResponse) Reset() {
+	*x = RepairLogResponse{}
+	mi := &file_seguepb_log_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairLogResponse) ProtoMessage() {}
+
+func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairLogResponse.ProtoReflect.Descriptor instead.
+func (*RepairLogResponse) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RepairLogResponse) GetDamages() []*Damage {
+	if x != nil {
+		return x.Damages
+	}
+	return nil
+}
+
 var File_seguepb_log_proto protoreflect.FileDescriptor
 
 const file_seguepb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x11seguepb/log.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\"\\\n" +
+	"\x11seguepb/log.proto\x12\x05segue\x1a\x14seguepb/damage.proto\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\"\\\n" +
 	"\n" +
 	"LogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12<\n" +
 	"\x0fknown_directory\x18\n" +
-	" \x01(\v2\x13.segue.RecordHeaderR\x0eknownDirectory\"y\n" +
+	" \x01(\v2\x13.segue.RecordHeaderR\x0eknownDirectory\"\xa4\x01\n" +
 	"\x06LogEnd\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\x1c\n" +
 	"\treleasing\x18\x02 \x01(\bR\treleasing\x12.\n" +
 	"\tdirectory\x18\n" +
-	" \x01(\v2\x10.segue.DirectoryR\tdirectory\"\xbf\x01\n" +
+	" \x01(\v2\x10.segue.DirectoryR\tdirectory\x12)\n" +
+	"\x10damaged_sequence\x18\v \x01(\x04R\x0fdamagedSequence\"\xbf\x01\n" +
 	"\tLogRecord\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x1b\n" +
@@ -1255,11 +1448,13 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x06status\x18\x03 \x01(\v2\x13.segue.AppendStatusR\x06status\x12'\n" +
 	"\x0fsuperseded_rows\x18\x04 \x03(\rR\x0esupersededRows\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\fR\trequestId\"\x7f\n" +
+	"request_id\x18\x05 \x01(\fR\trequestId\"\xaa\x01\n" +
 	"\fAppendStatus\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\"\n" +
 	"\fbackpressure\x18\x02 \x01(\bR\fbackpressure\x12(\n" +
-	"\x05token\x18\x03 \x01(\v2\x12.segue.AppendTokenR\x05token\"Z\n" +
+	"\x05token\x18\x03 \x01(\v2\x12.segue.AppendTokenR\x05token\x12)\n" +
+	"\x10damaged_sequence\x18\n" +
+	" \x01(\x04R\x0fdamagedSequence\"Z\n" +
 	"\vLogSelector\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\"x\n" +
@@ -1276,21 +1471,23 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\rfrom_sequence\x18\x01 \x01(\x04R\ffromSequence\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12*\n" +
 	"\arecords\x18\x03 \x03(\v2\x10.segue.LogRecordR\arecords\x12\x18\n" +
-	"\aloading\x18\x04 \x01(\bR\aloading\"\xe4\x01\n" +
+	"\aloading\x18\x04 \x01(\bR\aloading\"\x8e\x02\n" +
 	"\rLogAssignment\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\tR\aownerId\x12#\n" +
 	"\rowner_address\x18\x03 \x01(\tR\fownerAddress\x12,\n" +
 	"\x06shards\x18\x04 \x03(\v2\x14.segue.ShardLogStateR\x06shards\x12#\n" +
 	"\rrefuse_writes\x18\x05 \x01(\bR\frefuseWrites\x12.\n" +
-	"\x13previous_owner_down\x18\x06 \x01(\bR\x11previousOwnerDown\"\xee\x01\n" +
+	"\x13previous_owner_down\x18\x06 \x01(\bR\x11previousOwnerDown\x12(\n" +
+	"\x10min_end_sequence\x18\n" +
+	" \x01(\x04R\x0eminEndSequence\"\xee\x01\n" +
 	"\rShardLogState\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12&\n" +
 	"\x05range\x18\x03 \x01(\v2\x10.segue.HashRangeR\x05range\x12%\n" +
 	"\x0eflush_sequence\x18\x04 \x01(\x04R\rflushSequence\x12'\n" +
 	"\x0funflushed_bytes\x18\x05 \x01(\x04R\x0eunflushedBytes\x12%\n" +
-	"\x0eunflushed_rows\x18\x06 \x01(\x04R\runflushedRows\"\x86\x02\n" +
+	"\x0eunflushed_rows\x18\x06 \x01(\x04R\runflushedRows\"\xaf\x02\n" +
 	"\tLogReport\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\bR\x06active\x12!\n" +
@@ -1298,7 +1495,18 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x14first_known_sequence\x18\x04 \x01(\x04R\x12firstKnownSequence\x12,\n" +
 	"\x06shards\x18\x05 \x03(\v2\x14.segue.ShardLogStateR\x06shards\x12(\n" +
 	"\x10put_latencies_us\x18\x06 \x03(\rR\x0eputLatenciesUs\x12\"\n" +
-	"\fbackpressure\x18\a \x01(\bR\fbackpressure*\xb2\x02\n" +
+	"\fbackpressure\x18\a \x01(\bR\fbackpressure\x12'\n" +
+	"\adamages\x18\n" +
+	" \x03(\v2\r.segue.DamageR\adamages\"d\n" +
+	"\bLogRange\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\rR\x03log\x12#\n" +
+	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\x12!\n" +
+	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\":\n" +
+	"\x10RepairLogRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\rR\x03log\x12\x14\n" +
+	"\x05apply\x18\x02 \x01(\bR\x05apply\"<\n" +
+	"\x11RepairLogResponse\x12'\n" +
+	"\adamages\x18\x01 \x03(\v2\r.segue.DamageR\adamages*\xb2\x02\n" +
 	"\rAppendOutcome\x12\x1e\n" +
 	"\x1aAPPEND_OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15APPEND_OUTCOME_LOGGED\x10\x01\x12\x1c\n" +
@@ -1308,7 +1516,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
 	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
 	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12\x1d\n" +
-	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\xa2\x04\n" +
+	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\x92\x05\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x129\n" +
@@ -1320,7 +1528,9 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\n" +
 	"RunBarrier\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x124\n" +
 	"\x10RefreshDirectory\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x122\n" +
-	"\x0eWaitForRelease\x12\x11.segue.LogRequest\x1a\r.segue.LogEndB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\x0eWaitForRelease\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x12.\n" +
+	"\fReportDamage\x12\x0f.segue.LogRange\x1a\r.segue.LogEnd\x12>\n" +
+	"\tRepairLog\x12\x17.segue.RepairLogRequest\x1a\x18.segue.RepairLogResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_log_proto_rawDescOnce sync.Once
@@ -1335,70 +1545,80 @@ func file_seguepb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_seguepb_log_proto_goTypes = []any{
-	(AppendOutcome)(0),      // 0: segue.AppendOutcome
-	(*LogRequest)(nil),      // 1: segue.LogRequest
-	(*LogEnd)(nil),          // 2: segue.LogEnd
-	(*LogRecord)(nil),       // 3: segue.LogRecord
-	(*AppendRequest)(nil),   // 4: segue.AppendRequest
-	(*AppendToken)(nil),     // 5: segue.AppendToken
-	(*AppendIfRequest)(nil), // 6: segue.AppendIfRequest
-	(*AppendResponse)(nil),  // 7: segue.AppendResponse
-	(*AppendStatus)(nil),    // 8: segue.AppendStatus
-	(*LogSelector)(nil),     // 9: segue.LogSelector
-	(*FollowRequest)(nil),   // 10: segue.FollowRequest
-	(*ReadTailRequest)(nil), // 11: segue.ReadTailRequest
-	(*LogBatch)(nil),        // 12: segue.LogBatch
-	(*LogAssignment)(nil),   // 13: segue.LogAssignment
-	(*ShardLogState)(nil),   // 14: segue.ShardLogState
-	(*LogReport)(nil),       // 15: segue.LogReport
-	(*RecordHeader)(nil),    // 16: segue.RecordHeader
-	(*Directory)(nil),       // 17: segue.Directory
-	(*HashRange)(nil),       // 18: segue.HashRange
+	(AppendOutcome)(0),        // 0: segue.AppendOutcome
+	(*LogRequest)(nil),        // 1: segue.LogRequest
+	(*LogEnd)(nil),            // 2: segue.LogEnd
+	(*LogRecord)(nil),         // 3: segue.LogRecord
+	(*AppendRequest)(nil),     // 4: segue.AppendRequest
+	(*AppendToken)(nil),       // 5: segue.AppendToken
+	(*AppendIfRequest)(nil),   // 6: segue.AppendIfRequest
+	(*AppendResponse)(nil),    // 7: segue.AppendResponse
+	(*AppendStatus)(nil),      // 8: segue.AppendStatus
+	(*LogSelector)(nil),       // 9: segue.LogSelector
+	(*FollowRequest)(nil),     // 10: segue.FollowRequest
+	(*ReadTailRequest)(nil),   // 11: segue.ReadTailRequest
+	(*LogBatch)(nil),          // 12: segue.LogBatch
+	(*LogAssignment)(nil),     // 13: segue.LogAssignment
+	(*ShardLogState)(nil),     // 14: segue.ShardLogState
+	(*LogReport)(nil),         // 15: segue.LogReport
+	(*LogRange)(nil),          // 16: segue.LogRange
+	(*RepairLogRequest)(nil),  // 17: segue.RepairLogRequest
+	(*RepairLogResponse)(nil), // 18: segue.RepairLogResponse
+	(*RecordHeader)(nil),      // 19: segue.RecordHeader
+	(*Directory)(nil),         // 20: segue.Directory
+	(*HashRange)(nil),         // 21: segue.HashRange
+	(*Damage)(nil),            // 22: segue.Damage
 }
 var file_seguepb_log_proto_depIdxs = []int32{
-	16, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
-	17, // 1: segue.LogEnd.directory:type_name -> segue.Directory
-	18, // 2: segue.LogRecord.range:type_name -> segue.HashRange
+	19, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
+	20, // 1: segue.LogEnd.directory:type_name -> segue.Directory
+	21, // 2: segue.LogRecord.range:type_name -> segue.HashRange
 	3,  // 3: segue.AppendRequest.records:type_name -> segue.LogRecord
 	4,  // 4: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
 	5,  // 5: segue.AppendIfRequest.token:type_name -> segue.AppendToken
 	0,  // 6: segue.AppendResponse.outcome:type_name -> segue.AppendOutcome
 	8,  // 7: segue.AppendResponse.status:type_name -> segue.AppendStatus
 	5,  // 8: segue.AppendStatus.token:type_name -> segue.AppendToken
-	18, // 9: segue.LogSelector.range:type_name -> segue.HashRange
+	21, // 9: segue.LogSelector.range:type_name -> segue.HashRange
 	9,  // 10: segue.FollowRequest.selectors:type_name -> segue.LogSelector
 	9,  // 11: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
 	3,  // 12: segue.LogBatch.records:type_name -> segue.LogRecord
 	14, // 13: segue.LogAssignment.shards:type_name -> segue.ShardLogState
-	18, // 14: segue.ShardLogState.range:type_name -> segue.HashRange
+	21, // 14: segue.ShardLogState.range:type_name -> segue.HashRange
 	14, // 15: segue.LogReport.shards:type_name -> segue.ShardLogState
-	4,  // 16: segue.Log.Append:input_type -> segue.AppendRequest
-	6,  // 17: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
-	1,  // 18: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
-	1,  // 19: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
-	1,  // 20: segue.Log.GetReadIndex:input_type -> segue.LogRequest
-	10, // 21: segue.Log.Follow:input_type -> segue.FollowRequest
-	11, // 22: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
-	1,  // 23: segue.Log.RunBarrier:input_type -> segue.LogRequest
-	1,  // 24: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
-	1,  // 25: segue.Log.WaitForRelease:input_type -> segue.LogRequest
-	7,  // 26: segue.Log.Append:output_type -> segue.AppendResponse
-	7,  // 27: segue.Log.AppendIf:output_type -> segue.AppendResponse
-	8,  // 28: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
-	8,  // 29: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
-	2,  // 30: segue.Log.GetReadIndex:output_type -> segue.LogEnd
-	12, // 31: segue.Log.Follow:output_type -> segue.LogBatch
-	12, // 32: segue.Log.ReadTail:output_type -> segue.LogBatch
-	2,  // 33: segue.Log.RunBarrier:output_type -> segue.LogEnd
-	2,  // 34: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
-	2,  // 35: segue.Log.WaitForRelease:output_type -> segue.LogEnd
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	22, // 16: segue.LogReport.damages:type_name -> segue.Damage
+	22, // 17: segue.RepairLogResponse.damages:type_name -> segue.Damage
+	4,  // 18: segue.Log.Append:input_type -> segue.AppendRequest
+	6,  // 19: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
+	1,  // 20: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
+	1,  // 21: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
+	1,  // 22: segue.Log.GetReadIndex:input_type -> segue.LogRequest
+	10, // 23: segue.Log.Follow:input_type -> segue.FollowRequest
+	11, // 24: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
+	1,  // 25: segue.Log.RunBarrier:input_type -> segue.LogRequest
+	1,  // 26: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
+	1,  // 27: segue.Log.WaitForRelease:input_type -> segue.LogRequest
+	16, // 28: segue.Log.ReportDamage:input_type -> segue.LogRange
+	17, // 29: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
+	7,  // 30: segue.Log.Append:output_type -> segue.AppendResponse
+	7,  // 31: segue.Log.AppendIf:output_type -> segue.AppendResponse
+	8,  // 32: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
+	8,  // 33: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
+	2,  // 34: segue.Log.GetReadIndex:output_type -> segue.LogEnd
+	12, // 35: segue.Log.Follow:output_type -> segue.LogBatch
+	12, // 36: segue.Log.ReadTail:output_type -> segue.LogBatch
+	2,  // 37: segue.Log.RunBarrier:output_type -> segue.LogEnd
+	2,  // 38: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
+	2,  // 39: segue.Log.WaitForRelease:output_type -> segue.LogEnd
+	2,  // 40: segue.Log.ReportDamage:output_type -> segue.LogEnd
+	18, // 41: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_log_proto_init() }
@@ -1406,6 +1626,7 @@ func file_seguepb_log_proto_init() {
 	if File_seguepb_log_proto != nil {
 		return
 	}
+	file_seguepb_damage_proto_init()
 	file_seguepb_schema_proto_init()
 	file_seguepb_catalog_proto_init()
 	type x struct{}
@@ -1414,7 +1635,7 @@ func file_seguepb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_log_proto_rawDesc), len(file_seguepb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,8 @@ const (
 	Log_RunBarrier_FullMethodName       = "/segue.Log/RunBarrier"
 	Log_RefreshDirectory_FullMethodName = "/segue.Log/RefreshDirectory"
 	Log_WaitForRelease_FullMethodName   = "/segue.Log/WaitForRelease"
+	Log_ReportDamage_FullMethodName     = "/segue.Log/ReportDamage"
+	Log_RepairLog_FullMethodName        = "/segue.Log/RepairLog"
 )
 
 // LogClient is the client API for Log service.
@@ -57,6 +59,10 @@ type LogClient interface {
 	RefreshDirectory(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
 	// Returns when the node does not write the log. The end is a lower bound, or 0.
 	WaitForRelease(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
+	// Asks the owner to audit chunks that the caller could not read from the bucket, and returns at once.
+	ReportDamage(ctx context.Context, in *LogRange, opts ...grpc.CallOption) (*LogEnd, error)
+	// Reads every unflushed chunk, and replaces the missing and damaged ones if the request says so.
+	RepairLog(ctx context.Context, in *RepairLogRequest, opts ...grpc.CallOption) (*RepairLogResponse, error)
 }
 
 type logClient struct {
@@ -176,6 +182,26 @@ func (c *logClient) WaitForRelease(ctx context.Context, in *LogRequest, opts ...
 	return out, nil
 }
 
+func (c *logClient) ReportDamage(ctx context.Context, in *LogRange, opts ...grpc.CallOption) (*LogEnd, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogEnd)
+	err := c.cc.Invoke(ctx, Log_ReportDamage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logClient) RepairLog(ctx context.Context, in *RepairLogRequest, opts ...grpc.CallOption) (*RepairLogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RepairLogResponse)
+	err := c.cc.Invoke(ctx, Log_RepairLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LogServer is the server API for Log service.
 // All implementations must embed UnimplementedLogServer
 // for forward compatibility.
@@ -202,6 +228,10 @@ type LogServer interface {
 	RefreshDirectory(context.Context, *LogRequest) (*LogEnd, error)
 	// Returns when the node does not write the log. The end is a lower bound, or 0.
 	WaitForRelease(context.Context, *LogRequest) (*LogEnd, error)
+	// Asks the owner to audit chunks that the caller could not read from the bucket, and returns at once.
+	ReportDamage(context.Context, *LogRange) (*LogEnd, error)
+	// Reads every unflushed chunk, and replaces the missing and damaged ones if the request says so.
+	RepairLog(context.Context, *RepairLogRequest) (*RepairLogResponse, error)
 	mustEmbedUnimplementedLogServer()
 }
 
@@ -241,6 +271,12 @@ func (UnimplementedLogServer) RefreshDirectory(context.Context, *LogRequest) (*L
 }
 func (UnimplementedLogServer) WaitForRelease(context.Context, *LogRequest) (*LogEnd, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForRelease not implemented")
+}
+func (UnimplementedLogServer) ReportDamage(context.Context, *LogRange) (*LogEnd, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportDamage not implemented")
+}
+func (UnimplementedLogServer) RepairLog(context.Context, *RepairLogRequest) (*RepairLogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RepairLog not implemented")
 }
 func (UnimplementedLogServer) mustEmbedUnimplementedLogServer() {}
 func (UnimplementedLogServer) testEmbeddedByValue()             {}
@@ -436,6 +472,42 @@ func _Log_WaitForRelease_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_ReportDamage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRange)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).ReportDamage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_ReportDamage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).ReportDamage(ctx, req.(*LogRange))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Log_RepairLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RepairLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).RepairLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_RepairLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).RepairLog(ctx, req.(*RepairLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Log_ServiceDesc is the grpc.ServiceDesc for Log service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -478,6 +550,14 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WaitForRelease",
 			Handler:    _Log_WaitForRelease_Handler,
+		},
+		{
+			MethodName: "ReportDamage",
+			Handler:    _Log_ReportDamage_Handler,
+		},
+		{
+			MethodName: "RepairLog",
+			Handler:    _Log_RepairLog_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

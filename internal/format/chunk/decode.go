@@ -21,6 +21,11 @@ func GetIndexEnd(prefix []byte) (int, error) {
 	return indexEnd, err
 }
 
+// HasOwnerNonce reports whether a prefix of at least FenceSize bytes states nonce. It verifies no checksum.
+func HasOwnerNonce(prefix []byte, nonce uint64) bool {
+	return len(prefix) >= FenceSize && binary.LittleEndian.Uint64(prefix[indexOffset+16:]) == nonce
+}
+
 func decodeSizes(prefix []byte) (indexEnd, objectSize int, err error) {
 	header, err := format.ParseHeader(prefix)
 	if err != nil {

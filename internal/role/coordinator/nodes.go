@@ -191,6 +191,11 @@ func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
 	if report.GetRegistration() != nil {
 		node.registration = report.GetRegistration()
 	}
+	for _, logReport := range report.GetLogs() {
+		if log := int(logReport.GetLog()); log < len(s.logs) {
+			s.logs[log].reportedEnd = max(s.logs[log].reportedEnd, logReport.GetEndSequence())
+		}
+	}
 	if report.GetReady() && !previous.GetReady() {
 		node.readySince = now
 	}

@@ -37,6 +37,8 @@ type logState struct {
 	activeTime time.Time
 	// previousOwnerDown is set if the log was last taken from a node that was not live.
 	previousOwnerDown bool
+	// reportedEnd is the highest end in a report. It shows the next owner that the last chunks are lost.
+	reportedEnd uint64
 	// refusesWrites is the last value of LogAssignment.refuse_writes.
 	refusesWrites bool
 	// assignment goes to every node, and ownerAssignment, which adds the shards, to the owner.
@@ -350,7 +352,7 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 			state.refusesWrites = refuse
 			state.ownerAssignment = &seguepb.LogAssignment{
 				Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address, Shards: state.shards,
-				RefuseWrites: refuse, PreviousOwnerDown: state.previousOwnerDown,
+				RefuseWrites: refuse, PreviousOwnerDown: state.previousOwnerDown, MinEndSequence: state.reportedEnd,
 			}
 		}
 	}

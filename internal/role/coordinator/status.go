@@ -32,6 +32,9 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 		if s.logs[log].refusesWrites {
 			result.RefusingLogCount++
 		}
+		if owner := s.nodes[s.logs[log].ownerID]; owner != nil {
+			result.Damages = append(result.Damages, owner.findLogReport(log).GetDamages()...)
+		}
 	}
 	for _, node := range s.listMembersLocked() {
 		id := node.registration.GetId()

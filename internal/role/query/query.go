@@ -32,7 +32,10 @@ type component struct {
 	seguepb.UnimplementedQueryServer
 	env       *node.Env
 	codebooks *shard.CodebookCache
-	// replicas is replaced, never modified, and only by ApplyDirective.
+	// directiveMutex guards directive and the stores to replicas.
+	directiveMutex sync.Mutex
+	directive      *seguepb.NodeDirective
+	// replicas is replaced, never modified.
 	replicas atomic.Pointer[map[replicaKey]*replica]
 	// ctx ends when Run's context does.
 	ctx    context.Context
@@ -77,14 +80,28 @@ func (c *component) Run(ctx context.Context) error {
 }
 
 func (c *component) ApplyDirective(directive *seguepb.NodeDirective) {
+	c.directiveMutex.Lock()
+	defer c.directiveMutex.Unlock()
+	c.directive = directive
+	c.updateReplicasLocked(nil)
+}
+
+// reloadReplica replaces discarded with a replica that loads its shard from the start.
+func (c *component) reloadReplica(discarded *replica) {
+	c.directiveMutex.Lock()
+	defer c.directiveMutex.Unlock()
+	c.updateReplicasLocked(discarded)
+}
+
+func (c *component) updateReplicasLocked(discarded *replica) {
 	previous := *c.replicas.Load()
-	replicas := make(map[replicaKey]*replica, len(directive.GetReplicas()))
-	for _, assignment := range directive.GetReplicas() {
+	replicas := make(map[replicaKey]*replica, len(c.directive.GetReplicas()))
+	for _, assignment := range c.directive.GetReplicas() {
 		key := replicaKey{assignment.GetCollection().GetId(), assignment.GetShardId()}
 		held := previous[key]
-		if held == nil {
+		if held == nil || held == discarded {
 			var err error
-			if held, err = startReplica(c.ctx, c.env, c.codebooks, assignment); err != nil {
+			if held, err = startReplica(c.ctx, c.env, c.codebooks, assignment, c.reloadReplica); err != nil {
 				c.env.Logger.Error("invalid replica assignment", "collection", key.collectionID, "shard", key.shardID, "error", err)
 				continue
 			}
@@ -94,7 +111,7 @@ func (c *component) ApplyDirective(directive *seguepb.NodeDirective) {
 	}
 	c.replicas.Store(&replicas)
 	for key, held := range previous {
-		if replicas[key] == nil {
+		if replicas[key] != held {
 			held.stop()
 		}
 	}

@@ -41,6 +41,8 @@ type replica struct {
 	selector wal.Selector
 	shard    *shard.Replica
 	stop     context.CancelFunc
+	// reload replaces the replica with a new one, and stops it.
+	reload func(*replica)
 
 	targetChanges chan struct{}
 	// caughtUp is set once the replica has applied a read index requested after its first load.
@@ -58,7 +60,10 @@ type replica struct {
 	loaded    target
 }
 
-func startReplica(ctx context.Context, env *node.Env, codebooks *shard.CodebookCache, assignment *seguepb.ReplicaAssignment) (*replica, error) {
+func startReplica(
+	ctx context.Context, env *node.Env, codebooks *shard.CodebookCache, assignment *seguepb.ReplicaAssignment,
+	reload func(*replica),
+) (*replica, error) {
 	collection := assignment.GetCollection()
 	if err := feature.CheckKnown(collection.GetSchema()); err != nil {
 		return nil, err
@@ -75,7 +80,7 @@ func startReplica(ctx context.Context, env *node.Env, codebooks *shard.CodebookC
 		env: env, logger: env.Logger.With("collection", collection.GetId(), "shard", description.GetId()),
 		shardID:  description.GetId(),
 		selector: wal.Selector{Log: description.GetLog(), CollectionID: collection.GetId(), Range: description.GetRange()},
-		shard:    rows, stop: stop, targetChanges: make(chan struct{}, 1),
+		shard:    rows, stop: stop, reload: reload, targetChanges: make(chan struct{}, 1),
 	}
 	r.pinnedRevision.Store(assignment.GetManifest().GetHeader().GetRevision())
 	go r.run(ctx)
@@ -199,6 +204,9 @@ func (r *replica) followLog(ctx context.Context) error {
 			}
 			return err
 		})
+		if damaged, isDamaged := errors.AsType[*wal.DamagedError](err); isDamaged {
+			r.discardLostChunk(damaged.Sequence)
+		}
 		trimmed, isTrimmed := errors.AsType[*wal.TrimmedError](err)
 		if !isTrimmed {
 			return err
@@ -232,6 +240,17 @@ func (r *replica) skipTrimmedLog(ctx context.Context, trimPoint uint64) error {
 		return err
 	}
 	return r.shard.Apply(wal.Batch{EndSequence: trimPoint})
+}
+
+// discardLostChunk reloads the replica if it has applied the chunk at sequence from the log. After a
+// repair, it would otherwise differ from the replicas that have not.
+func (r *replica) discardLostChunk(sequence uint64) {
+	r.loadMutex.Lock()
+	flushSequence := r.loaded.manifest.GetContents().GetFlushSequence()
+	r.loadMutex.Unlock()
+	if flushSequence <= sequence && sequence < r.shard.GetEndSequence() {
+		r.reload(r)
+	}
 }
 
 func (r *replica) catchUp(ctx context.Context) error {

@@ -29,7 +29,7 @@ type appendStatus struct {
 	receivedAt time.Duration
 }
 
-// CheckAppend returns ErrBackpressure or ErrNoOwner if a new request for the log must be refused.
+// CheckAppend returns an ErrNotLogged if a new request for the log must be refused.
 // Call it for every log of a request before the first Append: the owner accepts a request that has
 // passed the check up to higher limits. It sends no RPC if the owner has answered recently, and
 // waits during a takeover.
@@ -37,6 +37,9 @@ func (c *Client) CheckAppend(ctx context.Context, log uint32) error {
 	status, err := c.getLog(log).getRecentStatus(ctx)
 	if err != nil {
 		return fmt.Errorf("log %d: %w", log, err)
+	}
+	if sequence := status.GetDamagedSequence(); sequence != 0 {
+		return fmt.Errorf("%w: %w", ErrNotLogged, &DamagedError{Log: log, Sequence: sequence})
 	}
 	if status.GetBackpressure() {
 		return fmt.Errorf("log %d: %w", log, ErrBackpressure)

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -40,11 +39,15 @@ func (t *term) waitForBackfill(ctx context.Context) bool {
 
 // getInheritedStart returns the lowest flush sequence, or the fence if every shard is flushed up to it.
 func (t *term) getInheritedStart() uint64 {
-	start := t.fenceSequence
+	return t.getUnflushedStart(t.fenceSequence)
+}
+
+// getUnflushedStart returns the lowest flush sequence, and at most end.
+func (t *term) getUnflushedStart(end uint64) uint64 {
 	for _, shard := range t.owned.assignment.Load().GetShards() {
-		start = min(start, max(shard.GetFlushSequence(), firstSequence))
+		end = min(end, max(shard.GetFlushSequence(), firstSequence))
 	}
-	return start
+	return end
 }
 
 func (t *term) backfillTail() error {
@@ -72,6 +75,7 @@ func (t *term) backfillTail() error {
 }
 
 // readLastChunks returns the longest untrimmed suffix of [from, end) whose objects fit in maxBytes.
+// The listing only supplies the sizes: a chunk that it omits shortens the suffix.
 func (b bucketLog) readLastChunks(ctx context.Context, from, end uint64, maxBytes int) ([]tailChunk, error) {
 	objects, err := objstore.List(ctx, b.store, catalog.FormatLogPrefix(b.log), catalog.FormatChunkKey(b.log, from-1), int(end-from))
 	if err != nil {
@@ -87,13 +91,12 @@ func (b bucketLog) readLastChunks(ctx context.Context, from, end uint64, maxByte
 		}
 		start--
 	}
-	chunks := make([]tailChunk, end-start)
+	stored, errs := make([]storedChunk, end-start), make([]error, end-start)
 	var group errgroup.Group
 	group.SetLimit(backfillConcurrency)
-	errs := make([]error, len(chunks))
-	for i := range chunks {
+	for i := range stored {
 		group.Go(func() error {
-			chunks[i], errs[i] = b.readChunk(ctx, start+uint64(i))
+			stored[i], errs[i] = b.readChunk(ctx, start+uint64(i))
 			return nil
 		})
 	}
@@ -102,23 +105,18 @@ func (b bucketLog) readLastChunks(ctx context.Context, from, end uint64, maxByte
 	if err != nil {
 		return nil, err
 	}
-	for i, err := range slices.Backward(errs) {
+	chunks := make([]tailChunk, len(stored))
+	var successor *chunk.Index
+	for i, loaded := range slices.Backward(stored) {
 		// A reader meets the same error in the bucket, and reports it.
-		if err != nil || start+uint64(i) < trimPoint {
+		if errs[i] != nil || loaded.index.Sequence < trimPoint || checkSuccessor(loaded.index, successor) != nil {
 			return chunks[i+1:], nil
+		}
+		successor = loaded.index
+		chunks[i] = tailChunk{
+			records: loaded.records, byteCount: tailChunkOverheadBytes + getRecordsSize(loaded.records),
+			inheritedNonce: loaded.index.OwnerNonce,
 		}
 	}
 	return chunks, nil
-}
-
-func (b bucketLog) readChunk(ctx context.Context, sequence uint64) (tailChunk, error) {
-	object, _, err := objstore.Read(ctx, b.store, catalog.FormatChunkKey(b.log, sequence))
-	if err != nil {
-		return tailChunk{}, err
-	}
-	index, records, err := chunk.Decode(object)
-	if err == nil && (index.Log != b.log || index.Sequence != sequence) {
-		err = fmt.Errorf("chunk %d of log %d states log %d and sequence %d", sequence, b.log, index.Log, index.Sequence)
-	}
-	return tailChunk{records: records, byteCount: tailChunkOverheadBytes + getRecordsSize(records)}, err
 }

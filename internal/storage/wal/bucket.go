@@ -8,15 +8,13 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
-	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 const (
-	listPageSize  = 1000
-	maxProbeCount = 4
+	listPageSize = 1000
 	// prefixSize covers the index of a chunk with several hundred requests.
 	prefixSize = 8 << 10
 	// readConcurrency bounds the parallel requests of one read, recovery or trim.
@@ -67,8 +65,8 @@ func (b bucketLog) readIndex(ctx context.Context, sequence uint64) (*chunk.Index
 		}
 	}
 	index, err := chunk.DecodeIndex(prefix)
-	if err == nil && (index.Log != b.log || index.Sequence != sequence) {
-		err = format.NewCorruptError(format.KindChunk, "the index states log %d and sequence %d", index.Log, index.Sequence)
+	if err == nil {
+		err = b.checkLocation(index, sequence)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("decode chunk %d of log %d: %w", sequence, b.log, err)
@@ -76,82 +74,18 @@ func (b bucketLog) readIndex(ctx context.Context, sequence uint64) (*chunk.Index
 	return index, prefix, nil
 }
 
-// probeChunk reports whether a chunk exists, and whether it is a fence.
-func (b bucketLog) probeChunk(ctx context.Context, sequence uint64) (exists, isFence bool, err error) {
-	prefix, err := b.readRange(ctx, sequence, 0, chunk.FenceSize+1)
+// probeChunk returns the start of a chunk. Its length is chunk.FenceSize only for a fence.
+func (b bucketLog) probeChunk(ctx context.Context, sequence uint64) (prefix []byte, exists bool, err error) {
+	prefix, err = b.readRange(ctx, sequence, 0, chunk.FenceSize+1)
 	if errors.Is(err, objstore.ErrNotFound) {
-		return false, false, nil
+		return nil, false, nil
 	}
-	return err == nil, len(prefix) == chunk.FenceSize, err
+	return prefix, err == nil, err
 }
 
 // listChunks returns one page of the chunks at or above from.
 func (b bucketLog) listChunks(ctx context.Context, from uint64) ([]objstore.ObjectInfo, error) {
 	return objstore.List(ctx, b.store, catalog.FormatLogPrefix(b.log), catalog.FormatChunkKey(b.log, from-1), listPageSize)
-}
-
-// findEnd returns a sequence that is above every chunk written before the call, and at most the
-// log's end. knownEnd is an earlier end, or 0. The result is validated against the trim point.
-func (b bucketLog) findEnd(ctx context.Context, knownEnd uint64) (uint64, error) {
-	end := knownEnd
-	exists := true
-	var err error
-	// A handover adds a few chunks. Probes find them, so that its followers do not all list the log.
-	for end != 0 && exists && end < knownEnd+maxProbeCount {
-		if exists, _, err = b.probeChunk(ctx, end); err != nil {
-			return 0, err
-		} else if exists {
-			end++
-		}
-	}
-	if end == 0 || !exists {
-		trimPoint, err := b.readTrimPoint(ctx)
-		if err != nil || trimPoint <= end {
-			return end, err
-		}
-		end = trimPoint
-	}
-	for {
-		objects, err := b.listChunks(ctx, end)
-		if err != nil {
-			return 0, err
-		}
-		if len(objects) > 0 {
-			last, err := catalog.ParseChunkKey(objects[len(objects)-1].Key)
-			if err != nil {
-				return 0, fmt.Errorf("list log %d: %w", b.log, err)
-			}
-			end = last + 1
-		}
-		if len(objects) < listPageSize {
-			// A chunk that the listing missed was deleted, so the trim point is above it.
-			trimPoint, err := b.readTrimPoint(ctx)
-			return max(end, trimPoint), err
-		}
-		if end, err = b.skipChunks(ctx, end); err != nil {
-			return 0, err
-		}
-	}
-}
-
-// skipChunks raises a lower bound of the end by exponential search, until about a page remains.
-func (b bucketLog) skipChunks(ctx context.Context, end uint64) (uint64, error) {
-	growing := true
-	for step := uint64(listPageSize / 2); step >= listPageSize/2; {
-		exists, _, err := b.probeChunk(ctx, end+step)
-		if err != nil {
-			return 0, err
-		}
-		if exists {
-			end += step + 1
-		}
-		if growing = growing && exists; growing {
-			step *= 2
-		} else {
-			step /= 2
-		}
-	}
-	return end, nil
 }
 
 // createChunk writes data at sequence, with retries until ctx ends. It returns errFenced if the key

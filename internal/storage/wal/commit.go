@@ -35,7 +35,7 @@ func (t *term) checkBackpressureLocked(percent int) bool {
 		t.refusedForUnflushed = true
 		return true
 	}
-	return t.pendingBytes*100 >= t.config.Limits.QueueBytes*percent ||
+	return t.getDamagedSequence() != 0 || t.pendingBytes*100 >= t.config.Limits.QueueBytes*percent ||
 		t.writing && (t.config.Clock()-t.writingSince)*100 >= stallTimeout*time.Duration(percent)
 }
 
@@ -50,7 +50,8 @@ func (t *term) getStatus() *seguepb.AppendStatus {
 	refuse := t.owned.assignment.Load().GetRefuseWrites() && t.config.IsAssignmentFresh()
 	return &seguepb.AppendStatus{
 		EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100) || refuse,
-		Token: &seguepb.AppendToken{Term: t.nonce, AdmittedCount: t.admittedCount},
+		Token:           &seguepb.AppendToken{Term: t.nonce, AdmittedCount: t.admittedCount},
+		DamagedSequence: t.getDamagedSequence(),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,20 +25,32 @@ const (
 )
 
 // Follow calls deliver with the selected records from sequence from on, in order and each once,
-// until ctx ends or deliver fails. It also calls deliver when only the end advances. deliver runs
-// on the caller's goroutine and delays no other consumer. Follow outlasts failures of the owner and
-// the bucket, and returns a *TrimmedError if the next chunk is no longer available.
+// until ctx ends or deliver fails. It also calls deliver when only the end advances, and once if from
+// is already the end. deliver runs on the caller's goroutine and delays no other consumer. Follow
+// outlasts failures of the owner and the bucket. It returns a *TrimmedError if the next chunk is no
+// longer available, and a *DamagedError while the log refuses reads.
 func (c *Client) Follow(ctx context.Context, selector Selector, from uint64, deliver func(Batch) error) error {
 	feed := &c.getLog(selector.Log).feed
+	if feed.checkDamage() != nil {
+		// Without a subscriber, nothing else would notice the repair.
+		if _, err := c.ReadIndex(ctx, selector.Log); err != nil {
+			return err
+		}
+	}
 	consumer := feed.addSubscriber(&seguepb.LogSelector{CollectionId: selector.CollectionID, Range: selector.Range})
 	defer feed.removeSubscriber(consumer)
 
 	next := max(from, firstSequence)
+	// idleSequence is the start, until an empty batch has shown that nothing follows it.
+	idleSequence := next
 	// overdueEnd is a known end whose push has timed out.
 	var overdueEnd uint64
 	var pushDeadline <-chan time.Time
 	var awaitedEnd uint64
 	for ctx.Err() == nil {
+		if err := feed.checkDamage(); err != nil {
+			return err
+		}
 		pushed, knownEnd, streaming := feed.takeBatch(consumer)
 		readEnd := max(pushed.from, overdueEnd)
 		if pushed.EndSequence == 0 && (!streaming || feed.log.route.Load().unresponsive.Load()) {
@@ -55,6 +68,13 @@ func (c *Client) Follow(ctx context.Context, selector Selector, from uint64, del
 				return err
 			}
 			next = pushed.EndSequence
+		}
+
+		if next == idleSequence && knownEnd != 0 && next >= knownEnd {
+			idleSequence = 0
+			if err := deliver(Batch{EndSequence: next}); err != nil {
+				return err
+			}
 		}
 
 		if next >= awaitedEnd {
@@ -93,6 +113,8 @@ type subscriber struct {
 // each subscriber reads its own gaps.
 type feed struct {
 	log *logClient
+	// damagedSequence is that of the latest read index request.
+	damagedSequence atomic.Uint64
 
 	mutex       sync.Mutex
 	subscribers []*subscriber

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format/chunk"
 )
 
 const (
@@ -91,8 +92,9 @@ func (t *term) probeBucket(ctx context.Context) error {
 		return errTermClosed
 	}
 	err := runParallel(ctx, probeCount, func(ctx context.Context, i int) error {
-		_, isFence, err := t.bucket.probeChunk(ctx, end+uint64(i))
-		if isFence {
+		prefix, exists, err := t.bucket.probeChunk(ctx, end+uint64(i))
+		// Another owner's data chunk, or a damaged fence, ends the term like an intact fence.
+		if exists && !chunk.HasOwnerNonce(prefix, t.nonce) {
 			t.cancel(errFenced)
 			return errFenced
 		}

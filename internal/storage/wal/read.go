@@ -76,8 +76,9 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 	}
 	// Only the bucket's error is conclusive. runHedged has received it if it returns an error.
 	var bucketErr error
+	windowEnd := min(end, from+windowChunkCount)
 	readBucket := func(ctx context.Context) (batch *seguepb.LogBatch, err error) {
-		batch, bucketErr = l.bucket.readWindow(ctx, selector, from, min(end, from+windowChunkCount))
+		batch, bucketErr = l.bucket.readWindow(ctx, selector, from, windowEnd)
 		return batch, bucketErr
 	}
 	delay := tailHedgeDelay
@@ -85,10 +86,13 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 		delay = 0
 	}
 	batch, err := runHedged(ctx, delay, readOwner, readBucket)
-	if err != nil {
-		return nil, bucketErr
+	if err == nil {
+		return batch, nil
 	}
-	return batch, nil
+	if errors.Is(bucketErr, format.ErrCorrupt) {
+		l.reportDamage(ctx, from, windowEnd)
+	}
+	return nil, bucketErr
 }
 
 func (l *logClient) readTail(ctx context.Context, request *seguepb.ReadTailRequest) (*seguepb.LogBatch, error) {
@@ -136,13 +140,22 @@ func (b bucketLog) readWindow(ctx context.Context, selector *seguepb.LogSelector
 }
 
 func (b bucketLog) readSections(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
-	indexes, prefixes := make([]*chunk.Index, end-from), make([][]byte, end-from)
+	// The chunk at end, if it exists, confirms the last one.
+	indexes, prefixes := make([]*chunk.Index, end-from+1), make([][]byte, end-from+1)
 	err := runParallel(ctx, len(indexes), func(ctx context.Context, i int) (err error) {
 		indexes[i], prefixes[i], err = b.readIndex(ctx, from+uint64(i))
+		if from+uint64(i) == end {
+			return ignoreDamage(err)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	for i := range end - from {
+		if err := checkSuccessor(indexes[i], indexes[i+1]); err != nil {
+			return nil, err
+		}
 	}
 
 	batch := &seguepb.LogBatch{FromSequence: from, EndSequence: from}

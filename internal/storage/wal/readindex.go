@@ -72,13 +72,15 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 	type answer struct {
 		end        uint64
 		fromBucket bool
+		// damagedSequence is as in seguepb.LogEnd.
+		damagedSequence uint64
 	}
 	route := l.route.Load()
 	request := &seguepb.LogRequest{Log: l.bucket.log, KnownDirectory: l.getKnownDirectory()}
 	askOwner := func(ctx context.Context) (answer, error) {
 		response, err := callOwner(ctx, l, l.route.Load(), readIndexTimeout, seguepb.LogClient.GetReadIndex, request)
 		l.applyNames(response.GetDirectory())
-		return answer{end: response.GetEndSequence()}, err
+		return answer{end: response.GetEndSequence(), damagedSequence: response.GetDamagedSequence()}, err
 	}
 	askBucket := func(ctx context.Context) (answer, error) {
 		// Without a known end the bucket must be listed, and any caller but a proxy is loading, not answering a read.
@@ -110,6 +112,9 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 		return 0, fmt.Errorf("get the read index of log %d: %w", l.bucket.log, err)
 	}
 	route.unresponsive.Store(result.fromBucket)
+	if err := l.feed.setDamagedSequence(result.damagedSequence); err != nil {
+		return 0, err
+	}
 	l.recordSample(readIndexSample{requestedAt, result.end, l.config.Clock()})
 	l.feed.announceEnd(result.end)
 	if request.KnownDirectory != nil {
@@ -122,7 +127,7 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 // readFromBucket returns the log's end, and updates the name cache if needsNames is set.
 func (l *logClient) readFromBucket(ctx context.Context, needsNames bool) (end uint64, err error) {
 	steps := []func(context.Context) error{func(ctx context.Context) (err error) {
-		end, err = l.bucket.findEnd(ctx, l.feed.getKnownEnd())
+		end, err = l.findEnd(ctx)
 		return err
 	}}
 	if needsNames {

@@ -163,6 +163,7 @@ func (s *Server) SetAssignments(assignments []*seguepb.LogAssignment) {
 		default:
 			current.assignment.Store(assignment)
 			if term := current.term.Load(); term != nil {
+				term.checkAssignedEnd()
 				term.pruneMemory()
 			}
 		}

@@ -52,7 +52,10 @@ func (s *Server) GetReadIndex(ctx context.Context, request *seguepb.LogRequest) 
 	if err != nil {
 		return nil, newUnavailableError(request.GetLog(), err)
 	}
-	return &seguepb.LogEnd{EndSequence: end, Directory: s.directory.findNewerNames(request.GetKnownDirectory())}, nil
+	return &seguepb.LogEnd{
+		EndSequence: end, Directory: s.directory.findNewerNames(request.GetKnownDirectory()),
+		DamagedSequence: term.getDamagedSequence(),
+	}, nil
 }
 
 // Follow implements seguepb.LogServer. A slow receiver blocks only its own goroutine.

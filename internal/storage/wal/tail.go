@@ -33,6 +33,8 @@ type tailChunk struct {
 	records     []*seguepb.LogRecord
 	byteCount   int
 	committedAt time.Duration
+	// inheritedNonce is the owner nonce of a chunk of an earlier term.
+	inheritedNonce uint64
 }
 
 // tail holds the most recent committed chunks: chunks[i] is at sequence start+i.
@@ -50,7 +52,7 @@ func (t *tail) getEnd() uint64 { return t.start + uint64(len(t.chunks)) }
 
 // addChunk appends a chunk, and evicts older ones while the tail exceeds limitBytes.
 func (t *tail) addChunk(records []*seguepb.LogRecord, now time.Duration, limitBytes int) {
-	added := tailChunk{records, tailChunkOverheadBytes + getRecordsSize(records), now}
+	added := tailChunk{records: records, byteCount: tailChunkOverheadBytes + getRecordsSize(records), committedAt: now}
 	t.chunks = append(t.chunks, added)
 	t.byteCount += added.byteCount
 	for t.byteCount > limitBytes && len(t.chunks) > 1 {

@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,7 +35,9 @@ type validatedFence struct {
 // writeFence writes a fence at the first free sequence, reads the directory, and establishes the term.
 func (t *term) writeFence() (fence validatedFence, err error) {
 	fence.sequence = t.waitForPredecessor()
-	for mustList, conflictCount := fence.sequence == 0, 0; ; {
+	mustList := fence.sequence == 0
+	fence.sequence = max(fence.sequence, t.getAssignedEnd())
+	for conflictCount := 0; ; {
 		if mustList {
 			if fence.sequence, err = t.bucket.findEnd(t.ctx, fence.sequence); err != nil {
 				return fence, err
@@ -52,20 +55,14 @@ func (t *term) writeFence() (fence validatedFence, err error) {
 			return fence, err
 		}
 
-		// A release at the previous sequence is valid even if it has been trimmed since: only the
-		// owner that wrote it can create those bytes.
-		var trimPoint uint64
-		err = runAll(t.ctx,
-			func(ctx context.Context) (err error) { trimPoint, err = t.bucket.readTrimPoint(ctx); return err },
-			func(ctx context.Context) error { fence.followsRelease = t.isReleased(ctx, fence.sequence); return nil },
-			func(ctx context.Context) error { return objstore.Retry(ctx, t.server.directory.refresh) },
-		)
+		var minSequence uint64
+		minSequence, fence.followsRelease, err = t.validateFence(fence.sequence)
 		if err != nil {
 			return fence, err
 		}
-		if trimPoint > fence.sequence {
-			// The key was free because it had been trimmed.
-			fence.sequence, mustList = trimPoint, true
+		if minSequence > fence.sequence {
+			// The key was free because its chunk had been trimmed or lost.
+			fence.sequence, mustList = minSequence, true
 			continue
 		}
 
@@ -75,8 +72,96 @@ func (t *term) writeFence() (fence validatedFence, err error) {
 		t.advanceEndLocked(nil)
 		t.extendLeaseLocked(firstAttemptAt)
 		t.mutex.Unlock()
+		t.checkAssignedEnd()
 		close(t.established)
 		return fence, nil
+	}
+}
+
+// validateFence reads the directory, and returns a lower bound of a valid fence's sequence. It relies on
+// no single object, since the trim point can be missing or outdated, and a chunk can be lost.
+func (t *term) validateFence(sequence uint64) (minSequence uint64, followsRelease bool, err error) {
+	var listedEnd, trimPoint, flushSequence uint64
+	var nextPrefix []byte
+	var hasNext bool
+	err = runAll(t.ctx,
+		func(ctx context.Context) (err error) {
+			listedEnd, err = t.bucket.findListedEnd(ctx, sequence+1)
+			return err
+		},
+		func(ctx context.Context) (err error) {
+			nextPrefix, hasNext, err = t.bucket.probeChunk(ctx, sequence+1)
+			return err
+		},
+		// A release at the previous sequence is valid even if it has been trimmed since: only the
+		// owner that wrote it can create those bytes.
+		func(ctx context.Context) error { followsRelease = t.isReleased(ctx, sequence); return nil },
+	)
+	if err != nil {
+		return 0, false, err
+	}
+	// These reads come second, so they cover every chunk that was trimmed before the listing.
+	err = runAll(t.ctx,
+		func(ctx context.Context) (err error) { trimPoint, err = t.bucket.readTrimPoint(ctx); return err },
+		func(ctx context.Context) (err error) { flushSequence, err = t.readLiveFlushSequence(ctx); return err },
+	)
+	minSequence = max(trimPoint, flushSequence, t.getAssignedEnd())
+	switch {
+	case err != nil:
+		return 0, false, err
+	case minSequence <= sequence && len(nextPrefix) == chunk.FenceSize:
+		return 0, false, errFenced
+	case hasNext || listedEnd > sequence+1:
+		return max(minSequence, listedEnd), false, nil
+	}
+	return minSequence, followsRelease, nil
+}
+
+// readLiveFlushSequence refreshes the directory, and returns what readAnyFlushSequence would. It saves
+// two round trips if the assignment's first shard is still live.
+func (t *term) readLiveFlushSequence(ctx context.Context) (uint64, error) {
+	shards := t.owned.assignment.Load().GetShards()
+	var manifest *seguepb.Manifest
+	err := runAll(ctx,
+		func(ctx context.Context) error { return objstore.Retry(ctx, t.server.directory.refresh) },
+		func(ctx context.Context) (err error) {
+			if len(shards) > 0 {
+				manifest, err = t.config.Catalog.ReadManifest(ctx, shards[0].GetCollectionId(), shards[0].GetShardId())
+			}
+			return ignoreDamage(err)
+		},
+	)
+	if err != nil {
+		return 0, err
+	}
+	if manifest != nil && !manifest.GetSealed() && t.server.directory.hasCollection(shards[0].GetCollectionId()) {
+		return manifest.GetContents().GetFlushSequence(), nil
+	}
+	return t.bucket.readAnyFlushSequence(ctx)
+}
+
+// getAssignedEnd returns the lower bound of the log's end that the assignment implies.
+func (t *term) getAssignedEnd() uint64 {
+	assignment := t.owned.assignment.Load()
+	end := assignment.GetMinEndSequence()
+	for _, shard := range assignment.GetShards() {
+		end = max(end, shard.GetFlushSequence())
+	}
+	return end
+}
+
+// checkAssignedEnd ends a term that writes below a shard's flush sequence, where no replica reads. That
+// happens if the log had no shard at the fence, and its trim point was outdated.
+func (t *term) checkAssignedEnd() {
+	assignedEnd := t.getAssignedEnd()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	end := t.tail.getEnd()
+	if t.writing {
+		end++
+	}
+	if end != 0 && end < assignedEnd {
+		t.cancel(fmt.Errorf("the assignment implies end %d, above the term's end %d", assignedEnd, end))
 	}
 }
 
@@ -153,6 +238,11 @@ func (t *term) recoverRecentChunks(fenceSequence uint64) {
 		}
 		return
 	}
+	if len(indexes) < recoveryChunkCount {
+		// The chunk before them is trimmed or damaged.
+		end := fenceSequence - uint64(len(indexes))
+		t.requestAudit(end-min(end, recoveryChunkCount), end)
+	}
 	t.mutex.Lock()
 	t.requests.prependChunks(indexes, t.config.Limits.RequestCount)
 	t.usage.prependChunks(indexes)
@@ -161,8 +251,8 @@ func (t *term) recoverRecentChunks(fenceSequence uint64) {
 	t.config.NotifyChange()
 }
 
-// readRecentIndexes returns the indexes of up to recoveryChunkCount consecutive untrimmed chunks
-// that end at end.
+// readRecentIndexes returns the indexes of up to recoveryChunkCount consecutive untrimmed and intact
+// chunks that end at end.
 func (b bucketLog) readRecentIndexes(ctx context.Context, end uint64) ([]*chunk.Index, error) {
 	trimPoint, err := b.readTrimPoint(ctx)
 	if err != nil || trimPoint >= end {
@@ -171,9 +261,7 @@ func (b bucketLog) readRecentIndexes(ctx context.Context, end uint64) ([]*chunk.
 	indexes := make([]*chunk.Index, min(end-trimPoint, recoveryChunkCount))
 	from := end - uint64(len(indexes))
 	err = runParallel(ctx, len(indexes), func(ctx context.Context, i int) (err error) {
-		if indexes[i], _, err = b.readIndex(ctx, from+uint64(i)); errors.Is(err, objstore.ErrNotFound) {
-			return nil
-		}
+		indexes[i], err = b.readOptionalIndex(ctx, from+uint64(i))
 		return err
 	})
 	if err != nil {
@@ -182,10 +270,12 @@ func (b bucketLog) readRecentIndexes(ctx context.Context, end uint64) ([]*chunk.
 	if trimPoint, err = b.readTrimPoint(ctx); err != nil {
 		return nil, err
 	}
+	var successor *chunk.Index
 	for i, index := range slices.Backward(indexes) {
-		if index == nil || index.Sequence < trimPoint {
+		if index == nil || index.Sequence < trimPoint || checkSuccessor(index, successor) != nil {
 			return indexes[i+1:], nil
 		}
+		successor = index
 	}
 	return indexes, nil
 }

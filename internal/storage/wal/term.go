@@ -43,6 +43,7 @@ type term struct {
 	fenceSequence uint64
 	backfillOnce  sync.Once
 	backfilled    chan struct{}
+	audit         *auditState
 
 	keys keyTables
 
@@ -82,6 +83,7 @@ func newTerm(server *Server, log uint32, owned *ownership) *term {
 		established: make(chan struct{}), active: make(chan struct{}), recovered: make(chan struct{}), ended: make(chan struct{}),
 		backfilled: make(chan struct{}), queued: make(chan struct{}, 1), appended: make(chan struct{}), pending: map[chunk.RequestID]*pendingAppend{},
 	}
+	t.audit = newAuditState()
 	t.ctx, t.cancel = context.WithCancelCause(server.ctx)
 	t.confirmations.execute = func() (struct{}, error) { return struct{}{}, t.confirmOwnership() }
 	return t
@@ -120,6 +122,7 @@ func (t *term) run() (err error) {
 		return err
 	}
 	background.Go(t.renewLease)
+	background.Go(t.runAudits)
 	background.Go(func() { t.recoverRecentChunks(fence.sequence) })
 	if !fence.followsRelease {
 		if err := t.waitForPreviousLease(); err != nil {
@@ -227,6 +230,7 @@ func (t *term) collectReport() *seguepb.LogReport {
 	report := &seguepb.LogReport{
 		Log: t.bucket.log, Active: syncutil.IsClosed(t.active) && t.isAdmittingLocked(), EndSequence: t.tail.getEnd(),
 		FirstKnownSequence: t.usage.firstKnown, PutLatenciesUs: t.putLatencies, Backpressure: t.refusedForUnflushed,
+		Damages: t.reportDamages(),
 	}
 	t.putLatencies, t.refusedForUnflushed = nil, false
 	for _, shard := range t.owned.assignment.Load().GetShards() {

@@ -1,0 +1,267 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+const (
+	// repairTimeout bounds the repair of one log, which reads all of its unflushed chunks.
+	repairTimeout = 10 * time.Minute
+	// repairOwnerTimeout is how long a repair waits for the log to get an owner.
+	repairOwnerTimeout = 20 * time.Second
+	// quarantinePrefix holds a copy of each object that a repair has replaced.
+	quarantinePrefix = "quarantine/"
+)
+
+// replacement is the chunk that takes the key of a faulty one.
+type replacement struct {
+	fault  Fault
+	data   []byte
+	remedy string
+	// losesData is set unless data is known to have every record of the original.
+	losesData bool
+}
+
+// RepairLog returns the log's unflushed chunks that are missing or damaged, each with what a repair
+// saves of it. With apply, it also replaces them, and returns when the owner serves again.
+func (c *Client) RepairLog(ctx context.Context, log uint32, apply bool) ([]*seguepb.Damage, error) {
+	state, request := c.getLog(log), &seguepb.RepairLogRequest{Log: log, Apply: apply}
+	for deadline := time.Now().Add(repairOwnerTimeout); ; {
+		route := state.route.Load()
+		response, err := callOwner(ctx, state, route, repairTimeout, seguepb.LogClient.RepairLog, request)
+		if err == nil {
+			return response.GetDamages(), nil
+		}
+		if status.Code(err) == codes.Unimplemented {
+			return nil, fmt.Errorf("repair log %d: restart its owner %s with a release that repairs logs", log, route.address)
+		}
+		if time.Now().After(deadline) || !syncutil.Sleep(ctx, maxRetryDelay) {
+			return nil, fmt.Errorf("repair log %d: %w", log, errors.Join(ctx.Err(), err))
+		}
+	}
+}
+
+// RepairLog implements seguepb.LogServer.
+func (s *Server) RepairLog(ctx context.Context, request *seguepb.RepairLogRequest) (*seguepb.RepairLogResponse, error) {
+	term, err := s.waitForTerm(ctx, request.GetLog(), getActiveStage)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(term.ctx, cancel)()
+	run := term.previewRepair
+	if request.GetApply() {
+		run = term.applyRepair
+	}
+	damages, err := run(ctx)
+	if err != nil {
+		return nil, newUnavailableError(request.GetLog(), err)
+	}
+	return &seguepb.RepairLogResponse{Damages: damages}, nil
+}
+
+// previewRepair changes neither the bucket nor the term.
+func (t *term) previewRepair(ctx context.Context) ([]*seguepb.Damage, error) {
+	faults, err := t.findFaults(ctx, firstSequence, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	replacements, err := t.planReplacements(ctx, faults)
+	return describeReplacements(t.bucket.log, replacements), err
+}
+
+func (t *term) applyRepair(ctx context.Context) ([]*seguepb.Damage, error) {
+	if err := t.audit.slot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer t.audit.slot.Release(1)
+	restored, err := t.auditChunks(ctx, firstSequence, math.MaxUint64)
+	damage := t.audit.damage.Load()
+	if err != nil || damage == nil {
+		return restored, err
+	}
+	// This starts the periodic audits, so the log resumes even if this call ends before replaceFaults.
+	t.requestAudit(damage.faults[0].Sequence, damage.faults[0].Sequence+1)
+	// Each replica that serves sees a refusal within this time, and discards what it applied of a lost chunk.
+	if !syncutil.Sleep(ctx, damage.foundAt+MaxStaleness-t.config.Clock()) {
+		return nil, ctx.Err()
+	}
+	replacements, err := t.planReplacements(ctx, damage.faults)
+	if err == nil {
+		err = t.writeReplacements(ctx, replacements)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t.replaceFaults(firstSequence, math.MaxUint64, nil)
+	return append(describeReplacements(t.bucket.log, replacements), restored...), nil
+}
+
+// planReplacements returns one replacement for each fault, in the same order.
+func (t *term) planReplacements(ctx context.Context, faults []Fault) ([]replacement, error) {
+	replacements := make([]replacement, len(faults))
+	for i, fault := range slices.Backward(faults) {
+		var successor *chunk.Index
+		var err error
+		if i+1 < len(faults) && faults[i+1].Sequence == fault.Sequence+1 {
+			successor, err = chunk.DecodeIndex(replacements[i+1].data)
+		} else {
+			successor, err = t.bucket.readOptionalIndex(ctx, fault.Sequence+1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if successor == nil {
+			// This term writes the next chunk.
+			successor = &chunk.Index{Identity: t.makeIdentity(fault.Sequence + 1), Type: chunk.Data}
+		}
+		var isInMemory bool
+		replacements[i], isInMemory = t.planRestoration(fault)
+		if !isInMemory {
+			replacements[i], err = t.bucket.planSalvage(ctx, fault, successor)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return replacements, nil
+}
+
+// planRestoration encodes a faulty chunk again, if the tail has it.
+func (t *term) planRestoration(fault Fault) (planned replacement, isInMemory bool) {
+	t.mutex.Lock()
+	isInMemory = fault.Sequence >= t.tail.start
+	var remembered tailChunk
+	if isInMemory {
+		remembered = t.tail.chunks[fault.Sequence-t.tail.start]
+	}
+	t.mutex.Unlock()
+	identity := t.makeIdentity(fault.Sequence)
+	if fault.Sequence < t.fenceSequence {
+		identity.OwnerNonce = remembered.inheritedNonce
+	}
+	return replacement{
+		fault: fault, data: encodeReplacement(identity, remembered.records),
+		remedy: fmt.Sprintf("all of its %d rows are saved from the owner's memory", countRows(remembered.records)),
+	}, isInMemory
+}
+
+// planSalvage keeps the sections of a faulty chunk whose checksums are valid.
+func (b bucketLog) planSalvage(ctx context.Context, fault Fault, successor *chunk.Index) (replacement, error) {
+	object, _, err := objstore.Read(ctx, b.store, catalog.FormatChunkKey(b.log, fault.Sequence))
+	if ignoreDamage(err) != nil {
+		return replacement{}, err
+	}
+	index, err := chunk.DecodeIndex(object)
+	if err != nil || b.checkLocation(index, fault.Sequence) != nil || checkSuccessor(index, successor) != nil {
+		return b.planPlaceholder(ctx, fault, successor)
+	}
+	var records []*seguepb.LogRecord
+	lostRowCounts := map[uint64]int{}
+	for _, section := range index.Sections {
+		data := object[min(section.Offset, len(object)):min(section.Offset+section.Length, len(object))]
+		sectionRecords, err := chunk.DecodeSection(section, data)
+		if err != nil {
+			lostRowCounts[section.CollectionID] += section.RowCount
+		}
+		records = append(records, sectionRecords...)
+	}
+	remedy := fmt.Sprintf("%d of its rows are saved", countRows(records))
+	for _, collectionID := range slices.Sorted(maps.Keys(lostRowCounts)) {
+		remedy += fmt.Sprintf("; %d written or deleted rows of collection %d are lost", lostRowCounts[collectionID], collectionID)
+	}
+	return replacement{fault, encodeReplacement(index.Identity, records), remedy, len(lostRowCounts) > 0}, nil
+}
+
+// planPlaceholder replaces a chunk of which nothing is known. The nonce makes its successor valid.
+func (b bucketLog) planPlaceholder(ctx context.Context, fault Fault, successor *chunk.Index) (replacement, error) {
+	predecessor, err := b.readOptionalIndex(ctx, fault.Sequence-1)
+	remedy := "its writes and deletes are lost, unless they were flushed; every other chunk is saved"
+	wasFence := predecessor != nil && predecessor.Type != chunk.Fence && checkSuccessor(predecessor, successor) != nil
+	if wasFence {
+		remedy = "it was a fence, so every acknowledged write of its owner is saved"
+	}
+	identity := chunk.Identity{Log: b.log, Sequence: fault.Sequence, OwnerNonce: successor.OwnerNonce}
+	return replacement{fault, encodeReplacement(identity, nil), remedy, !wasFence}, err
+}
+
+// encodeReplacement returns a fence if records is empty, since the lost chunk may have been one.
+func encodeReplacement(identity chunk.Identity, records []*seguepb.LogRecord) []byte {
+	if len(records) == 0 {
+		return chunk.EncodeFence(identity)
+	}
+	// EncodeData stores the positions in its arguments, and readers share the records of the tail.
+	copies := make([]*seguepb.LogRecord, len(records))
+	for i, record := range records {
+		copies[i] = proto.CloneOf(record)
+	}
+	data, _ := chunk.EncodeData(identity, nil, copies)
+	return data
+}
+
+func countRows(records []*seguepb.LogRecord) (rowCount int) {
+	for _, record := range records {
+		rowCount += int(record.GetRowCount())
+	}
+	return rowCount
+}
+
+// writeReplacements stores each replacement, after a copy of the object that it replaces.
+func (t *term) writeReplacements(ctx context.Context, replacements []replacement) error {
+	store := t.bucket.store
+	return runParallel(ctx, len(replacements), func(ctx context.Context, i int) error {
+		planned := replacements[i]
+		key := catalog.FormatChunkKey(t.bucket.log, planned.fault.Sequence)
+		object, etag, err := objstore.Read(ctx, store, key)
+		if err == nil && errors.Is(planned.fault.Err, objstore.ErrNotFound) {
+			return fmt.Errorf("%s has been put back since the audit", key)
+		}
+		if err == nil {
+			copyKey := fmt.Sprintf("%s%s-%08x", quarantinePrefix, key, format.Checksum(object))
+			err = objstore.Create(ctx, store, copyKey, object, nil)
+		}
+		if err != nil && !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, objstore.ErrPreconditionFailed) {
+			return err
+		}
+		if _, err := objstore.Write(ctx, store, key, planned.data, objstore.PutOptions{IfMatch: etag}); err != nil {
+			return fmt.Errorf("replace %s: %w", key, err)
+		}
+		t.logger.Warn("replaced a chunk", "key", key, "error", planned.fault.Err, "remedy", planned.remedy)
+		return nil
+	})
+}
+
+func describeReplacements(log uint32, replacements []replacement) (damages []*seguepb.Damage) {
+	for _, planned := range replacements {
+		damage := describeFault(log, planned.fault, planned.remedy)
+		damage.LosesData = planned.losesData
+		damages = append(damages, damage)
+	}
+	return damages
+}
+
+func describeFault(log uint32, fault Fault, remedy string) *seguepb.Damage {
+	problem := fault.Err.Error()
+	if errors.Is(fault.Err, objstore.ErrNotFound) {
+		problem = "the chunk is missing"
+	}
+	return &seguepb.Damage{Key: catalog.FormatChunkKey(log, fault.Sequence), Problem: problem, Remedy: remedy}
+}
