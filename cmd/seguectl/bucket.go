@@ -66,6 +66,9 @@ func newCheckCommand(connection *connectionFlags) *cobra.Command {
 				for _, problem := range result.Problems {
 					fmt.Fprintf(output, "%s %s: %s\n", map[bool]string{true: "missing", false: "damaged"}[problem.Missing], problem.Key, problem.Error)
 				}
+				for _, warning := range result.Warnings {
+					fmt.Fprintf(output, "warning %s: %s\n", warning.Key, warning.Error)
+				}
 				for _, key := range result.UnreferencedKeys {
 					fmt.Fprintln(output, "unreferenced", key)
 				}

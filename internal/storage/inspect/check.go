@@ -14,14 +14,13 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 const checkConcurrency = 16
 
-// Problem is an object that the cluster needs and cannot read.
+// Problem is an object that is missing, corrupt or outdated.
 type Problem struct {
 	Key     string `json:"key"`
 	Missing bool   `json:"missing"`
@@ -43,6 +42,8 @@ type Result struct {
 	VerifiedObjectCount int       `json:"verified_object_count"`
 	VerifiedBytes       uint64    `json:"verified_bytes"`
 	Problems            []Problem `json:"problems"`
+	// Warnings lists damage that no read depends on, and states that a running operation also passes through.
+	Warnings []Problem `json:"warnings"`
 	// UnreferencedKeys lists the collection objects that no record names. In a running cluster these
 	// include the outputs of running tasks.
 	UnreferencedKeys []string `json:"unreferenced_keys"`
@@ -51,27 +52,119 @@ type Result struct {
 type checker struct {
 	store   objstore.Store
 	catalog *catalog.Catalog
-	mutex   sync.Mutex
-	result  Result
+	// trimPoints has the intact ones, as they were before any record of a collection was read.
+	trimPoints map[uint32]uint64
+	// flushRanges has the lowest and highest flush sequence of each log that has a live shard.
+	flushRanges map[uint32]flushRange
+	// maxVersions has the highest format version of each kind of referenced file.
+	maxVersions format.Versions
+	result      Result
 }
 
-// CheckBucket verifies every record, every referenced file and every untrimmed log chunk. The cluster may
-// be running: an absent object is a problem only if it is still needed after its absence was seen.
+// CheckBucket verifies every record, every referenced file and every untrimmed log chunk, and compares
+// them with each other. The cluster may be running: an absent object is a problem only if it is still
+// needed after its absence was seen.
 func CheckBucket(ctx context.Context, store objstore.Store) (*Result, error) {
-	c := &checker{store: store, catalog: catalog.New(store), result: Result{Problems: []Problem{}, UnreferencedKeys: []string{}}}
+	c := &checker{
+		store: store, catalog: catalog.New(store),
+		trimPoints: map[uint32]uint64{}, flushRanges: map[uint32]flushRange{}, maxVersions: format.Versions{},
+		result: Result{Problems: []Problem{}, Warnings: []Problem{}, UnreferencedKeys: []string{}},
+	}
+	if err := c.readTrimPoints(ctx); err != nil {
+		return nil, err
+	}
+	directory, err := c.checkCollections(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkCluster(ctx, directory); err != nil {
+		return nil, err
+	}
+	if err := c.checkIDCounter(ctx); err != nil {
+		return nil, err
+	}
+	for log := range c.trimPoints {
+		if err := c.checkLog(ctx, log); err != nil {
+			return nil, fmt.Errorf("check log %d: %w", log, err)
+		}
+	}
+	compareKeys := func(left, right Problem) int { return strings.Compare(left.Key, right.Key) }
+	slices.SortStableFunc(c.result.Problems, compareKeys)
+	slices.SortStableFunc(c.result.Warnings, compareKeys)
+	slices.Sort(c.result.UnreferencedKeys)
+	return &c.result, nil
+}
+
+func (c *checker) addProblem(key, message string, arguments ...any) {
+	c.result.Problems = append(c.result.Problems, Problem{Key: key, Error: fmt.Sprintf(message, arguments...)})
+}
+
+func (c *checker) addWarning(key, message string, arguments ...any) {
+	c.result.Warnings = append(c.result.Warnings, Problem{Key: key, Error: fmt.Sprintf(message, arguments...)})
+}
+
+func (c *checker) addDamages(damages []catalog.Damage) {
+	for _, damage := range damages {
+		c.result.Problems = append(c.result.Problems, Problem{damage.Key, damage.Missing, damage.Problem})
+	}
+}
+
+// recordError stores a failed read of key as a problem, and returns only a failure of the store.
+func (c *checker) recordError(key string, err error) error {
+	if isDamaged(err) {
+		c.result.Problems = append(c.result.Problems, newProblem(key, err))
+	} else if err != nil {
+		return fmt.Errorf("read %s: %w", key, err)
+	}
+	return nil
+}
+
+// checkCluster compares the cluster record with the objects that were read before it.
+func (c *checker) checkCluster(ctx context.Context, directory *seguepb.Directory) error {
 	cluster, err := c.catalog.ReadCluster(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("read the cluster record: %w", err)
+		return c.recordError(catalog.ClusterKey, err)
 	}
+	if epoch := cluster.GetHeader().GetEpoch(); epoch < directory.GetHeader().GetEpoch() {
+		c.addProblem(catalog.ClusterKey, "the record is outdated: its epoch %d is below the directory's epoch %d",
+			epoch, directory.GetHeader().GetEpoch())
+		return nil
+	}
+	generation := cluster.GetGate().GetGeneration()
+	for _, kind := range slices.Sorted(maps.Keys(c.maxVersions)) {
+		if format.Generations[generation] != nil && c.maxVersions[kind] > format.GetVersion(generation, kind) {
+			c.addProblem(catalog.ClusterKey, "the record is outdated: it admits generation %d, but a %s file has version %d",
+				generation, kind, c.maxVersions[kind])
+			break
+		}
+	}
+	return nil
+}
+
+// checkIDCounter accepts an absent or old counter, since every block of IDs starts at or above the clock.
+func (c *checker) checkIDCounter(ctx context.Context) error {
+	data, _, err := objstore.Read(ctx, c.store, catalog.AutoIDKey)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return nil
+	}
+	if err == nil {
+		_, err = catalog.DecodeRecord(format.KindCounter, data)
+	}
+	return c.recordError(catalog.AutoIDKey, err)
+}
+
+// checkCollections returns the latest intact version of the directory, or nil.
+func (c *checker) checkCollections(ctx context.Context) (*seguepb.Directory, error) {
 	// The listing precedes the references, so a file that was committed meanwhile is not unreferenced.
-	objects, err := objstore.List(ctx, store, catalog.CollectionsPrefix, "", 0)
+	objects, err := objstore.List(ctx, c.store, catalog.CollectionsPrefix, "", 0)
 	if err != nil {
 		return nil, fmt.Errorf("list the collections: %w", err)
 	}
-	directory, err := c.catalog.ReadDirectory(ctx)
+	directory, damages, err := c.catalog.CheckDirectory(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the directory: %w", err)
 	}
+	c.addDamages(damages)
 	keysByID := map[uint64][]string{}
 	for _, object := range objects {
 		collectionID := catalog.ParseCollectionID(object.Key)
@@ -83,33 +176,98 @@ func CheckBucket(ctx context.Context, store objstore.Store) (*Result, error) {
 		}
 		delete(keysByID, collectionID)
 	}
-	for _, keys := range keysByID {
+	for _, collectionID := range slices.Sorted(maps.Keys(keysByID)) {
+		keys := keysByID[collectionID]
 		c.result.UnreferencedKeys = append(c.result.UnreferencedKeys, keys...)
-	}
-	slices.Sort(c.result.UnreferencedKeys)
-	for log := range cluster.GetLogCount() {
-		if err := c.checkLog(ctx, log); err != nil {
-			return nil, fmt.Errorf("check log %d: %w", log, err)
+		if directory != nil && len(keys) > 1 && slices.Contains(keys, catalog.FormatCollectionKey(collectionID)) {
+			c.addWarning(catalog.DirectoryKey, "it lacks collection %d: it is outdated, or the creation is unfinished",
+				collectionID)
 		}
 	}
-	slices.SortFunc(c.result.Problems, func(left, right Problem) int { return strings.Compare(left.Key, right.Key) })
-	return &c.result, nil
+	return directory, nil
 }
 
-// verifyAll runs verify for each key, and returns the damaged objects.
-func (c *checker) verifyAll(ctx context.Context, keys []string, verify func(context.Context, string) (sizeBytes uint64, err error)) ([]Problem, error) {
+// auditCollection returns the latest intact records of a collection, and their damage.
+func (c *checker) auditCollection(
+	ctx context.Context, directory *seguepb.Directory, collectionID uint64,
+) (catalog.CollectionRecords, []catalog.Damage, error) {
+	records, damages, err := c.catalog.CheckCollection(ctx, directory, collectionID)
+	return records, append(damages, catalog.AuditRecords(records, c.trimPoints)...), err
+}
+
+// checkCollection verifies a collection, of which a listing has found storedKeys.
+func (c *checker) checkCollection(
+	ctx context.Context, directory *seguepb.Directory, collectionID uint64, storedKeys []string,
+) error {
+	records, damages, err := c.auditCollection(ctx, directory, collectionID)
+	if err != nil {
+		return err
+	}
+	if !records.Dropped {
+		c.result.UnreferencedKeys = append(c.result.UnreferencedKeys, records.SelectUnreferenced(storedKeys)...)
+	}
+	c.addFlushSequences(records)
+	c.checkSnapshotEntries(records)
+	problems, err := c.verifyFiles(ctx, records.IndexReferences())
+	if err != nil || len(problems)+len(damages) == 0 {
+		return err
+	}
+	// A commit, a purge or the drop of a snapshot may have happened between the reads.
+	directory, _, err = c.catalog.CheckDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	records, damages, err = c.auditCollection(ctx, directory, collectionID)
+	if err != nil {
+		return err
+	}
+	references := records.IndexReferences()
+	c.result.Problems = append(c.result.Problems, slices.DeleteFunc(problems, func(problem Problem) bool {
+		return problem.Missing && references[problem.Key].Use == catalog.UseNone
+	})...)
+	c.addDamages(damages)
+	return nil
+}
+
+// checkSnapshotEntries warns of each snapshot that holds files and cannot be restored.
+func (c *checker) checkSnapshotEntries(records catalog.CollectionRecords) {
+	knownIDs := map[string]bool{}
+	for _, name := range slices.Sorted(maps.Keys(records.Snapshots)) {
+		knownIDs[records.Snapshots[name].GetId()] = true
+		if !records.Snapshots[name].GetComplete() {
+			c.addWarning(catalog.DirectoryKey, "the creation or the drop of snapshot %q is unfinished", name)
+		}
+	}
+	for _, manifest := range records.Manifests {
+		for snapshotID := range manifest.GetSnapshots() {
+			if !knownIDs[snapshotID] {
+				knownIDs[snapshotID] = true
+				c.addWarning(catalog.DirectoryKey, "it lacks snapshot %s, whose files collection %d keeps", snapshotID, records.ID)
+			}
+		}
+	}
+}
+
+// verifyFiles returns the damaged ones among the files that a query or a snapshot needs.
+func (c *checker) verifyFiles(ctx context.Context, references map[string]catalog.Reference) ([]Problem, error) {
 	var problems []Problem
+	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(checkConcurrency)
-	for _, key := range keys {
+	for key, reference := range references {
+		if reference.Use == catalog.UseNone {
+			continue
+		}
+		kind := format.Kind(reference.File.GetKind())
+		c.maxVersions[kind] = max(c.maxVersions[kind], reference.File.GetVersion())
 		group.Go(func() error {
-			sizeBytes, err := verify(ctx, key)
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
+			err := catalog.VerifyFile(ctx, c.store, reference.File)
+			mutex.Lock()
+			defer mutex.Unlock()
 			switch {
 			case err == nil:
 				c.result.VerifiedObjectCount++
-				c.result.VerifiedBytes += sizeBytes
+				c.result.VerifiedBytes += reference.File.GetSizeBytes()
 			case isDamaged(err):
 				problems = append(problems, newProblem(key, err))
 			default:
@@ -120,85 +278,4 @@ func (c *checker) verifyAll(ctx context.Context, keys []string, verify func(cont
 	}
 	err := group.Wait()
 	return problems, err
-}
-
-// checkCollection verifies a collection, of which a listing has found storedKeys.
-func (c *checker) checkCollection(
-	ctx context.Context, directory *seguepb.Directory, collectionID uint64, storedKeys []string,
-) error {
-	records, damages, err := c.catalog.CheckCollection(ctx, directory, collectionID)
-	if err != nil {
-		return err
-	}
-	if !records.Dropped {
-		c.result.UnreferencedKeys = append(c.result.UnreferencedKeys, records.SelectUnreferenced(storedKeys)...)
-	}
-	references := records.IndexReferences()
-	maps.DeleteFunc(references, func(_ string, reference catalog.Reference) bool { return reference.Use == catalog.UseNone })
-	problems, err := c.verifyAll(ctx, slices.Collect(maps.Keys(references)), func(ctx context.Context, key string) (uint64, error) {
-		return references[key].File.GetSizeBytes(), catalog.VerifyFile(ctx, c.store, references[key].File)
-	})
-	if err != nil || len(problems)+len(damages) == 0 {
-		return err
-	}
-	if directory, err = c.catalog.ReadDirectory(ctx); err != nil {
-		return err
-	}
-	if records, damages, err = c.catalog.CheckCollection(ctx, directory, collectionID); err != nil {
-		return err
-	}
-	references = records.IndexReferences()
-	problems = slices.DeleteFunc(problems, func(problem Problem) bool {
-		return problem.Missing && references[problem.Key].Use == catalog.UseNone
-	})
-	for _, damage := range damages {
-		problems = append(problems, Problem{Key: damage.Key, Missing: damage.Missing, Error: damage.Problem})
-	}
-	c.result.Problems = append(c.result.Problems, problems...)
-	return nil
-}
-
-// checkLog verifies that the chunks from the trim point to the last listed one are present and intact.
-func (c *checker) checkLog(ctx context.Context, log uint32) error {
-	objects, err := objstore.List(ctx, c.store, catalog.FormatLogPrefix(log), "", 0)
-	if err != nil {
-		return err
-	}
-	next, err := c.catalog.ReadTrimPoint(ctx, log)
-	if err != nil {
-		return err
-	}
-	var keys []string
-	for _, object := range objects {
-		sequence, err := catalog.ParseChunkKey(object.Key)
-		if err != nil || sequence < next {
-			continue
-		}
-		if sequence > next {
-			// The first key of a gap stands for all of it.
-			keys = append(keys, catalog.FormatChunkKey(log, next))
-		}
-		keys, next = append(keys, object.Key), sequence+1
-	}
-	problems, err := c.verifyAll(ctx, keys, func(ctx context.Context, key string) (uint64, error) {
-		data, _, err := objstore.Read(ctx, c.store, key)
-		if err != nil {
-			return 0, err
-		}
-		index, _, err := chunk.Decode(data)
-		if err == nil && catalog.FormatChunkKey(index.Log, index.Sequence) != key {
-			err = format.NewCorruptError(format.KindChunk, "it holds sequence %d of log %d", index.Sequence, index.Log)
-		}
-		return uint64(len(data)), err
-	})
-	if err != nil || len(problems) == 0 {
-		return err
-	}
-	trimPoint, err := c.catalog.ReadTrimPoint(ctx, log)
-	for _, problem := range problems {
-		if problem.Key >= catalog.FormatChunkKey(log, trimPoint) {
-			c.result.Problems = append(c.result.Problems, problem)
-		}
-	}
-	return err
 }

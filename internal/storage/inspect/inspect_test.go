@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,8 @@ func newTestBucket(t *testing.T) (*objstore.Memory, *catalog.Mirror) {
 	ctx, store := t.Context(), objstore.NewMemory()
 	_, err := catalog.New(store).UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error { cluster.LogCount = 1; return nil })
 	require.NoError(t, err)
+	_, err = catalog.New(store).AcquireEpoch(ctx)
+	require.NoError(t, err)
 	mirror, err := catalog.LoadMirror(ctx, catalog.New(store), 1)
 	require.NoError(t, err)
 	newContents := func(key string, sizeBytes int) *seguepb.ShardContents {
@@ -85,15 +88,21 @@ func TestCheckBucketFindsEachKindOfDamage(t *testing.T) {
 		// data replaces the object; nil deletes it.
 		data []byte
 	}{
-		"missing file":          {liveKey, nil},
-		"missing snapshot file": {snapshotKey, nil},
-		"changed byte":          {liveKey, append(bytes.Repeat([]byte{7}, 99), 8)},
-		"truncated file":        {liveKey, bytes.Repeat([]byte{7}, 99)},
-		"extended file":         {snapshotKey, bytes.Repeat([]byte{7}, 2*catalog.VerifyBufferBytes+1)},
-		"missing manifest":      {catalog.FormatManifestKey(1, 0), nil},
-		"corrupt record":        {catalog.FormatCollectionKey(1), []byte("corrupt")},
-		"gap in the log":        {catalog.FormatChunkKey(0, 2), nil},
-		"chunk at a wrong key":  {catalog.FormatChunkKey(0, 2), chunk.EncodeFence(chunk.Identity{Sequence: 3})},
+		"missing file":           {liveKey, nil},
+		"missing snapshot file":  {snapshotKey, nil},
+		"changed byte":           {liveKey, append(bytes.Repeat([]byte{7}, 99), 8)},
+		"truncated file":         {liveKey, bytes.Repeat([]byte{7}, 99)},
+		"extended file":          {snapshotKey, bytes.Repeat([]byte{7}, 2*catalog.VerifyBufferBytes+1)},
+		"missing manifest":       {catalog.FormatManifestKey(1, 0), nil},
+		"corrupt record":         {catalog.FormatCollectionKey(1), []byte("corrupt")},
+		"missing cluster record": {catalog.ClusterKey, nil},
+		"corrupt cluster record": {catalog.ClusterKey, []byte("corrupt")},
+		"missing directory":      {catalog.DirectoryKey, nil},
+		"corrupt directory":      {catalog.DirectoryKey, []byte("corrupt")},
+		"corrupt trim point":     {catalog.FormatTrimKey(0), []byte("corrupt")},
+		"corrupt ID counter":     {catalog.AutoIDKey, []byte("corrupt")},
+		"gap in the log":         {catalog.FormatChunkKey(0, 2), nil},
+		"chunk at a wrong key":   {catalog.FormatChunkKey(0, 2), chunk.EncodeFence(chunk.Identity{Sequence: 3})},
 	} {
 		t.Run(name, func(t *testing.T) {
 			store, _ := newTestBucket(t)
@@ -107,6 +116,108 @@ func TestCheckBucketFindsEachKindOfDamage(t *testing.T) {
 			require.Equal(t, test.key, result.Problems[0].Key)
 			require.Equal(t, test.data == nil, result.Problems[0].Missing)
 		})
+	}
+}
+
+func updateTestManifest(t *testing.T, mirror *catalog.Mirror, change func(*seguepb.Manifest)) {
+	_, err := mirror.UpdateManifest(t.Context(), 1, 0, func(manifest *seguepb.Manifest) error {
+		change(manifest)
+		return nil
+	})
+	require.NoError(t, err)
+}
+
+func listKeys(problems []Problem) (keys []string) {
+	for _, problem := range problems {
+		keys = append(keys, problem.Key)
+	}
+	return keys
+}
+
+func TestCheckBucketFindsObjectsThatContradictEachOther(t *testing.T) {
+	setFlushSequence := func(t *testing.T, mirror *catalog.Mirror, sequence uint64) {
+		updateTestManifest(t, mirror, func(manifest *seguepb.Manifest) { manifest.Contents.FlushSequence = sequence })
+	}
+	for name, test := range map[string]struct {
+		inject      func(t *testing.T, store *objstore.Memory, mirror *catalog.Mirror)
+		problemKey  string
+		warningKeys []string
+	}{
+		"flush sequence below the trim point": {inject: func(t *testing.T, store *objstore.Memory, _ *catalog.Mirror) {
+			_, err := catalog.New(store).RaiseTrimPoint(t.Context(), 0, 3)
+			require.NoError(t, err)
+		}, problemKey: catalog.FormatManifestKey(1, 0)},
+		"trim point below a deleted chunk": {inject: func(t *testing.T, store *objstore.Memory, mirror *catalog.Mirror) {
+			setFlushSequence(t, mirror, 1_000_000_000)
+		}, problemKey: catalog.FormatTrimKey(0)},
+		"last chunk below a flush sequence": {inject: func(t *testing.T, _ *objstore.Memory, mirror *catalog.Mirror) {
+			_, err := mirror.UpdateManifest(t.Context(), 1, 1, func(manifest *seguepb.Manifest) error {
+				manifest.Contents = &seguepb.ShardContents{FlushSequence: 5}
+				return nil
+			})
+			require.NoError(t, err)
+			_, err = mirror.UpdateCollection(t.Context(), 1, func(collection *seguepb.CollectionRecord) error {
+				collection.Shards = append(collection.Shards, &seguepb.Shard{Id: 1})
+				return nil
+			})
+			require.NoError(t, err)
+		}, problemKey: catalog.FormatChunkKey(0, 4)},
+		"chunk with another nonce": {inject: func(t *testing.T, store *objstore.Memory, _ *catalog.Mirror) {
+			replaceObject(t, store, catalog.FormatChunkKey(0, 4), chunk.EncodeRelease(chunk.Identity{Sequence: 4, OwnerNonce: 1}))
+		}, problemKey: catalog.FormatChunkKey(0, 3)},
+		"flushed chunk is corrupt": {inject: func(t *testing.T, store *objstore.Memory, mirror *catalog.Mirror) {
+			setFlushSequence(t, mirror, 3)
+			replaceObject(t, store, catalog.FormatChunkKey(0, 2), []byte("corrupt"))
+		}, warningKeys: []string{catalog.FormatChunkKey(0, 2)}},
+		"codebook entry is absent": {inject: func(t *testing.T, _ *objstore.Memory, mirror *catalog.Mirror) {
+			updateTestManifest(t, mirror, func(manifest *seguepb.Manifest) {
+				stored := manifest.Contents.Segments[0]
+				stored.Indexes = []*seguepb.IndexReference{{CodebookId: 7, File: stored.GetFiles()[0]}}
+			})
+		}, problemKey: catalog.FormatCollectionKey(1)},
+		"epoch below the directory's": {inject: func(t *testing.T, store *objstore.Memory, _ *catalog.Mirror) {
+			_, err := catalog.LoadMirror(t.Context(), catalog.New(store), 2)
+			require.NoError(t, err)
+		}, problemKey: catalog.ClusterKey},
+		"gate below a file's version": {inject: func(t *testing.T, store *objstore.Memory, mirror *catalog.Mirror) {
+			_, err := catalog.New(store).UpdateCluster(t.Context(), func(cluster *seguepb.ClusterRecord) error {
+				cluster.Gate = &seguepb.Gate{Generation: 1}
+				return nil
+			})
+			require.NoError(t, err)
+			updateTestManifest(t, mirror, func(manifest *seguepb.Manifest) { manifest.Contents.Segments[0].Files[0].Version = 2 })
+		}, problemKey: catalog.ClusterKey},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, mirror := newTestBucket(t)
+			test.inject(t, store, mirror)
+			result, err := CheckBucket(t.Context(), store)
+			require.NoError(t, err)
+			require.Equal(t, test.problemKey, strings.Join(listKeys(result.Problems), " "))
+			// The directory has no entry for the snapshot of newTestBucket.
+			require.Equal(t, append([]string{catalog.DirectoryKey}, test.warningKeys...), listKeys(result.Warnings))
+		})
+	}
+}
+
+func TestCheckBucketComparesSnapshotEntriesWithManifests(t *testing.T) {
+	for _, test := range []struct {
+		snapshotID                 string
+		isComplete                 bool
+		problemCount, warningCount int
+	}{{"snapshot", true, 0, 0}, {"snapshot", false, 0, 1}, {"other", true, 1, 1}} {
+		store, mirror := newTestBucket(t)
+		_, err := mirror.UpdateDirectory(t.Context(), func(directory *seguepb.Directory) error {
+			directory.Snapshots = map[string]*seguepb.Snapshot{
+				"daily": {Id: test.snapshotID, Collection: mirror.GetCollection(1), Complete: test.isComplete},
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		result, err := CheckBucket(t.Context(), store)
+		require.NoError(t, err)
+		require.Len(t, result.Problems, test.problemCount, "%+v", test)
+		require.Len(t, result.Warnings, test.warningCount, "%+v", test)
 	}
 }
 
