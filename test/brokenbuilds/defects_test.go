@@ -129,12 +129,13 @@ var defects = []defect{
 	},
 	{
 		name: "unknown-outcome-reported-as-refusal", path: "internal/role/proxy/writer.go",
-		original: "		err = w.appendParts(ctx, parts)\n",
-		replacement: `		limited, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		if err = w.appendParts(limited, parts); err != nil {
-			err = newRefusal(err)
-		}
+		original: "	err := operation.classifyError(run(ctx))\n",
+		replacement: `	limited, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	err := run(limited)
+	if err != nil {
+		err = milvusapi.NewError(milvusapi.ErrUnavailable, "no row was written: %v", err)
+	}
 `,
 		expectedRules: []history.Rule{history.RuleRefusedWrite},
 		faults:        []string{"store"},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -61,7 +60,8 @@ func (r admittingRegistrar) RegisterService(description *grpc.ServiceDesc, imple
 	r.server.RegisterService(&wrapped, implementation)
 }
 
-// messageReceiver reads the request of one unary call.
+// messageReceiver reads the request of one unary call. It does not wait for the end of the stream, which the
+// Node SDK omits from every retry.
 type messageReceiver struct {
 	stream      messageStream
 	reservation Reservation
@@ -105,11 +105,6 @@ func (r *messageReceiver) readBody(length int) (mem.Buffer, error) {
 		return nil, err
 	}
 	defer frames.Free()
-	if err := r.stream.ReadMessageHeader(r.header[:]); err == nil {
-		return nil, status.Error(codes.InvalidArgument, "a unary call has a second message")
-	} else if !errors.Is(err, io.EOF) {
-		return nil, err
-	}
 	return frames.MaterializeToBuffer(mem.DefaultBufferPool()), nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"context"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 )
@@ -48,13 +49,34 @@ type DataBackend interface {
 	// AllocateIDs returns the first of count consecutive keys that no other call returns.
 	AllocateIDs(ctx context.Context, count int) (int64, error)
 	// Write applies a mutation; of rows with equal keys, the last one wins. After any error other
-	// than ErrOutcomeUnknown, no row was written.
-	Write(ctx context.Context, collection *Collection, mutation record.Mutation) error
+	// than ErrOutcomeUnknown, this call has written no row.
+	Write(ctx context.Context, request *WriteRequest) (WriteResult, error)
 	Search(ctx context.Context, collection *Collection, request *SearchRequest) (SearchResult, error)
 	// Query returns the matching rows in ascending key order.
 	Query(ctx context.Context, collection *Collection, options ReadOptions) (column.Batch, error)
 	// Count returns the number of matching rows. It uses only Strong and Filter.
 	Count(ctx context.Context, collection *Collection, options ReadOptions) (uint64, error)
+}
+
+// WriteRequest is one mutation of a collection.
+type WriteRequest struct {
+	Collection *Collection
+	record.Mutation
+	// ReadRows, if set, computes the rows from a strong read. No row is written over a write of its key that
+	// the read has missed: Write then calls ReadRows again, and uses the rows of the logs that it has yet to write.
+	ReadRows func(context.Context) (column.Batch, error)
+	// ResendID is the same in every resend of the call, or zero if a resend cannot be recognized.
+	ResendID chunk.RequestID
+	// FirstAutomaticID is set if ResendID is, and the keys are automatic. They all belong to one log.
+	FirstAutomaticID int64
+}
+
+// WriteResult describes a successful write.
+type WriteResult struct {
+	// RowCount counts distinct keys.
+	RowCount int
+	// FirstAutomaticID is that of the attempt whose rows were written.
+	FirstAutomaticID int64
 }
 
 // ReadOptions selects the rows and columns of a read.

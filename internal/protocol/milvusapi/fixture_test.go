@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -26,6 +27,9 @@ type memoryBackend struct {
 	Backend
 	collection *Collection
 	mutations  []record.Mutation
+	// results is by ResendID.
+	results          map[chunk.RequestID]WriteResult
+	allocatedIDCount int64
 	// writeErrors are the results of the next writes.
 	writeErrors []error
 	lastSearch  *SearchRequest
@@ -73,16 +77,31 @@ func (b *memoryBackend) GetCollectionState(context.Context, uint64) (*seguepb.Co
 	return &seguepb.CollectionState{}, nil
 }
 
-func (b *memoryBackend) AllocateIDs(context.Context, int) (int64, error) { return 500, nil }
+func (b *memoryBackend) AllocateIDs(_ context.Context, count int) (int64, error) {
+	b.allocatedIDCount += int64(count)
+	return 500 + b.allocatedIDCount - int64(count), nil
+}
 
-func (b *memoryBackend) Write(_ context.Context, _ *Collection, mutation record.Mutation) (err error) {
+func (b *memoryBackend) Write(ctx context.Context, request *WriteRequest) (result WriteResult, err error) {
 	if len(b.writeErrors) > 0 {
 		err, b.writeErrors = b.writeErrors[0], b.writeErrors[1:]
 	}
-	if err == nil {
-		b.mutations = append(b.mutations, mutation)
+	if err == nil && request.ReadRows != nil {
+		request.Rows, err = request.ReadRows(ctx)
 	}
-	return err
+	if err != nil {
+		return result, err
+	}
+	if earlier, isResend := b.results[request.ResendID]; isResend && request.ResendID != (chunk.RequestID{}) {
+		return earlier, nil
+	}
+	b.mutations = append(b.mutations, request.Mutation)
+	result = WriteResult{RowCount: request.Rows.Len(), FirstAutomaticID: request.FirstAutomaticID}
+	if b.results == nil {
+		b.results = map[chunk.RequestID]WriteResult{}
+	}
+	b.results[request.ResendID] = result
+	return result, nil
 }
 
 func (b *memoryBackend) Query(_ context.Context, _ *Collection, options ReadOptions) (column.Batch, error) {

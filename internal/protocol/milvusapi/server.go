@@ -3,7 +3,6 @@ package milvusapi
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
@@ -22,8 +21,7 @@ const (
 // Server implements the Milvus service on a Backend.
 type Server struct {
 	milvuspb.UnimplementedMilvusServiceServer
-	backend          Backend
-	lastConnectionID atomic.Int64
+	backend Backend
 }
 
 // NewServer returns a Server. A gRPC server that registers it needs the options of GetServerOptions.
@@ -64,7 +62,7 @@ func checkPartitions(names ...string) error {
 func (s *Server) Connect(context.Context, *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
 	return &milvuspb.ConnectResponse{
 		Status:     newSuccess(),
-		Identifier: s.lastConnectionID.Add(1),
+		Identifier: newClientIdentifier(),
 		ServerInfo: &commonpb.ServerInfo{BuildTags: protocolVersion, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},
 	}, nil
 }

@@ -1,9 +1,9 @@
 package milvusapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"strconv"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -27,11 +27,19 @@ type putRequest interface {
 
 // Insert writes rows. A row replaces any older row with its key.
 func (s *Server) Insert(ctx context.Context, request *milvuspb.InsertRequest) (*milvuspb.MutationResult, error) {
+	return callWithCurrentName(ctx, s, s.runInsert, request)
+}
+
+func (s *Server) runInsert(ctx context.Context, request *milvuspb.InsertRequest) (*milvuspb.MutationResult, error) {
 	return s.putRows(ctx, request, record.Insert)
 }
 
 // Upsert writes whole rows under the keys of the request, also if the key is automatic.
 func (s *Server) Upsert(ctx context.Context, request *milvuspb.UpsertRequest) (*milvuspb.MutationResult, error) {
+	return callWithCurrentName(ctx, s, s.runUpsert, request)
+}
+
+func (s *Server) runUpsert(ctx context.Context, request *milvuspb.UpsertRequest) (*milvuspb.MutationResult, error) {
 	if request.GetPartialUpdate() || len(request.GetFieldOps()) > 0 {
 		return nil, newUnsupportedError("partial upsert (partial_update, field_ops)")
 	}
@@ -50,7 +58,7 @@ func (s *Server) putRows(ctx context.Context, request putRequest, operation reco
 	if err := checkPartitions(request.GetPartitionName()); err != nil {
 		return nil, err
 	}
-	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	collection, err := s.backend.FindCachedCollection(ctx, request.GetCollectionName())
 	if err != nil {
 		return nil, err
 	}
@@ -66,14 +74,13 @@ func (s *Server) putRows(ctx context.Context, request putRequest, operation reco
 	case !hasKeys && operation == record.Upsert:
 		err = newInvalidError("field %q: an upsert needs the primary key", keyField.GetName())
 	case !hasKeys:
-		err = s.appendAutomaticKeys(ctx, keyField, rows.Keys(), rowCount)
+		err = s.insertWithAutomaticKeys(ctx, collection, rows, rowCount)
 	case keyField.GetAutoId() && operation == record.Insert && !isPropertyEnabled(collection, "allow_insert_auto_id"):
 		err = newInvalidError("field %q has auto_id, so an insert omits it unless the property allow_insert_auto_id is true", keyField.GetName())
+	default:
+		err = s.writeExplicitKeys(ctx, collection, record.Mutation{Operation: operation, Rows: rows})
 	}
 	if err != nil {
-		return nil, err
-	}
-	if err := s.backend.Write(ctx, collection, record.Mutation{Operation: operation, Rows: rows}); err != nil {
 		return nil, err
 	}
 	return &milvuspb.MutationResult{
@@ -81,32 +88,28 @@ func (s *Server) putRows(ctx context.Context, request putRequest, operation reco
 	}, nil
 }
 
-func (s *Server) appendAutomaticKeys(ctx context.Context, keyField *seguepb.Field, keys *column.Column, rowCount int) error {
-	firstID, err := s.backend.AllocateIDs(ctx, rowCount)
-	if err != nil {
-		return err
+func (s *Server) writeExplicitKeys(ctx context.Context, collection *Collection, mutation record.Mutation) error {
+	if mutation.Rows.Len() == 0 {
+		return nil
 	}
-	for id := firstID; id < firstID+int64(rowCount); id++ {
-		if keyField.GetType() == typeInt64 {
-			keys.AppendInt64(id)
-			continue
-		}
-		text := strconv.FormatInt(id, 10)
-		if len(text) > int(keyField.GetMaxLength()) {
-			return newInvalidError("field %q: the automatic key %s exceeds max_length %d", keyField.GetName(), text, keyField.GetMaxLength())
-		}
-		keys.Append([]byte(text))
-	}
-	return nil
+	callKey := cmp.Or(findIdempotencyKey(ctx, collection), findNodeCallKey(ctx))
+	_, err := s.backend.Write(ctx, &WriteRequest{
+		Collection: collection, Mutation: mutation, ResendID: deriveResendID(callKey, collection, mutation),
+	})
+	return err
 }
 
 // Delete removes the rows that match a filter. A filter that only lists keys needs no read, and its
 // count includes the keys that had no row.
 func (s *Server) Delete(ctx context.Context, request *milvuspb.DeleteRequest) (*milvuspb.MutationResult, error) {
+	return callWithCurrentName(ctx, s, s.runDelete, request)
+}
+
+func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest) (*milvuspb.MutationResult, error) {
 	if err := checkPartitions(request.GetPartitionName()); err != nil {
 		return nil, err
 	}
-	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	collection, err := s.backend.FindCachedCollection(ctx, request.GetCollectionName())
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +122,8 @@ func (s *Server) Delete(ctx context.Context, request *milvuspb.DeleteRequest) (*
 	}
 	var deletedCount int
 	if keys, remainder, found := filter.SplitKeys(getSchema(collection), expression); found && remainder == nil {
-		deletedCount, err = keys.Len(), s.deleteKeys(ctx, collection, column.Batch{keys})
+		deletedCount = keys.Len()
+		err = s.writeExplicitKeys(ctx, collection, record.Mutation{Operation: record.Delete, Rows: column.Batch{keys}})
 	} else {
 		deletedCount, err = s.deleteMatches(ctx, collection, expression)
 	}
@@ -129,28 +133,32 @@ func (s *Server) Delete(ctx context.Context, request *milvuspb.DeleteRequest) (*
 	return &milvuspb.MutationResult{Status: newSuccess(), IDs: &schemapb.IDs{}, DeleteCnt: int64(deletedCount), Timestamp: getCurrentTimestamp()}, nil
 }
 
-func (s *Server) deleteKeys(ctx context.Context, collection *Collection, keys column.Batch) error {
-	if keys.Len() == 0 {
-		return nil
-	}
-	return s.backend.Write(ctx, collection, record.Mutation{Operation: record.Delete, Rows: keys})
-}
-
 // deleteMatches reads the matching keys in ascending pages, always strongly, and deletes each page.
 func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expression *seguepb.Expression) (deletedCount int, err error) {
 	options := ReadOptions{Strong: true, Filter: expression, Limit: deletePageRows}
 	for {
-		page, err := s.backend.Query(ctx, collection, options)
-		if err == nil {
-			err = s.deleteKeys(ctx, collection, page)
+		var page column.Batch
+		readCount, hasFullPage := 0, false
+		readPage := func(ctx context.Context) (rows column.Batch, err error) {
+			page, err = s.backend.Query(ctx, collection, options)
+			readCount++
+			hasFullPage = hasFullPage || page.Len() == deletePageRows
+			return page, err
 		}
+		result, err := s.backend.Write(ctx, &WriteRequest{
+			Collection: collection, Mutation: record.Mutation{Operation: record.Delete}, ReadRows: readPage,
+		})
 		if err != nil && deletedCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
 			return 0, NewError(ErrOutcomeUnknown, "the delete failed after %d rows: %v", deletedCount, err)
 		}
-		if deletedCount += page.Len(); err != nil || page.Len() < deletePageRows {
+		deletedCount += result.RowCount
+		if err != nil || !hasFullPage {
 			return deletedCount, err
 		}
-		lastKey := page.Keys().Bytes(page.Len() - 1)
-		options.Filter = filter.And(expression, filter.MatchGreater(schema.FindPrimaryKey(getSchema(collection)), lastKey))
+		// After several reads, some logs have deleted only an earlier page, which can end at a lower key.
+		if readCount == 1 {
+			lastKey := page.Keys().Bytes(page.Len() - 1)
+			options.Filter = filter.And(expression, filter.MatchGreater(schema.FindPrimaryKey(getSchema(collection)), lastKey))
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package milvusapi
 
 import (
+	"context"
 	"math"
 	"slices"
 	"strings"
@@ -167,4 +168,32 @@ func FuzzInsert(f *testing.F) {
 		_, err := server.Query(t.Context(), &milvuspb.QueryRequest{CollectionName: testCollectionName, Expr: "id > 0", OutputFields: []string{"*"}})
 		require.NoError(t, err)
 	})
+}
+
+// rereadingBackend has a conflict in its first write, and returns full pages until its third write.
+type rereadingBackend struct {
+	*memoryBackend
+	writeCount int
+}
+
+func (b *rereadingBackend) Write(ctx context.Context, request *WriteRequest) (WriteResult, error) {
+	b.writeCount++
+	switch b.writeCount {
+	case 1:
+		_, _ = request.ReadRows(ctx)
+	case 3:
+		b.mutations = nil
+	}
+	return b.memoryBackend.Write(ctx, request)
+}
+
+func TestDeleteByFilterRepeatsAPageThatItHasReadTwice(t *testing.T) {
+	_, backend := newTestServer(t, makeSchema())
+	backend.mutations = []record.Mutation{{Rows: column.Batch{{FieldID: 101, Width: 8, Data: make([]byte, 8*deletePageRows)}}}}
+	request := &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: "price > 1"}
+	_, err := NewServer(&rereadingBackend{memoryBackend: backend}).Delete(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, backend.queries, 4)
+	assert.Same(t, backend.queries[0].Filter, backend.queries[2].Filter)
+	assert.NotSame(t, backend.queries[0].Filter, backend.queries[3].Filter)
 }

@@ -71,11 +71,14 @@ func (b *memoryBackend) CreateCollection(_ context.Context, request *seguepb.Cre
 	return nil
 }
 
-func (b *memoryBackend) Write(_ context.Context, _ *milvusapi.Collection, mutation record.Mutation) error {
-	if mutation.Operation != record.Delete {
-		b.rows = mutation.Rows
+func (b *memoryBackend) Write(ctx context.Context, request *milvusapi.WriteRequest) (result milvusapi.WriteResult, err error) {
+	if request.ReadRows != nil {
+		request.Rows, err = request.ReadRows(ctx)
 	}
-	return b.writeError
+	if request.Operation != record.Delete {
+		b.rows = request.Rows
+	}
+	return milvusapi.WriteResult{RowCount: request.Rows.Len()}, errors.Join(err, b.writeError)
 }
 
 func (b *memoryBackend) Query(context.Context, *milvusapi.Collection, milvusapi.ReadOptions) (column.Batch, error) {

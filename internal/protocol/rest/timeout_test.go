@@ -10,16 +10,15 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 // stalledBackend finishes no write.
 type stalledBackend struct{ *memoryBackend }
 
-func (stalledBackend) Write(ctx context.Context, _ *milvusapi.Collection, _ record.Mutation) error {
+func (stalledBackend) Write(ctx context.Context, _ *milvusapi.WriteRequest) (milvusapi.WriteResult, error) {
 	<-ctx.Done()
-	return ctx.Err()
+	return milvusapi.WriteResult{}, ctx.Err()
 }
 
 func TestRequestTimeoutHeaderIsInSeconds(t *testing.T) {

@@ -1,11 +1,11 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,10 +14,11 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
 
@@ -69,7 +70,7 @@ func startMemoryPort(t *testing.T, config Config) *memoryPort {
 	return port
 }
 
-// openCall sends the headers of a unary call, whose request ends only with CloseSend.
+// openCall sends only the headers of a unary call.
 func (p *memoryPort) openCall(t *testing.T, method string) grpc.ClientStream {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	t.Cleanup(cancel)
@@ -80,11 +81,33 @@ func (p *memoryPort) openCall(t *testing.T, method string) grpc.ClientStream {
 
 func TestIncompleteGRPCRequestIsRefusedAfter60Seconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		stream, startTime := startMemoryPort(t, Config{}).openCall(t, "Delete"), time.Now()
-		require.NoError(t, stream.SendMsg(&milvuspb.DeleteRequest{Expr: strings.Repeat(" ", 16<<10)}))
-		err := stream.RecvMsg(&milvuspb.MutationResult{})
-		require.Equal(t, codes.Unavailable, status.Code(err))
-		require.ErrorContains(t, err, "the request did not arrive")
+		connection, err := startMemoryPort(t, Config{}).listener.Dial()
+		require.NoError(t, err)
+		defer connection.Close()
+		var headers bytes.Buffer
+		encoder := hpack.NewEncoder(&headers)
+		for _, field := range []hpack.HeaderField{
+			{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":authority", Value: "proxy"},
+			{Name: ":path", Value: milvusapi.MethodPrefix + "Delete"}, {Name: "content-type", Value: "application/grpc"},
+		} {
+			require.NoError(t, encoder.WriteField(field))
+		}
+		startTime, framer := time.Now(), http2.NewFramer(connection, connection)
+		framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+		_, err = io.WriteString(connection, http2.ClientPreface)
+		require.NoError(t, err)
+		require.NoError(t, framer.WriteSettings())
+		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
+		// The prefix announces 16 KiB and one byte, of which one byte follows.
+		require.NoError(t, framer.WriteData(1, false, []byte{0, 0, 0, 0x40, 1, 0}))
+		var trailers *http2.MetaHeadersFrame
+		for trailers == nil {
+			frame, err := framer.ReadFrame()
+			require.NoError(t, err)
+			trailers, _ = frame.(*http2.MetaHeadersFrame)
+		}
+		require.Contains(t, trailers.Fields, hpack.HeaderField{Name: "grpc-status", Value: fmt.Sprint(uint32(codes.Unavailable))})
+		require.Contains(t, fmt.Sprint(trailers.Fields), "the request did not arrive")
 		require.Equal(t, 60*time.Second, time.Since(startTime))
 	})
 }

@@ -19,7 +19,7 @@ const maxSampleCount = 1024
 type metrics struct {
 	search, query, count, write      operationMetrics
 	hedges, readRetries, writtenRows prometheus.Counter
-	memoryRefusals                   prometheus.Counter
+	memoryRefusals, writeConflicts   prometheus.Counter
 	searchSample                     latencySample
 }
 
@@ -52,6 +52,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		hedges:         newCounter("segue_proxy_hedged_calls_total", "Calls to a second replica because the first was slow."),
 		readRetries:    newCounter("segue_proxy_failed_calls_total", "Calls to query nodes that were refused or lost."),
 		writtenRows:    newCounter("segue_proxy_written_rows_total", "Rows of the acknowledged inserts, upserts and deletes."),
+		writeConflicts: newCounter("segue_proxy_write_conflicts_total", "Appends sent again after a concurrent write."),
 		memoryRefusals: newCounter("segue_proxy_memory_refusals_total", "Requests refused at the limit of request memory."),
 	}
 }

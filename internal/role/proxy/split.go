@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/segue-db/segue/internal/transport/ping"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
 )
 
@@ -69,7 +70,7 @@ func splitConnections(listener net.Listener, http2, http1 *connectionQueue, ling
 		case !cancelClose() || err != nil:
 			connection.Close()
 		case string(prefix) == http2Prefix:
-			http2.addConnection(linger.wrapConnection(rawsocket.Wrap(unread), connection))
+			http2.addConnection(ping.WrapConnection(linger.wrapConnection(rawsocket.Wrap(unread), connection)))
 		default:
 			http1.addConnection(unread)
 		}

@@ -2,6 +2,9 @@ package proxy
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/format/record/recordv1"
 	"github.com/segue-db/segue/internal/format/record/recordv2"
@@ -25,25 +29,42 @@ type memoryLogs struct {
 	// appendErrors are the results of each log's next appends. The last one repeats.
 	appendErrors [2][]error
 
-	mutex   sync.Mutex
-	records [2][]wal.Record
+	mutex      sync.Mutex
+	records    [2][]wal.Record
+	events     []string
+	requestIDs []chunk.RequestID
 }
 
 func (l *memoryLogs) CheckAppend(_ context.Context, log uint32) error { return l.checkErrors[log] }
 
-func (l *memoryLogs) Append(_ context.Context, log uint32, records []wal.Record) (sequence uint64, err error) {
+func (l *memoryLogs) addEvent(event string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.events = append(l.events, event)
+}
+
+func (l *memoryLogs) AcquireToken(context.Context, *wal.Request) error {
+	l.addEvent("token")
+	return nil
+}
+
+func (l *memoryLogs) AppendIf(_ context.Context, request *wal.Request) (sequence uint64, err error) {
+	l.addEvent(fmt.Sprint("append ", len(request.KeyHashes)/16))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	log := request.Log
 	if script := l.appendErrors[log]; len(script) > 0 {
 		err, l.appendErrors[log] = script[0], script[min(1, len(script)-1):]
 	}
 	if err == nil {
-		l.records[log] = append(l.records[log], records...)
+		l.records[log] = append(l.records[log], request.Records...)
 	}
+	l.requestIDs = append(l.requestIDs, request.ID)
+	request.MayBeLogged = request.MayBeLogged || errors.Is(err, wal.ErrOutcomeUnknown)
 	return 1, err
 }
 
-func newTestWriter(t *testing.T, logs *memoryLogs, generation format.Generation) *writer {
+func newTestWriter(t *testing.T, logs logAppender, generation format.Generation) *writer {
 	config, err := Config{}.applyDefaults()
 	require.NoError(t, err)
 	acquireGeneration := func(context.Context) (format.Generation, error) { return generation, nil }
@@ -60,11 +81,16 @@ func makeMutation() record.Mutation {
 	return record.Mutation{Operation: record.Upsert, Rows: rows}
 }
 
+func writeMutation(t *testing.T, w *writer, collection *milvusapi.Collection) error {
+	_, err := w.Write(t.Context(), &milvusapi.WriteRequest{Collection: collection, Mutation: makeMutation()})
+	return err
+}
+
 func TestWriteIsSplitByHashRangeInTheGateVersionAndTheLastDuplicateWins(t *testing.T) {
 	for generation := range format.Generations {
 		logs, collection := &memoryLogs{}, makeCollection(nil, nil, nil, nil)
 		w := newTestWriter(t, logs, generation)
-		require.NoError(t, w.Write(t.Context(), collection, makeMutation()))
+		require.NoError(t, writeMutation(t, w, collection))
 		writtenCount := 0
 		for log, records := range logs.records {
 			for _, logged := range records {
@@ -105,10 +131,14 @@ func TestWriteIsRetryableOnlyIfNoLogCanHaveAcceptedAnyPart(t *testing.T) {
 		"one log refuses twice":  {&memoryLogs{appendErrors: [2][]error{nil, {wal.ErrBackpressure, wal.ErrNoOwner, nil}}}, nil, 2},
 		"one log always refuses": {&memoryLogs{appendErrors: [2][]error{nil, {wal.ErrBackpressure}}}, milvusapi.ErrOutcomeUnknown, 1},
 		"unknown and refused":    {&memoryLogs{appendErrors: [2][]error{{wal.ErrNoOwner}, {wal.ErrOutcomeUnknown}}}, milvusapi.ErrOutcomeUnknown, 0},
+		"both names are stale":   {&memoryLogs{appendErrors: [2][]error{{wal.ErrCollectionDropped}, {wal.ErrCollectionDropped}}}, milvusapi.ErrStaleName, 0},
+		"one name is stale":      {&memoryLogs{appendErrors: [2][]error{nil, {wal.ErrCollectionDropped}}}, milvusapi.ErrOutcomeUnknown, 1},
+		"both always conflict":   {&memoryLogs{appendErrors: [2][]error{{wal.ErrConflict}, {wal.ErrConflict}}}, milvusapi.ErrUnavailable, 0},
+		"one always conflicts":   {&memoryLogs{appendErrors: [2][]error{{wal.ErrConflict}, nil}}, milvusapi.ErrOutcomeUnknown, 1},
 		"unknown is not resent":  {&memoryLogs{appendErrors: [2][]error{{wal.ErrOutcomeUnknown, nil}, nil}}, milvusapi.ErrOutcomeUnknown, 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			err := newTestWriter(t, test.logs, 1).Write(t.Context(), makeCollection(nil, nil), makeMutation())
+			err := writeMutation(t, newTestWriter(t, test.logs, 1), makeCollection(nil, nil))
 			assert.ErrorIs(t, err, test.expectedError, name)
 			assert.Equal(t, test.expectedRecordCount, len(test.logs.records[0])+len(test.logs.records[1]), name)
 		})
@@ -119,8 +149,64 @@ func TestWriteAboveTheByteLimitIsRefusedBeforeItIsLogged(t *testing.T) {
 	logs := &memoryLogs{}
 	w := newTestWriter(t, logs, 1)
 	require.True(t, w.inFlight.tryAcquire(w.config.MaxWriteBytes))
-	assert.ErrorIs(t, w.Write(t.Context(), makeCollection(nil), makeMutation()), milvusapi.ErrUnavailable)
+	assert.ErrorIs(t, writeMutation(t, w, makeCollection(nil)), milvusapi.ErrUnavailable)
 	assert.Empty(t, logs.records[0])
 	w.inFlight.release(w.config.MaxWriteBytes)
-	assert.NoError(t, w.Write(t.Context(), makeCollection(nil), makeMutation()))
+	assert.NoError(t, writeMutation(t, w, makeCollection(nil)))
+}
+
+func TestEachTokenPrecedesItsPingAndItsReadAndCoversAllRows(t *testing.T) {
+	allRows := make([]uint32, 58)
+	for row := range allRows {
+		allRows[row] = uint32(row)
+	}
+	script := []error{&wal.SupersededError{Rows: []uint32{0, 59}}, &wal.SupersededError{Rows: allRows}, wal.ErrConflict, nil}
+	for dependsOnRead, expected := range map[bool][]string{
+		false: {"token", "ping", "append 60", "append 58", "append 0", "token", "ping", "append 60"},
+		true:  {"token", "ping", "read", "append 60", "append 58", "append 0", "token", "ping", "read", "append 60"},
+	} {
+		logs := &memoryLogs{appendErrors: [2][]error{script}}
+		w := newTestWriter(t, logs, 2)
+		w.confirmCaller = func(context.Context) error { logs.addEvent("ping"); return nil }
+		request := &milvusapi.WriteRequest{Collection: makeCollection(nil), Mutation: makeMutation()}
+		if dependsOnRead {
+			request.ReadRows = func(context.Context) (column.Batch, error) { logs.addEvent("read"); return makeMutation().Rows, nil }
+		}
+		result, err := w.Write(t.Context(), request)
+		require.NoError(t, err)
+		assert.Equal(t, expected, logs.events)
+		assert.Equal(t, 60, result.RowCount)
+		assert.Len(t, slices.Compact(logs.requestIDs), 1)
+	}
+}
+
+func TestSupersededRowsAreOmittedAcrossTheShardsOfALog(t *testing.T) {
+	collection, complete := makeCollection(nil, nil, nil, nil), &memoryLogs{}
+	w := newTestWriter(t, complete, 2)
+	listKeys := func(records []wal.Record) (keys []int64) {
+		for _, logged := range records {
+			mutation, err := record.Decode(w.codecs, makeSchema(), logged.Data)
+			require.NoError(t, err)
+			keys = append(keys, column.Cast[int64](mutation.Rows.Keys().Data)...)
+		}
+		return keys
+	}
+	require.NoError(t, writeMutation(t, w, collection))
+	keys, secondShardStart := listKeys(complete.records[0]), complete.records[0][0].RowCount
+
+	partial := &memoryLogs{appendErrors: [2][]error{{&wal.SupersededError{Rows: []uint32{1, uint32(secondShardStart)}}, nil}}}
+	require.NoError(t, writeMutation(t, newTestWriter(t, partial, 2), collection))
+	assert.Equal(t, slices.Concat(keys[:1], keys[2:secondShardStart], keys[secondShardStart+1:]), listKeys(partial.records[0]))
+}
+
+func TestRereadDoesNotWriteALoggedPartAgain(t *testing.T) {
+	logs := &memoryLogs{appendErrors: [2][]error{nil, {wal.ErrConflict, nil}}}
+	result, err := newTestWriter(t, logs, 2).Write(t.Context(), &milvusapi.WriteRequest{
+		Collection: makeCollection(nil, nil), Mutation: record.Mutation{Operation: record.Upsert},
+		ReadRows: func(context.Context) (column.Batch, error) { return makeMutation().Rows, nil },
+	})
+	require.NoError(t, err)
+	assert.Equal(t, 60, result.RowCount)
+	assert.Len(t, logs.records[0], 1)
+	assert.Len(t, logs.records[1], 1)
 }

@@ -122,12 +122,9 @@ func (c *Catalog) RaiseTrimPoint(ctx context.Context, log uint32, sequence uint6
 // costs a swap, so callers reserve large blocks.
 func (c *Catalog) AllocateIDs(ctx context.Context, count int64) (first int64, err error) {
 	counter, err := update(ctx, c, autoIDLocation, func(counter *seguepb.CounterRecord) error {
-		if counter.Value == 0 {
-			// Clusters start 2^18 IDs apart for each millisecond between their first calls, so a cluster
-			// does not allocate the IDs of rows that were imported from another.
-			counter.Value = uint64(time.Now().UnixMilli()) << 18
-		}
-		counter.Value += uint64(count)
+		// The clock keeps a lost or outdated counter from repeating IDs, and keeps new IDs above those of
+		// rows that were imported from another cluster.
+		counter.Value = max(counter.Value, uint64(time.Now().UnixMilli())<<18) + uint64(count)
 		return nil
 	})
 	return int64(counter.GetValue()) - count + 1, err

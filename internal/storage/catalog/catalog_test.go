@@ -3,8 +3,11 @@ package catalog
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -123,9 +126,31 @@ func TestConcurrentCallersGetDistinctEpochsAndIDs(t *testing.T) {
 	}
 	group.Wait()
 	require.ElementsMatch(t, []uint64{1, 2, 3, 4}, epochs)
-	base := min(firstIDs[0], firstIDs[1], firstIDs[2], firstIDs[3])
-	require.ElementsMatch(t, []int64{base, base + 10, base + 20, base + 30}, firstIDs)
-	require.Greater(t, base, int64(1)<<58, "the IDs of a cluster start at a value that depends on the time")
+	slices.Sort(firstIDs[:])
+	for index, firstID := range firstIDs[1:] {
+		require.GreaterOrEqual(t, firstID, firstIDs[index]+10)
+	}
+}
+
+func TestAutomaticIDsAreNotRepeatedAfterTheCounterIsRolledBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		allocateBlock := func() int64 {
+			time.Sleep(time.Second)
+			firstID, err := New(store).AllocateIDs(t.Context(), 1<<20)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, firstID, time.Now().UnixMilli()<<18)
+			return firstID
+		}
+		allocateBlock()
+		outdated, _, err := store.Get(t.Context(), AutoIDKey)
+		require.NoError(t, err)
+		used := allocateBlock()
+		require.NoError(t, store.Delete(t.Context(), AutoIDKey))
+		_, err = store.Put(t.Context(), AutoIDKey, outdated, objstore.PutOptions{})
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, allocateBlock(), used+1<<20)
+	})
 }
 
 func TestFutureRecordVersionIsNotCorruption(t *testing.T) {

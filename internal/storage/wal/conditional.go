@@ -55,7 +55,7 @@ type Request struct {
 	RequiresCondition bool
 
 	Records []Record
-	// KeyHashes has the result of AppendKeyHash for each row of Records.
+	// KeyHashes has the result of AppendKeyHashes for the rows of Records.
 	KeyHashes []byte
 
 	// MayBeLogged is set by AppendIf once an attempt has had no conclusive response.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -24,7 +25,7 @@ func setRows(request *Request, version string, keys ...string) *Request {
 		request.Records = append(request.Records, Record{
 			CollectionID: request.CollectionID, Range: fullRange, RowCount: 1, Version: 1, Data: []byte(key + version),
 		})
-		request.KeyHashes = AppendKeyHash(request.KeyHashes, []byte(key))
+		request.KeyHashes = AppendKeyHashes(request.KeyHashes, &column.Column{Width: len(key), Data: []byte(key)})
 	}
 	return request
 }

@@ -3,11 +3,13 @@ package wal
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/model/column"
 )
 
 const (
@@ -23,10 +25,14 @@ const (
 // keyHash identifies a primary key. A collision would lose a write, so the hash is cryptographic.
 type keyHash [keyHashBytes]byte
 
-// AppendKeyHash appends the hash of a primary key's column encoding to the KeyHashes of a Request.
-func AppendKeyHash(hashes, key []byte) []byte {
-	digest := sha256.Sum256(key)
-	return append(hashes, digest[:keyHashBytes]...)
+// AppendKeyHashes appends the hash of each primary key to the KeyHashes of a Request.
+func AppendKeyHashes(hashes []byte, keys *column.Column) []byte {
+	hashes = slices.Grow(hashes, keys.Len()*keyHashBytes)
+	for row := range keys.Len() {
+		digest := sha256.Sum256(keys.Bytes(row))
+		hashes = append(hashes, digest[:keyHashBytes]...)
+	}
+	return hashes
 }
 
 // keyWindow has the admission number of each key's last write in a span of admissions. Appends are numbered from 1.

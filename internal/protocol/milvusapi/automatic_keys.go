@@ -1,0 +1,105 @@
+package milvusapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+)
+
+// keyGenerator turns ascending IDs into the automatic keys of one insert.
+type keyGenerator struct {
+	field    *seguepb.Field
+	rowCount int
+	// hashRanges is nil to use every ID, or has the ranges that a key must hash to.
+	hashRanges []*seguepb.HashRange
+}
+
+// generateKeys sets keys to the first usable IDs of [firstID, endID), and returns the first of those. The range
+// can hold fewer than rowCount.
+func (g *keyGenerator) generateKeys(keys *column.Column, firstID, endID int64) (firstUsedID int64, err error) {
+	*keys = column.Column{FieldID: keys.FieldID, Width: keys.Width}
+	var key []byte
+	for id := firstID; id < endID && keys.Len() < g.rowCount; id++ {
+		if g.field.GetType() == typeInt64 {
+			key = binary.LittleEndian.AppendUint64(key[:0], uint64(id))
+		} else {
+			key = strconv.AppendInt(key[:0], id, 10)
+		}
+		if g.field.GetType() != typeInt64 && len(key) > int(g.field.GetMaxLength()) {
+			return 0, newInvalidError("field %q: the automatic key %s exceeds max_length %d", g.field.GetName(), key, g.field.GetMaxLength())
+		}
+		if g.isUsable(key) {
+			firstUsedID = cmp.Or(firstUsedID, id)
+			keys.Append(key)
+		}
+	}
+	return firstUsedID, nil
+}
+
+func (g *keyGenerator) isUsable(key []byte) bool {
+	if g.hashRanges == nil {
+		return true
+	}
+	hash := schema.HashKey(key)
+	return slices.ContainsFunc(g.hashRanges, func(hashRange *seguepb.HashRange) bool {
+		return schema.ContainsHash(hashRange, hash)
+	})
+}
+
+// listLogRanges returns the ranges of all shards on the log that has hash. No split changes their union.
+func listLogRanges(shards []*seguepb.Shard, hash uint64) (hashRanges []*seguepb.HashRange) {
+	selected := slices.IndexFunc(shards, func(shard *seguepb.Shard) bool { return schema.ContainsHash(shard.GetRange(), hash) })
+	for _, shard := range shards {
+		if selected >= 0 && shard.GetLog() == shards[selected].GetLog() {
+			hashRanges = append(hashRanges, shard.GetRange())
+		}
+	}
+	return hashRanges
+}
+
+// insertWithAutomaticKeys writes rows, and sets their keys. With an idempotency key, every attempt takes only IDs
+// of the log that the key selects. That log keeps one attempt, whose first ID determines all of its keys.
+func (s *Server) insertWithAutomaticKeys(ctx context.Context, collection *Collection, rows column.Batch, rowCount int) error {
+	request := &WriteRequest{Collection: collection, Mutation: record.Mutation{Operation: record.Insert, Rows: rows}}
+	generator := keyGenerator{field: schema.FindPrimaryKey(getSchema(collection)), rowCount: rowCount}
+	callKey := findIdempotencyKey(ctx, collection)
+	if callKey != "" {
+		request.ResendID = deriveResendID(callKey, collection, request.Mutation)
+		generator.hashRanges = listLogRanges(collection.GetCollection().GetShards(), schema.HashKey(request.ResendID[:]))
+	}
+	firstID, err := s.allocateKeys(ctx, &generator, rows.Keys())
+	if err != nil {
+		return err
+	}
+	if callKey != "" {
+		request.FirstAutomaticID = firstID
+	}
+	result, err := s.backend.Write(ctx, request)
+	if err != nil || result.FirstAutomaticID == request.FirstAutomaticID {
+		return err
+	}
+	_, err = generator.generateKeys(rows.Keys(), result.FirstAutomaticID, math.MaxInt64)
+	return err
+}
+
+// allocateKeys reserves ever larger ranges of IDs until one has enough usable ones.
+func (s *Server) allocateKeys(ctx context.Context, generator *keyGenerator, keys *column.Column) (firstUsedID int64, err error) {
+	for idCount := generator.rowCount; ; idCount *= 2 {
+		firstID, err := s.backend.AllocateIDs(ctx, idCount)
+		if err != nil {
+			return 0, err
+		}
+		firstUsedID, err = generator.generateKeys(keys, firstID, firstID+int64(idCount))
+		if err != nil || keys.Len() == generator.rowCount {
+			return firstUsedID, err
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package milvusapi
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
+)
+
+const (
+	// requestIDProperty makes client-request-id an idempotency key. It is otherwise a trace ID, which calls may share.
+	requestIDProperty = "segue.deduplicate_by_request_id"
+	// A lower client identifier is from a counter of one proxy, so clients share it. The upper bound is exact in JSON.
+	minClientIdentifier, maxClientIdentifier = 1 << 32, 1 << 53
+)
+
+func newClientIdentifier() int64 {
+	return minClientIdentifier + rand.Int64N(maxClientIdentifier-minClientIdentifier)
+}
+
+func getHeader(ctx context.Context, name string) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, name), ",")
+}
+
+// findIdempotencyKey returns the call key that the application has set, or "".
+func findIdempotencyKey(ctx context.Context, collection *Collection) string {
+	if key := getHeader(ctx, "idempotency-key"); key != "" {
+		return "key:" + key
+	}
+	if isPropertyEnabled(collection, requestIDProperty) {
+		if requestID := getHeader(ctx, "client-request-id"); requestID != "" {
+			return "request:" + requestID
+		}
+	}
+	return ""
+}
+
+// findNodeCallKey returns the call key of the Node SDK, or "". Only that SDK keeps its identifier and timestamp
+// in a resend. Its calls within a millisecond share the key, so it must not be used with automatic IDs.
+func findNodeCallKey(ctx context.Context) string {
+	if !strings.Contains(getHeader(ctx, "user-agent"), "grpc-node") {
+		return ""
+	}
+	identifier, timestamp := getHeader(ctx, "identifier"), getHeader(ctx, "client-request-unixmsec")
+	if number, err := strconv.ParseInt(identifier, 10, 64); err != nil || number < minClientIdentifier || timestamp == "" {
+		return ""
+	}
+	return "node:" + identifier + ":" + timestamp
+}
+
+// deriveResendID returns the ResendID of a write, which is zero for an empty callKey.
+func deriveResendID(callKey string, collection *Collection, mutation record.Mutation) chunk.RequestID {
+	if callKey == "" {
+		return chunk.RequestID{}
+	}
+	digest := sha256.New()
+	writeParts := func(number uint64, parts ...[]byte) {
+		header := binary.LittleEndian.AppendUint64(nil, number)
+		for _, part := range parts {
+			header = binary.LittleEndian.AppendUint64(header, uint64(len(part)))
+		}
+		digest.Write(header)
+		for _, part := range parts {
+			digest.Write(part)
+		}
+	}
+	writeParts(collection.GetCollection().GetId(), []byte(callKey), []byte{byte(mutation.Operation)})
+	for _, values := range mutation.Rows {
+		writeParts(uint64(values.FieldID), values.Data, column.Cast[byte](values.Offsets), values.Nulls)
+	}
+	return chunk.RequestID(digest.Sum(nil))
+}

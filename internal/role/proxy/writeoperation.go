@@ -1,0 +1,300 @@
+package proxy
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
+const (
+	appendRetryDelay = 50 * time.Millisecond
+	// maxTokenCount bounds the tokens that one write uses for one log.
+	maxTokenCount = 32
+)
+
+// writeOperation is one write. For each log it takes a token, then confirms that the client still waits, then
+// reads if the rows depend on a read, and then appends on the condition of the token (docs/log.md).
+type writeOperation struct {
+	*writer
+	request *milvusapi.WriteRequest
+	// template is what the requests to all logs share.
+	template wal.Request
+	parts    []*logPart
+}
+
+// logPart is the share of a write that goes to one log.
+type logPart struct {
+	request  wal.Request
+	rows     encodedRows
+	isLogged bool
+	err      error
+}
+
+func newWriteOperation(w *writer, request *milvusapi.WriteRequest) *writeOperation {
+	dependsOnRead := request.ReadRows != nil
+	template := wal.Request{
+		ID: request.ResendID, IsResendable: request.ResendID != chunk.RequestID{}, MatchesIDPrefix: request.FirstAutomaticID != 0,
+		CollectionID: request.Collection.GetCollection().GetId(), CollectionName: milvusapi.GetRequestedName(request.Collection),
+		// Released proxies delete by filter without a condition, so that must keep working beside released nodes.
+		DependsOnRead: dependsOnRead, RequiresCondition: dependsOnRead && request.Operation != record.Delete,
+	}
+	if !template.IsResendable {
+		template.ID = wal.NewRequestID()
+	}
+	if template.MatchesIDPrefix {
+		binary.LittleEndian.PutUint64(template.ID[wal.RequestIDPrefixBytes:], uint64(request.FirstAutomaticID))
+	}
+	return &writeOperation{writer: w, request: request, template: template}
+}
+
+func (o *writeOperation) findPart(log uint32) *logPart {
+	for _, part := range o.parts {
+		if part.request.Log == log {
+			return part
+		}
+	}
+	return nil
+}
+
+// addPart checks that a log admits the write, unless it has a part already.
+func (o *writeOperation) addPart(ctx context.Context, log uint32) error {
+	if o.findPart(log) != nil {
+		return nil
+	}
+	part := &logPart{request: o.template}
+	part.request.Log = log
+	o.parts = append(o.parts, part)
+	return o.logs.CheckAppend(ctx, log)
+}
+
+// writeBlindly writes rows that depend on no read. It encodes them first, so that its tokens are recent.
+func (o *writeOperation) writeBlindly(ctx context.Context) error {
+	return o.runAdmitted(o.request.Rows, func() error {
+		parts, err := o.encodeParts(ctx, o.request.Mutation)
+		if err != nil {
+			return err
+		}
+		if err := o.acquireTokens(ctx, parts...); err != nil {
+			return err
+		}
+		return o.appendParts(ctx, parts)
+	})
+}
+
+// writeAfterRead takes a token of every log, since the keys are not known before the read.
+func (o *writeOperation) writeAfterRead(ctx context.Context) error {
+	for _, shard := range o.request.Collection.GetCollection().GetShards() {
+		if err := o.addPart(ctx, shard.GetLog()); err != nil {
+			return err
+		}
+	}
+	for tokenCount := 1; ; tokenCount++ {
+		unlogged := slices.DeleteFunc(slices.Clone(o.parts), func(part *logPart) bool { return part.isLogged })
+		if err := o.acquireTokens(ctx, unlogged...); err != nil {
+			return err
+		}
+		rows, err := o.request.ReadRows(ctx)
+		if err != nil || rows.Len() == 0 {
+			return err
+		}
+		err = o.runAdmitted(rows, func() error {
+			parts, err := o.encodeParts(ctx, record.Mutation{Operation: o.request.Operation, Rows: rows})
+			if err != nil {
+				return err
+			}
+			return o.appendParts(ctx, parts)
+		})
+		if !errors.Is(err, wal.ErrConflict) || tokenCount == maxTokenCount {
+			return err
+		}
+	}
+}
+
+// encodeParts returns the parts that have rows of mutation and are not logged. Every log has admitted the write
+// before it asks for the write generation, which can commit an upgrade.
+func (o *writeOperation) encodeParts(ctx context.Context, mutation record.Mutation) ([]*logPart, error) {
+	collection := o.request.Collection.GetCollection()
+	shards := collection.GetShards()
+	rowsByLog := map[uint32][]shardRows{}
+	for index, rows := range splitRows(shards, mutation.Rows.Keys()) {
+		if len(rows) == 0 {
+			continue
+		}
+		log := shards[index].GetLog()
+		if err := o.addPart(ctx, log); err != nil {
+			return nil, err
+		}
+		rowsByLog[log] = append(rowsByLog[log], shardRows{shards[index].GetRange(), rows})
+	}
+	generation, err := o.acquireGeneration(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", wal.ErrNotLogged, err)
+	}
+	codec, err := o.codecs.FindForGeneration(generation)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", wal.ErrNotLogged, err)
+	}
+	encoder := &rowEncoder{codec: codec, collection: collection, mutation: mutation}
+	parts, byteCount := make([]*logPart, 0, len(rowsByLog)), 0
+	for _, part := range o.parts {
+		if part.isLogged || rowsByLog[part.request.Log] == nil {
+			continue
+		}
+		part.rows, err = encoder.encodeRows(rowsByLog[part.request.Log])
+		if err != nil {
+			return nil, err
+		}
+		byteCount += part.rows.byteCount
+		if byteCount > maxEncodedBytes {
+			return nil, milvusapi.NewError(milvusapi.ErrInvalid, "the encoded rows exceed the limit of %d bytes", maxEncodedBytes)
+		}
+		parts = append(parts, part)
+	}
+	return parts, nil
+}
+
+// acquireTokens confirms the caller last: whatever it writes after abandoning this call then follows the tokens.
+func (o *writeOperation) acquireTokens(ctx context.Context, parts ...*logPart) error {
+	acquireToken := func(part *logPart) { part.err = o.logs.AcquireToken(ctx, &part.request) }
+	if o.template.DependsOnRead {
+		// Each of these waits for a PUT.
+		runForEachPart(parts, acquireToken)
+	} else {
+		for _, part := range parts {
+			acquireToken(part)
+		}
+	}
+	for _, part := range parts {
+		if part.err != nil {
+			return part.err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.config.RetryTimeout)
+	defer cancel()
+	if err := o.confirmCaller(ctx); err != nil {
+		return fmt.Errorf("%w: the client has abandoned the call or does not answer a PING: %w", wal.ErrNotLogged, err)
+	}
+	return nil
+}
+
+// appendParts returns the error of one part, and ErrConflict only if no part has another. Once a log may have
+// accepted its part, it sends the refused parts again until the retry timeout.
+func (o *writeOperation) appendParts(ctx context.Context, parts []*logPart) error {
+	var deadline time.Time
+	for remaining := parts; len(remaining) > 0; {
+		runForEachPart(remaining, func(part *logPart) {
+			part.err = o.appendPart(ctx, part)
+			part.isLogged = part.err == nil
+		})
+		if deadline.IsZero() {
+			deadline = time.Now().Add(o.config.RetryTimeout)
+		}
+		remaining = slices.DeleteFunc(slices.Clone(remaining), func(part *logPart) bool {
+			return !errors.Is(part.err, wal.ErrBackpressure) && !errors.Is(part.err, wal.ErrNoOwner)
+		})
+		if len(remaining) > 0 && (!o.mayBeWritten() || time.Now().After(deadline) || !syncutil.Sleep(ctx, appendRetryDelay)) {
+			break
+		}
+	}
+	var err error
+	for _, part := range parts {
+		if part.err != nil && (err == nil || errors.Is(err, wal.ErrConflict)) {
+			err = part.err
+		}
+	}
+	return err
+}
+
+// appendPart takes a new token after a conflict, unless the rows must be read again. It does not wait for the
+// other parts, which may be waiting for their PUTs.
+func (o *writeOperation) appendPart(ctx context.Context, part *logPart) error {
+	for tokenCount := 1; ; tokenCount++ {
+		err := o.appendUnsupersededRows(ctx, part)
+		if !errors.Is(err, wal.ErrConflict) {
+			return err
+		}
+		o.metrics.writeConflicts.Inc()
+		if o.template.DependsOnRead || tokenCount == maxTokenCount {
+			return err
+		}
+		if err := o.acquireTokens(ctx, part); err != nil {
+			return err
+		}
+	}
+}
+
+// appendUnsupersededRows omits rows only under one token: the writes that supersede them can be lost with their term.
+func (o *writeOperation) appendUnsupersededRows(ctx context.Context, part *logPart) error {
+	for rows := part.rows; ; {
+		part.request.Records, part.request.KeyHashes = rows.records, rows.keyHashes
+		_, err := o.logs.AppendIf(ctx, &part.request)
+		superseded, isSuperseded := errors.AsType[*wal.SupersededError](err)
+		if !isSuperseded {
+			return err
+		}
+		o.metrics.writeConflicts.Inc()
+		rows, err = rows.omitRows(superseded.Rows)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func runForEachPart(parts []*logPart, run func(*logPart)) {
+	var group sync.WaitGroup
+	for index, part := range parts {
+		if index < len(parts)-1 {
+			group.Go(func() { run(part) })
+		} else {
+			run(part)
+		}
+	}
+	group.Wait()
+}
+
+func (o *writeOperation) mayBeWritten() bool {
+	return slices.ContainsFunc(o.parts, func(part *logPart) bool { return part.isLogged || part.request.MayBeLogged })
+}
+
+// classifyError returns a refusal only if no log can have accepted its part.
+func (o *writeOperation) classifyError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case o.mayBeWritten():
+		return milvusapi.NewError(milvusapi.ErrOutcomeUnknown, "some rows may have been written: %v", err)
+	case errors.Is(err, wal.ErrInvalidRecords):
+		return milvusapi.NewError(milvusapi.ErrInvalid, "%v", err)
+	case errors.Is(err, wal.ErrCollectionDropped):
+		return milvusapi.NewError(milvusapi.ErrStaleName, "no row was written: %v", err)
+	case errors.Is(err, wal.ErrNotLogged) || errors.Is(err, wal.ErrConflict):
+		return milvusapi.NewError(milvusapi.ErrUnavailable, "no row was written: %v", err)
+	}
+	return err
+}
+
+// getResult counts the superseded rows too: each takes effect just before the write that replaces it.
+func (o *writeOperation) getResult() (result milvusapi.WriteResult) {
+	for _, part := range o.parts {
+		if !part.isLogged {
+			continue
+		}
+		for _, logged := range part.rows.records {
+			result.RowCount += logged.RowCount
+		}
+		if part.request.MatchesIDPrefix {
+			result.FirstAutomaticID = int64(binary.LittleEndian.Uint64(part.request.ID[wal.RequestIDPrefixBytes:]))
+		}
+	}
+	return result
+}
