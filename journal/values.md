@@ -40,6 +40,11 @@ a boolean, but only negated conditions change, and there `x != true` is `x == fa
 the index range inexact, so new nodes fuse the two leaves. Likewise `x * 1.0` makes any node calculate in floats. Unsigned constants have no such
 form, and need the feature `exact_numbers`. Repeated keys in stored rows have none either; a feature for them would cover every JSON filter.
 
+Reading the last value of a key means that a match no longer ends the scan of an object. The scan continues only if the rest of the text
+has the key or a backslash. On rows of 100 bytes, an unindexed `color == "c1"` went from 162–198 to 249–271 ns per row; searching for the quoted key
+cost 257–309, because a quote is a frequent first byte. Decoding and checking 1,000 rows with 768 dimensions, an array and dynamic keys went from
+5.0–7.0 to 4.0–4.2 ms. Each range is three runs on a host with a load average of about 50.
+
 ## Division
 
 Dividing JSON numbers as floats always would make 1999 and 1999.0 agree everywhere. It would also make `delete("cents / 100 > 19")` remove

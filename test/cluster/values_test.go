@@ -65,8 +65,11 @@ func (c *modelCollection) createSchema() {
 		if field.Type == "VarChar" {
 			parameters = append(parameters, `"max_length":16`)
 		}
-		definitions = append(definitions, fmt.Sprintf(`{"fieldName":%q,%s,"isPrimary":%t,"nullable":%t,"elementTypeParams":{%s}}`,
-			field.Name, dataType, field.Name == "id", field.Name != "id", strings.Join(parameters, ",")))
+		definitions = append(
+			definitions,
+			fmt.Sprintf(`{"fieldName":%q,%s,"isPrimary":%t,"nullable":%t,"elementTypeParams":{%s}}`,
+				field.Name, dataType, field.Name == "id", field.Name != "id", strings.Join(parameters, ",")),
+		)
 	}
 	c.callREST("collections/create", `"consistencyLevel":"Strong","params":{"shardsNum":2},
 		"indexParams":[{"fieldName":"vector","metricType":"L2"}],
@@ -87,7 +90,10 @@ func (c *modelCollection) writeRandomRows(rowCount int) {
 
 // listMatches returns the matching rows in key order.
 func (c *modelCollection) listMatches(filter valuemodel.Filter) []valuemodel.Row {
-	return slices.DeleteFunc(slices.Clone(c.rows[:]), func(row valuemodel.Row) bool { return row == nil || !filter.Matches(row) })
+	return slices.DeleteFunc(
+		slices.Clone(c.rows[:]),
+		func(row valuemodel.Row) bool { return row == nil || !filter.Matches(row) },
+	)
 }
 
 func (c *modelCollection) countLiveRows() int { return len(c.listMatches(matchEveryRow)) }
@@ -96,7 +102,14 @@ var matchEveryRow = valuemodel.Filter{Text: "id is not null", Matches: func(valu
 
 // checkFilter compares a query, a count and two searches with the model.
 func (c *modelCollection) checkFilter(transport modelTransport, filter valuemodel.Filter, stage string) {
-	description := fmt.Sprintf("%s, %s, %T: %s with %s", c.name, stage, transport, filter.Text, valuemodel.Format(filter.Templates))
+	description := fmt.Sprintf(
+		"%s, %s, %T: %s with %s",
+		c.name,
+		stage,
+		transport,
+		filter.Text,
+		valuemodel.Format(filter.Templates),
+	)
 	rowsByKey := map[string]valuemodel.Row{}
 	for _, row := range c.listMatches(matchEveryRow) {
 		rowsByKey[valuemodel.Format(row["id"])] = row
@@ -120,7 +133,12 @@ func (c *modelCollection) checkFilter(transport modelTransport, filter valuemode
 	requireMatches(keys, matchCount)
 	requireMatches(transport.searchKeys(filter, modelKeyCount), matchCount)
 	requireMatches(transport.searchKeys(filter, 5), min(matchCount, 5))
-	require.Equal(c.t, fmt.Sprint(matchCount), valuemodel.Format(transport.queryRows(filter, "count(*)")[0]["count(*)"]), description)
+	require.Equal(
+		c.t,
+		fmt.Sprint(matchCount),
+		valuemodel.Format(transport.queryRows(filter, "count(*)")[0]["count(*)"]),
+		description,
+	)
 	c.filterCount++
 	if 0 < matchCount && matchCount < len(rowsByKey) {
 		c.selectiveCount++
@@ -192,7 +210,10 @@ func TestValuesAndFiltersAgreeWithTheModelInEveryStorageState(t *testing.T) {
 		items.writeRandomRows(2000)
 		items.compactFully()
 		c.waitForStatus(func(*seguepb.ClusterStatus) bool {
-			return !slices.ContainsFunc(items.listSegments(), func(segment *seguepb.Segment) bool { return len(segment.GetIndexes()) == 0 })
+			return !slices.ContainsFunc(
+				items.listSegments(),
+				func(segment *seguepb.Segment) bool { return len(segment.GetIndexes()) == 0 },
+			)
 		})
 	})
 

@@ -198,7 +198,13 @@ func (g *Generator) generateContainment() condition {
 		list = []any{generateElement()}
 		argument = list[0]
 	}
-	text := fmt.Sprintf("%s_contains%s(%s, %s)", pickOne(g, "array", "json"), suffix, subject.text, g.formatConstant(argument))
+	text := fmt.Sprintf(
+		"%s_contains%s(%s, %s)",
+		pickOne(g, "array", "json"),
+		suffix,
+		subject.text,
+		g.formatConstant(argument),
+	)
 	return condition{text, func(row Row) truth {
 		array, isArray := subject.evaluate(row, false).([]any)
 		foundCount := 0

@@ -155,13 +155,14 @@ func (i *importer) checkFlags(target *definition) error {
 				options.Metric, name, cmp.Or(metric, "no index"))
 		}
 	}
+	lacksKeys := func(file layout) bool { return !file.hasColumn(keyName) }
 	switch {
 	case options.KeyField != "" && options.KeyField != keyName:
 		return fmt.Errorf("--key-field is %q, and the primary key is %q; see --rename", options.KeyField, keyName)
 	case options.ShardCount > target.ShardCount:
 		// A higher count can be the result of splits during an interrupted run.
 		return fmt.Errorf("--shards is %d, and the collection has %d; omit the flag", options.ShardCount, target.ShardCount)
-	case options.FirstKey != nil && !slices.ContainsFunc(i.layouts, func(file layout) bool { return !file.hasColumn(keyName) }):
+	case options.FirstKey != nil && !slices.ContainsFunc(i.layouts, lacksKeys):
 		return errors.New("--first-key numbers the rows of files without keys, and every file has keys; see --ignore")
 	}
 	return nil

@@ -66,7 +66,11 @@ func TestInferredFieldsKeepEveryDigit(t *testing.T) {
 		service := &memoryService{}
 		require.NoError(t, service.importFile(t, writeInput(t, "rows.parquet", text)))
 		require.Equal(t, `{"id":1,"vector":[1.0],"value":`+test.expected+"}\n", service.exportText(t))
-		require.Equal(t, test.typeName, schema.GetTypeProperties(schema.FindFieldByName(service.schema, "value").GetType()).Name)
+		require.Equal(
+			t,
+			test.typeName,
+			schema.GetTypeProperties(schema.FindFieldByName(service.schema, "value").GetType()).Name,
+		)
 	}
 }
 
@@ -84,24 +88,37 @@ func TestAValueThatWouldChangeIsRefused(t *testing.T) {
 		`"large":9223372036854775808`:    `field "large": the value 9223372036854775808 is not an exact integer`,
 	} {
 		service := &memoryService{}
-		require.ErrorContains(t, service.importFile(t, bulktest.WriteFile(t, required+members+"}", false, false)), "row 1: "+expected)
+		require.ErrorContains(
+			t,
+			service.importFile(t, bulktest.WriteFile(t, required+members+"}", false, false)),
+			"row 1: "+expected,
+		)
 		require.Empty(t, service.rowsByKey)
 	}
 }
 
 func TestUTF16IsDecodedUnlessItIsInvalid(t *testing.T) {
-	encoded, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(`{"id":"😀","vector":[1.0]}` + "\n")
+	encoded, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).
+		NewEncoder().
+		String(`{"id":"😀","vector":[1.0]}` + "\n")
 	require.NoError(t, err)
 	service := &memoryService{}
 	require.NoError(t, service.importFile(t, writeInput(t, "rows.jsonl", encoded)))
 	unpaired := strings.Replace(encoded, "\xde\x00", "", 1)
-	require.ErrorContains(t, service.importFile(t, writeInput(t, "rows.jsonl", unpaired)), "row 1: the line has invalid UTF-16")
+	require.ErrorContains(
+		t,
+		service.importFile(t, writeInput(t, "rows.jsonl", unpaired)),
+		"row 1: the line has invalid UTF-16",
+	)
 	require.Equal(t, `{"id":"😀","vector":[1.0]}`+"\n", service.exportText(t))
 }
 
 func TestAStoredRepeatedKeyIsExportedWithItsLastValue(t *testing.T) {
 	service := &memoryService{}
-	require.NoError(t, service.importFile(t, writeInput(t, "rows.jsonl", `{"id":1,"vector":[1],"a":1,"b":18446744073709551615,"c":2}`)))
+	require.NoError(
+		t,
+		service.importFile(t, writeInput(t, "rows.jsonl", `{"id":1,"vector":[1],"a":1,"b":18446744073709551615,"c":2}`)),
+	)
 	stored := service.rows[len(service.rows)-1].Data
 	stored[bytes.IndexByte(stored, 'c')] = 'a'
 	copied := &memoryService{}
@@ -129,13 +146,22 @@ func TestPartitionColumnsAreReadFromDirectoryNames(t *testing.T) {
 	}
 
 	// A field's type overrides the inferred one, and a stored column overrides the directory.
-	require.NoError(t, inFields.importFile(t, writeInput(t, "town=7/year=03/new=false/a.jsonl", `{"id":1,"vector":[1],"new":true}`)))
+	require.NoError(
+		t,
+		inFields.importFile(t, writeInput(t, "town=7/year=03/new=false/a.jsonl", `{"id":1,"vector":[1],"new":true}`)),
+	)
 	require.Contains(t, inFields.exportText(t), `{"id":1,"vector":[1.0],"town":"7","year":3,"new":true}`)
 	require.ErrorContains(t, inFields.importFile(t, writeInput(t, "year=1%2F1/a.jsonl", `{"id":1,"vector":[1]}`)),
 		"directory year=1/1: the value 1/1 is not an exact integer")
 
 	copied := &memoryService{}
-	require.NoError(t, copied.importFile(t, writeInput(t, "date=2027/rows.parquet", bulktest.ReadFile(t, inFields.exportFile(t, "rows.parquet")))))
+	require.NoError(
+		t,
+		copied.importFile(
+			t,
+			writeInput(t, "date=2027/rows.parquet", bulktest.ReadFile(t, inFields.exportFile(t, "rows.parquet"))),
+		),
+	)
 	require.Equal(t, inFields.exportText(t), copied.exportText(t), "the directory of an export adds no key")
 }
 
@@ -144,14 +170,23 @@ func TestEachFlagHasItsEffectOrIsRefused(t *testing.T) {
 	require.NoError(t, existing.importFile(t, writeInput(t, "rows.jsonl", `{"id":1,"vector":[1]}`)))
 	export := existing.exportFile(t, "rows.parquet")
 
-	created, agreeing := &memoryService{}, ImportOptions{Metric: "l2", ShardCount: 7, KeyField: "id", VectorFields: []string{"vector"}}
+	created, agreeing := &memoryService{}, ImportOptions{
+		Metric:       "l2",
+		ShardCount:   7,
+		KeyField:     "id",
+		VectorFields: []string{"vector"},
+	}
 	for range 2 {
 		require.NoError(t, created.importWithOptions(t, agreeing, export))
 	}
 	require.Equal(t, "l2", created.indexes[0].GetParams()[0].GetValue())
 	require.EqualValues(t, 7, created.shardCount)
 
-	require.ErrorContains(t, existing.importWithOptions(t, ImportOptions{Metric: "L2"}, export), `--metric is L2, and field "vector" has COSINE`)
+	require.ErrorContains(
+		t,
+		existing.importWithOptions(t, ImportOptions{Metric: "L2"}, export),
+		`--metric is L2, and field "vector" has COSINE`,
+	)
 	require.ErrorContains(t, existing.importWithOptions(t, ImportOptions{ShardCount: 7}, export), "--shards is 7")
 	for expected, options := range map[string]ImportOptions{
 		`--key-field is "sku"`:      {KeyField: "sku"},

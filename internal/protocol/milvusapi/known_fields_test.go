@@ -12,7 +12,8 @@ import (
 )
 
 func addUnknownField[Message proto.Message](message Message, number protowire.Number, payload ...byte) Message {
-	message.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), payload))
+	message.ProtoReflect().
+		SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), payload))
 	return message
 }
 
@@ -56,7 +57,11 @@ func TestUnknownFieldsOfAColumnAreRefusedUnlessTheyRepeatItsNulls(t *testing.T) 
 	require.NoError(t, checkColumn(makeNullable(0, 1)))
 	require.ErrorContains(t, checkColumn(makeNullable(1, 0)), "field number 17 of ScalarField")
 	// In a row of an array field, the flags mark null elements.
-	require.ErrorIs(t, checkColumn(makeArrays(addUnknownField(wrapFloat32s([]float32{1}), scalarValidityNumber, 0, 1))), ErrUnsupported)
+	require.ErrorIs(
+		t,
+		checkColumn(makeArrays(addUnknownField(wrapFloat32s([]float32{1}), scalarValidityNumber, 0, 1))),
+		ErrUnsupported,
+	)
 
 	collectionSchema := makeSchema()
 	addUnknownField(collectionSchema.Fields[2], 19)

@@ -171,7 +171,10 @@ func fuseTypeTest(conjuncts []predicate) predicate {
 	source, other := findIndexedReference(exclusion), findIndexedReference(typeTest)
 	hasOneSubject := source != nil && other != nil && source.key == other.key
 	isUnbounded := typeTest.lower == bound{getLowestValue(typeTest.kind), true} && typeTest.upper == bound{}
-	hasOtherKind := slices.ContainsFunc(exclusion.set.scalars, func(scalar value) bool { return scalar.kind != typeTest.kind })
+	hasOtherKind := slices.ContainsFunc(
+		exclusion.set.scalars,
+		func(scalar value) bool { return scalar.kind != typeTest.kind },
+	)
 	if !exclusion.negated || exclusion.requiredKind != kindNull || !hasOneSubject || !isUnbounded || hasOtherKind {
 		return nil
 	}

@@ -179,12 +179,13 @@ func compareInModel(operator string, left, right any) truth {
 	_, isRightBoolean := right.(bool)
 	_, isLeftArray := left.([]any)
 	_, isRightArray := right.([]any)
+	hasOnlyEquality := isLeftBoolean && isRightBoolean || isLeftArray && isRightArray
 	switch {
 	case isLeftNumber && isRightNumber:
 		order = cmp.Compare(leftFloat, rightFloat)
 	case isLeftString && isRightString:
 		order = cmp.Compare(leftText, rightText)
-	case operator != "==" && operator != "!=" || !(isLeftBoolean && isRightBoolean || isLeftArray && isRightArray):
+	case operator != "==" && operator != "!=" || !hasOnlyEquality:
 		return truthUnknown
 	case formatConstant(left) != formatConstant(right):
 		order = 1

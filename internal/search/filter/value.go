@@ -164,7 +164,8 @@ func findMember(object *gjson.Result, name string) (found gjson.Result) {
 		}
 		found = member
 		rest := object.Raw[min(member.Index-object.Index+len(member.Raw), len(object.Raw)):]
-		return strings.Contains(rest, key.Raw) || strings.Contains(rest, `\`) || len(key.Raw) != len(name)+len(`""`)
+		// The key can occur again only with the same characters or with an escape.
+		return strings.Contains(rest, name) || strings.IndexByte(rest, '\\') >= 0
 	})
 	return found
 }
