@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -18,6 +20,17 @@ import (
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/dev/verify"
 )
+
+// heavyFlags are the defaults with --heavy.
+var heavyFlags = map[string]string{"write-rate": "120", "batch-rows": "256", "rows": "20000"}
+
+func formatHeavyFlags() string {
+	var text []string
+	for _, name := range slices.Sorted(maps.Keys(heavyFlags)) {
+		text = append(text, "--"+name+"="+heavyFlags[name])
+	}
+	return strings.Join(text, " ")
+}
 
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -43,11 +56,13 @@ func newVerifyCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Endpoints, "endpoint", nil, "HOST:PORT of each proxy or balancer of a running cluster")
 	flags.StringVar(&config.Token, "token", "", "with --endpoint: the cluster's token")
 	flags.StringVar(&config.CAFile, "tls-ca", "", "with --endpoint: connect with TLS, and trust these PEM authorities")
-	flags.IntVar(&config.CollectionCount, "collections", 4, "number of collections; the first is idle")
+	flags.IntVar(&config.CollectionCount, "collections", 4, "number of collections; the first is idle, and scripts get one more")
 	flags.IntVar(&config.RowCount, "rows", 1000, "initial rows per collection; shards and segments grow with it, and from about 50000 on, searches probe the index")
 	flags.IntVar(&config.ShardCount, "shards", 0, "initial shards per collection (default: 1 to 3)")
 	flags.Float64Var(&config.WriteRate, "write-rate", 40, "write requests per second")
 	flags.Float64Var(&config.ReadRate, "read-rate", 80, "read requests per second")
+	flags.IntVar(&config.BatchRowCount, "batch-rows", 32, "the most rows in a write; the mean is about a fifth of it")
+	isHeavy := flags.Bool("heavy", false, "write thousands of rows per second: "+formatHeavyFlags())
 	historyPath := flags.String("history", "", "only check this saved history")
 	keep := flags.Bool("keep", false, "also keep the directory of a seed that passes")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -56,6 +71,11 @@ func newVerifyCommand() *cobra.Command {
 		}
 		if *seedCount < 1 || *parallelism < 1 || *parallelism > 1 && config.Cluster.BasePort != 0 {
 			return fmt.Errorf("--seed-count is %d and --parallel is %d, expected at least 1, and no --base-port in parallel runs", *seedCount, *parallelism)
+		}
+		for name, value := range heavyFlags {
+			if *isHeavy && !flags.Changed(name) {
+				_ = flags.Set(name, value)
+			}
 		}
 		if !flags.Changed("seed") {
 			config.Seed = rand.Uint64N(1e9)
@@ -128,6 +148,7 @@ func formatReport(report *history.Report) string {
 	for _, class := range history.Classes {
 		fmt.Fprintf(&text, "%d/%d %s, ", report.Classes[class].SucceededCount, report.Classes[class].GetTotal(), class)
 	}
+	fmt.Fprintf(&text, "%d written rows, ", report.WrittenRowCount)
 	fmt.Fprintf(&text, "%d unknown outcomes, %d row states, %d exact counts, %d snapshot scans",
 		report.Classes[history.ClassWrite].UnknownCount, report.ObservationCount, report.ExactCountCount, report.SnapshotScanCount)
 	if len(report.Violations) > 0 {

@@ -86,7 +86,8 @@ func Check(operations []*Operation) *Report {
 	}
 	for _, name := range slices.Sorted(maps.Keys(byCollection)) {
 		checker := collectionChecker{
-			report: report, name: name, registers: map[int64]*register{}, puts: map[int64]*write{}, autoIDVersions: map[int64]int64{},
+			report: report, name: name, registers: map[int64]*register{}, puts: map[int64]*write{},
+			autoIDVersions: map[int64]int64{}, reported: map[ruleOperation]bool{},
 		}
 		checker.checkOperations(byCollection[name])
 	}
@@ -103,10 +104,21 @@ type collectionChecker struct {
 	// puts is keyed by version, and includes the refused puts.
 	puts           map[int64]*write
 	autoIDVersions map[int64]int64
+	reported       map[ruleOperation]bool
+}
+
+type ruleOperation struct {
+	rule      Rule
+	operation *Operation
 }
 
 func (c *collectionChecker) addViolation(rule Rule, operation *Operation, format string, arguments ...any) {
-	c.report.addViolation(rule, "%s: %s: %s", c.name, operation, fmt.Sprintf(format, arguments...))
+	// One wrong response often has many wrong rows.
+	key := ruleOperation{rule, operation}
+	if !c.reported[key] {
+		c.reported[key] = true
+		c.report.addViolation(rule, "%s: %s: %s", c.name, operation, fmt.Sprintf(format, arguments...))
+	}
 }
 
 func (c *collectionChecker) checkOperations(operations []*Operation) {

@@ -18,7 +18,6 @@ import (
 
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/dev/bench"
-	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/history"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/format"
@@ -29,9 +28,6 @@ import (
 
 // cleanupTimeout is the time in which an idle cluster must delete its old and unreferenced files.
 const cleanupTimeout = 90 * time.Second
-
-// baseConditions give the store enough latency for requests to overtake each other.
-var baseConditions = emulator.Conditions{LatencyP50Milliseconds: 2, LatencyP99Milliseconds: 25}
 
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|unexpected fault address).*`)
 
@@ -58,7 +54,7 @@ func (r *run) startCluster(ctx context.Context, random *rand.Rand) (state *local
 	if logCount := 1 + random.IntN(4); config.LogCount == 0 {
 		config.LogCount = logCount
 	}
-	flags := append(drawCoordinatorFlags(random, r.config.RowCount/minSlotCount), config.ServerFlags[localcluster.RoleCoordinator]...)
+	flags := append(drawCoordinatorFlags(random, r.config.getScale()), config.ServerFlags[localcluster.RoleCoordinator]...)
 	config.ServerFlags = map[string][]string{}
 	maps.Copy(config.ServerFlags, r.config.Cluster.ServerFlags)
 	config.ServerFlags[localcluster.RoleCoordinator] = flags

@@ -33,6 +33,8 @@ var faults = []fault{
 	{"cluster-kill", 1, (*run).injectClusterKill},
 	{"etcd", 3, (*run).injectEtcdFault},
 	{"store", 4, (*run).injectStoreFault},
+	{"listing", 2, (*run).injectListingLag},
+	{"upload", 2, (*run).injectUploadFaults},
 	{"write-crash", 8, (*run).injectWriteCrash},
 }
 
@@ -215,27 +217,6 @@ func (r *run) injectEtcdFault(ctx context.Context, random *rand.Rand) {
 	_ = r.cluster.KillNode(ctx, localcluster.ServiceEtcd)
 	syncutil.Sleep(ctx, duration)
 	r.launchNode(ctx, localcluster.ServiceEtcd, localcluster.NodeOptions{Wipe: wipe})
-}
-
-func (r *run) injectStoreFault(ctx context.Context, random *rand.Rand) {
-	conditions, duration := baseConditions, time.Second+drawFaultDuration(random)
-	switch random.IntN(8) {
-	case 0:
-		drawElement(random, r.killNodes, r.pauseNodes)(ctx, []string{localcluster.ServiceStore}, duration)
-		return
-	case 1:
-		conditions.Outage = true
-	case 2, 3:
-		conditions.LatencyP50Milliseconds, conditions.LatencyP99Milliseconds, conditions.MiBPerSecond = 60, 2000, 2
-	case 4:
-		conditions.ErrorFraction = drawElement(random, 0.2, 0.6)
-	default:
-		conditions.ErrorFraction, conditions.LostResponseFraction = 0.05, drawElement(random, 0.1, 0.5)
-	}
-	r.addEvent("store conditions %+v for %s", conditions, duration)
-	_ = r.cluster.SetStoreConditions(ctx, conditions)
-	syncutil.Sleep(ctx, duration)
-	_ = retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error { return r.cluster.SetStoreConditions(ctx, baseConditions) })
 }
 
 // writePatterns match the keys of each kind of conditional PUT; see docs/formats/README.md.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -56,6 +57,7 @@ func (r *recorder) recordRequest(operation *history.Operation, send func() error
 	operation.Call = r.getTime()
 	err := send()
 	operation.Return, operation.Outcome = r.getTime(), getOutcome(operation, err)
+	operation.Detail = strings.TrimSpace(operation.Detail)
 	if err != nil {
 		operation.Detail += ": " + err.Error()
 	}

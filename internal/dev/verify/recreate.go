@@ -24,14 +24,14 @@ func (r *run) recreateCollection(ctx context.Context, random *rand.Rand) error {
 		}
 		label := fmt.Sprintf("%s#%d", t.name, incarnation)
 		for range requestsPerIncarnation {
-			rows := []history.Row{{Slot: random.Int64N(recreatedSlotCount), Version: r.lastVersion.Add(1)}}
-			put := &history.Operation{Kind: history.KindPut, Collection: label, Rows: rows}
-			if err := r.recordRequest(put, func() error { return r.client.putRows(ctx, t, put, false) }); put.Outcome == history.Unknown {
+			put := r.newWrite(history.KindPut, label, []history.Row{{Slot: random.Int64N(recreatedSlotCount)}})
+			err := r.sendPut(ctx, r.drawClient(random), t, put, false)
+			if put.Outcome == history.Unknown {
 				return err
 			}
 			if put.Outcome == history.Succeeded {
-				scan := &history.Operation{Kind: history.KindScan, Collection: label, Strong: true, EndSlot: recreatedSlotCount, Detail: "Query"}
-				_ = r.sendRead(ctx, t, scan, formatRangeFilter(0, recreatedSlotCount), 0)
+				scan := newScan(label, true, 0, recreatedSlotCount)
+				_ = r.sendRead(ctx, r.drawClient(random), t, scan, formatRangeFilter(0, recreatedSlotCount), nil)
 			}
 		}
 		if err := r.client.dropCollection(ctx, t.name); err != nil {

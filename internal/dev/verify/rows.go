@@ -23,6 +23,7 @@ const (
 	driftVersionCount = 8192
 	// The versions that are multiples of duplicateVersionStride have one vector, so that searches have ties.
 	duplicateVersionStride = 16
+	largePayloadBytes      = 60_000
 )
 
 // errWrongContent marks a response that contradicts itself or the content of the written rows.
@@ -41,6 +42,8 @@ const (
 type table struct {
 	name    string
 	keyType keyType
+	// hasLargeRows selects payloads of about largePayloadBytes.
+	hasLargeRows bool
 }
 
 func getVector(version int64) []float32 {
@@ -56,14 +59,21 @@ func getVector(version int64) []float32 {
 	return vector
 }
 
-func getPayload(version int64) string {
-	return strings.Repeat(strconv.FormatInt(version, 36), int(version%7))
+func (t table) getPayload(version int64) string {
+	text := strconv.FormatInt(version, 36)
+	if t.hasLargeRows {
+		return strings.Repeat(text, largePayloadBytes/len(text))
+	}
+	return strings.Repeat(text, int(version%7))
 }
 
 func formatStringKey(slot int64) string { return "key-" + strconv.FormatInt(slot, 10) }
 
 func (t table) buildSchema() *schemapb.CollectionSchema {
 	maxLength := []*commonpb.KeyValuePair{{Key: "max_length", Value: "128"}}
+	if t.hasLargeRows {
+		maxLength[0].Value = strconv.Itoa(largePayloadBytes)
+	}
 	key := &schemapb.FieldSchema{Name: keyField, DataType: schemapb.DataType_Int64, IsPrimaryKey: true, AutoID: t.keyType == autoKey}
 	if t.keyType == stringKey {
 		key.DataType, key.TypeParams = schemapb.DataType_VarChar, maxLength
@@ -89,7 +99,7 @@ func (t table) encodeRows(rows []history.Row) []*schemapb.FieldData {
 	var vectors []float32
 	for _, row := range rows {
 		slots, versions = append(slots, row.Slot), append(versions, row.Version)
-		stringKeys, payloads = append(stringKeys, formatStringKey(row.Slot)), append(payloads, getPayload(row.Version))
+		stringKeys, payloads = append(stringKeys, formatStringKey(row.Slot)), append(payloads, t.getPayload(row.Version))
 		vectors = append(vectors, getVector(row.Version)...)
 	}
 	columns := []*schemapb.FieldData{
@@ -124,31 +134,75 @@ func getStringValues(columns []*schemapb.FieldData, name string) []string {
 	return findColumn(columns, name).GetScalars().GetStringData().GetData()
 }
 
-// decodeRows returns errWrongContent unless each row's fields are those of its slot and version.
-func (t table) decodeRows(int64Keys []int64, stringKeys []string, columns []*schemapb.FieldData) ([]history.Row, error) {
-	slots, versions, payloads := getInt64Values(columns, slotField), getInt64Values(columns, versionField), getStringValues(columns, payloadField)
+// rowContent is a returned row. It has the key of its table's type.
+type rowContent struct {
+	int64Key      int64
+	stringKey     string
+	slot, version int64
+	payload       string
+	vector        []float32
+}
+
+// checkContent returns errWrongContent unless the fields are those of their slot and version.
+func (t table) checkContent(content rowContent) (history.Row, error) {
+	row := history.Row{Slot: content.slot, Version: content.version}
+	hasWrongKey := t.keyType == int64Key && content.int64Key != row.Slot ||
+		t.keyType == stringKey && content.stringKey != formatStringKey(row.Slot)
+	switch {
+	case hasWrongKey:
+		return row, fmt.Errorf("%w: slot %d has the key of another slot", errWrongContent, row.Slot)
+	case row.Version <= 0 || content.payload != t.getPayload(row.Version) ||
+		!slices.Equal(content.vector, getVector(row.Version)):
+		return row, fmt.Errorf("%w: the payload or vector of slot %d is not that of its version %d",
+			errWrongContent, row.Slot, row.Version)
+	case t.keyType == autoKey:
+		row.AutoID = content.int64Key
+	}
+	return row, nil
+}
+
+// decodeRows checks and returns the rows of a gRPC response.
+func (t table) decodeRows(
+	int64Keys []int64, stringKeys []string, columns []*schemapb.FieldData,
+) (rows []history.Row, err error) {
+	slots, versions := getInt64Values(columns, slotField), getInt64Values(columns, versionField)
+	payloads := getStringValues(columns, payloadField)
 	vectors := findColumn(columns, vectorField).GetVectors().GetFloatVector().GetData()
 	rowCount := len(int64Keys)
 	if t.keyType == stringKey {
 		rowCount = len(stringKeys)
 	}
-	if len(slots) != rowCount || len(versions) != rowCount || len(payloads) != rowCount || len(vectors) != rowCount*dimension {
+	hasAllScalars := len(slots) == rowCount && len(versions) == rowCount && len(payloads) == rowCount
+	if !hasAllScalars || len(vectors) != rowCount*dimension {
 		return nil, fmt.Errorf("%w: %d keys, %d slots, %d versions, %d payloads and %d vector components",
 			errWrongContent, rowCount, len(slots), len(versions), len(payloads), len(vectors))
 	}
-	rows := make([]history.Row, rowCount)
+	rows = make([]history.Row, rowCount)
 	for i := range rows {
-		rows[i] = history.Row{Slot: slots[i], Version: versions[i]}
-		switch {
-		case t.keyType == int64Key && int64Keys[i] != slots[i], t.keyType == stringKey && stringKeys[i] != formatStringKey(slots[i]):
-			return nil, fmt.Errorf("%w: slot %d has the key of another slot", errWrongContent, slots[i])
-		case versions[i] <= 0 || payloads[i] != getPayload(versions[i]) || !slices.Equal(vectors[i*dimension:][:dimension], getVector(versions[i])):
-			return nil, fmt.Errorf("%w: the payload or vector of slot %d is not that of its version %d", errWrongContent, slots[i], versions[i])
-		case t.keyType == autoKey:
-			rows[i].AutoID = int64Keys[i]
+		content := rowContent{slot: slots[i], version: versions[i], payload: payloads[i]}
+		content.vector = vectors[i*dimension:][:dimension]
+		if t.keyType == stringKey {
+			content.stringKey = stringKeys[i]
+		} else {
+			content.int64Key = int64Keys[i]
+		}
+		rows[i], err = t.checkContent(content)
+		if err != nil {
+			return nil, err
 		}
 	}
 	return rows, nil
+}
+
+// storeAutoIDs copies the keys of an insert's response to its rows.
+func storeAutoIDs(rows []history.Row, autoIDs []int64) error {
+	if len(autoIDs) != len(rows) {
+		return fmt.Errorf("%w: %d keys for %d rows", errWrongContent, len(autoIDs), len(rows))
+	}
+	for i, autoID := range autoIDs {
+		rows[i].AutoID = autoID
+	}
+	return nil
 }
 
 // checkScores requires the exact squared distances of the rows, in ascending order.
@@ -168,18 +222,22 @@ func checkScores(query []float32, rows []history.Row, scores []float32) error {
 	return nil
 }
 
-// formatKeyFilter selects rows by primary key. The rows of an autoKey table need their AutoID.
+// formatKey returns the primary key as a literal of a filter. A row of an autoKey table needs its AutoID.
+func (t table) formatKey(row history.Row) string {
+	switch t.keyType {
+	case stringKey:
+		return strconv.Quote(formatStringKey(row.Slot))
+	case autoKey:
+		return strconv.FormatInt(row.AutoID, 10)
+	}
+	return strconv.FormatInt(row.Slot, 10)
+}
+
+// formatKeyFilter selects rows by primary key.
 func (t table) formatKeyFilter(rows []history.Row) string {
 	keys := make([]string, len(rows))
 	for i, row := range rows {
-		switch t.keyType {
-		case int64Key:
-			keys[i] = strconv.FormatInt(row.Slot, 10)
-		case stringKey:
-			keys[i] = strconv.Quote(formatStringKey(row.Slot))
-		case autoKey:
-			keys[i] = strconv.FormatInt(row.AutoID, 10)
-		}
+		keys[i] = t.formatKey(row)
 	}
 	return keyField + " in [" + strings.Join(keys, ",") + "]"
 }

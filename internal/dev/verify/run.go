@@ -61,14 +61,19 @@ type Config struct {
 	RowCount int
 	// WriteRate and ReadRate are requests per second, by default 40 and 80.
 	WriteRate, ReadRate float64
+	// BatchRowCount is the most rows of a write, by default 32. The mean is about a fifth of it.
+	BatchRowCount int
 	// Progress, if not nil, receives a line for each stage and fault.
 	Progress io.Writer
 }
 
 func (c *Config) applyDefaults() error {
-	c.CollectionCount, c.WriteRate, c.ReadRate = cmp.Or(c.CollectionCount, 4), cmp.Or(c.WriteRate, 40), cmp.Or(c.ReadRate, 80)
+	c.CollectionCount, c.WriteRate, c.ReadRate = cmp.Or(c.CollectionCount, 4), cmp.Or(c.WriteRate, defaultWriteRate), cmp.Or(c.ReadRate, 80)
 	c.RowCount = cmp.Or(c.RowCount, minSlotCount)
+	c.BatchRowCount = cmp.Or(c.BatchRowCount, defaultBatchRowCount)
 	switch {
+	case c.BatchRowCount < defaultBatchRowCount || c.BatchRowCount > scanSlotCount:
+		return fmt.Errorf("the batch has %d rows, expected %d to %d", c.BatchRowCount, defaultBatchRowCount, scanSlotCount)
 	case c.Duration < time.Second:
 		return fmt.Errorf("the duration is %s, expected at least 1s", c.Duration)
 	case c.CollectionCount < 2 || c.ShardCount < 0:
@@ -88,6 +93,12 @@ func (c *Config) applyDefaults() error {
 	return nil
 }
 
+// getScale returns the size of the collections, relative to that of the default configuration.
+func (c *Config) getScale() int {
+	rowRateScale := c.WriteRate * float64(c.BatchRowCount) / (defaultWriteRate * defaultBatchRowCount)
+	return max(c.RowCount/minSlotCount, int(rowRateScale))
+}
+
 // Result is the outcome of a run.
 type Result struct {
 	*history.Report
@@ -99,15 +110,18 @@ type Result struct {
 
 type run struct {
 	*workload
-	config *Config
-	admin  *admin.Client
+	admin *admin.Client
 	// cluster is nil if the run uses Config.Endpoints.
 	cluster *localcluster.Cluster
 
 	// snapshots belongs to exerciseSnapshots while that runs.
-	snapshots             []*snapshot
-	nameCount, faultCount atomic.Int64
-	stageCount            uint64
+	snapshots []*snapshot
+	// abandonedNames has the collections that dropUnused drops although they lack the prefix.
+	abandonedNames sync.Map
+	faultCount     atomic.Int64
+	stageCount     uint64
+	// conditionsMutex is held while a fault has changed the store's conditions.
+	conditionsMutex sync.Mutex
 	// restoresPaused is set while conversion must finish: each restore of an old snapshot creates old files.
 	restoresPaused atomic.Bool
 	// finalizeRequested is set before the first call of FinalizeUpgrade, and committed after a status reported that.
@@ -133,7 +147,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	defer events.Close()
-	r := &run{config: &config, workload: &workload{
+	r := &run{workload: &workload{
+		config:   &config,
 		recorder: &recorder{startTime: time.Now(), output: io.MultiWriter(events, cmp.Or(config.Progress, io.Discard))},
 		prefix:   fmt.Sprintf("verify_%x", rand.Uint32()),
 	}}
@@ -162,7 +177,10 @@ func (r *run) execute(ctx context.Context) (shardCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if r.client, err = dialClient(endpoints, token, tlsConfig); err != nil {
+	clients := clientConfig{endpoints: endpoints, token: token, tls: tlsConfig}
+	r.restClients = newRESTClients(clients)
+	r.client, err = dialClient(clients)
+	if err != nil {
 		return 0, err
 	}
 	defer r.client.close()
@@ -170,7 +188,7 @@ func (r *run) execute(ctx context.Context) (shardCount int, err error) {
 		return 0, err
 	}
 	defer r.admin.Close()
-	if err := r.loadCollections(ctx, random, r.config); err != nil {
+	if err := r.loadCollections(ctx, random); err != nil {
 		return 0, err
 	}
 	if err := r.runUnderLoad(ctx, random); err != nil {
@@ -196,7 +214,7 @@ func (r *run) execute(ctx context.Context) (shardCount int, err error) {
 
 // runUnderLoad returns an error if the cluster stopped making progress.
 func (r *run) runUnderLoad(ctx context.Context, random *rand.Rand) error {
-	defer r.startClients(ctx, r.config)()
+	defer r.startClients(ctx)()
 	if r.config.OutageDuration > 0 {
 		return r.runOutages(ctx, random)
 	}

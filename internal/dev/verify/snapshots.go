@@ -3,7 +3,6 @@ package verify
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -24,10 +23,6 @@ type snapshot struct {
 	source               *collection
 	callTime, returnTime time.Duration
 	endSlot              int64
-}
-
-func (r *run) allocateName(kind string) string {
-	return fmt.Sprintf("%s_%s_%d", r.prefix, kind, r.nameCount.Add(1))
 }
 
 func (r *run) createSnapshot(ctx context.Context, source *collection) error {
@@ -57,7 +52,7 @@ func (r *run) scanSnapshot(ctx context.Context, s *snapshot) (err error) {
 			Call: s.callTime, Return: s.returnTime, FirstSlot: firstSlot, EndSlot: firstSlot + scanSlotCount,
 		}
 		err := retryUntilSuccess(ctx, snapshotTimeout, func(ctx context.Context) error {
-			operation.Detail = "Query of " + restored.name
+			operation.Detail = "of " + restored.name
 			err := r.client.queryRows(ctx, restored, operation, formatRangeFilter(operation.FirstSlot, operation.EndSlot))
 			if errors.Is(err, errWrongContent) {
 				r.addViolation(history.RuleRowContent, "%s: %v", restored.name, err)
@@ -103,8 +98,10 @@ func (r *run) dropUnused(ctx context.Context) error {
 	}
 	names, listError := r.client.listCollections(ctx)
 	for _, name := range names {
-		if strings.HasPrefix(name, r.prefix) && !slices.ContainsFunc(r.collections, func(c *collection) bool { return c.name == name }) {
-			err = errors.Join(err, r.client.dropCollection(ctx, name))
+		_, isAbandoned := r.abandonedNames.Load(name)
+		isInUse := slices.ContainsFunc(r.collections, func(c *collection) bool { return c.name == name })
+		if isAbandoned || strings.HasPrefix(name, r.prefix) && !isInUse {
+			err = errors.Join(err, r.client.dropAliases(ctx, name), r.client.dropCollection(ctx, name))
 		}
 	}
 	return errors.Join(err, listError)
