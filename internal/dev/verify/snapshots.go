@@ -104,7 +104,8 @@ func (r *run) dropUnused(ctx context.Context) error {
 			err = errors.Join(err, r.client.dropAliases(ctx, name), r.client.dropCollection(ctx, name))
 		}
 	}
-	return errors.Join(err, listError)
+	isOfRun := func(name string) bool { return strings.Contains(name, r.prefix) }
+	return errors.Join(err, listError, r.admin.PurgeMatchingCollections(ctx, isOfRun))
 }
 
 // checkSnapshots restores each remaining snapshot, which must succeed, and drops them all.
