@@ -19,7 +19,23 @@ Pages are exact scans. With an approximate search, a row in a list that a page d
 good, and a conversion changes which lists are probed. A page therefore costs a scan of all matching vectors. Using the
 int8 rows of format 2 would read a quarter of the bytes, but their error bound fails once in 30,000 rows near the cutoff.
 
-Milvus iterates over a snapshot. Replicas here keep no old row versions, so each page is a Strong read of current rows.
+## Rows that are replaced during an iteration
+
+Each page was at first a Strong read of the current rows. A row whose new vector is behind the cursor was then missed, and one
+that moved the other way was returned twice. `verify` showed both within a minute, once it used iterators.
+
+| Option | Result |
+| --- | --- |
+| Return the rows that were written since the first page at the end | An iteration with a limit never gets there, so it misses even a row whose price alone has changed. |
+| Return changed rows behind the cursor on the next page | It needs a log position per page, and pymilvus returns only one float. It also repeats every row that is upserted with the same vector. |
+| A catalog snapshot per iteration | A flush and several swaps for each iterator, and a second copy on the query nodes. |
+| Retain a view, and put its log positions in the token | The older protocol has no token, only 64 bits of timestamp. A replica without the view would have to read the position of every row. |
+| Retain a view, and compare fingerprints | Chosen. |
+
+A view is immutable already, so retaining one costs a reference. The fingerprint is the sum of the hashes of the matching keys and
+vectors. It fits in the timestamp beside a random ID, and a sum does not change with splits, compactions or formats. That makes the
+retained view a mere cache: after a restart, a page from any view with the same fingerprint is right. A different fingerprint
+fails the iteration, because no stateless answer can be right then. The price is one more pass over the matching vectors on the first page.
 
 ## Evidence
 

@@ -7,12 +7,11 @@
 package seguepb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -84,6 +83,8 @@ type ReadHandshake struct {
 	Authorization string `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
 	// Set by a server that refuses the connection.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Set by the client: the name of its cluster. See package clusterid.
+	Cluster string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Set by the server: a feature.Set.
 	Features      uint64 `protobuf:"varint,10,opt,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -134,6 +135,13 @@ func (x *ReadHandshake) GetError() string {
 	return ""
 }
 
+func (x *ReadHandshake) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
 func (x *ReadHandshake) GetFeatures() uint64 {
 	if x != nil {
 		return x.Features
@@ -162,8 +170,10 @@ type ReadRequest struct {
 	ReadIndexes []uint64 `protobuf:"varint,11,rep,packed,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty"`
 	// A feature.Set. A node refuses a request with a feature or a field that it does not know.
 	RequiredFeatures uint64 `protobuf:"varint,15,opt,name=required_features,json=requiredFeatures,proto3" json:"required_features,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set on each page of a search iterator.
+	Iteration     *Iteration `protobuf:"bytes,16,opt,name=iteration,proto3" json:"iteration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -280,6 +290,67 @@ func (x *ReadRequest) GetRequiredFeatures() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetIteration() *Iteration {
+	if x != nil {
+		return x.Iteration
+	}
+	return nil
+}
+
+// A node answers the requests of one iteration from the views that answered its first one, if it still has them.
+type Iteration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Matches every row that any page can return.
+	Filter        *Expression `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Iteration) Reset() {
+	*x = Iteration{}
+	mi := &file_seguepb_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Iteration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Iteration) ProtoMessage() {}
+
+func (x *Iteration) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Iteration.ProtoReflect.Descriptor instead.
+func (*Iteration) Descriptor() ([]byte, []int) {
+	return file_seguepb_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Iteration) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Iteration) GetFilter() *Expression {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 type Search struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	FieldId uint32                 `protobuf:"varint,1,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
@@ -308,7 +379,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_seguepb_query_proto_msgTypes[2]
+	mi := &file_seguepb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +391,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[2]
+	mi := &file_seguepb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +404,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Search) GetFieldId() uint32 {
@@ -435,14 +506,16 @@ type ReadResponse struct {
 	HitCounts []uint32 `protobuf:"varint,7,rep,packed,name=hit_counts,json=hitCounts,proto3" json:"hit_counts,omitempty"`
 	Count     uint64   `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"`
 	// The time spent executing the request and waiting for its read index, without any time in a queue.
-	ExecutionUs   uint32 `protobuf:"varint,9,opt,name=execution_us,json=executionUs,proto3" json:"execution_us,omitempty"`
+	ExecutionUs uint32 `protobuf:"varint,9,opt,name=execution_us,json=executionUs,proto3" json:"execution_us,omitempty"`
+	// For an iteration: the sum of the hashes of the keys and vectors that match Iteration.filter.
+	Fingerprint   *uint32 `protobuf:"varint,16,opt,name=fingerprint,proto3,oneof" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_seguepb_query_proto_msgTypes[3]
+	mi := &file_seguepb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +527,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[3]
+	mi := &file_seguepb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +540,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadResponse) GetRequestId() uint64 {
@@ -533,6 +606,13 @@ func (x *ReadResponse) GetExecutionUs() uint32 {
 	return 0
 }
 
+func (x *ReadResponse) GetFingerprint() uint32 {
+	if x != nil && x.Fingerprint != nil {
+		return *x.Fingerprint
+	}
+	return 0
+}
+
 type PrefetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []*FileReference       `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
@@ -543,7 +623,7 @@ type PrefetchRequest struct {
 
 func (x *PrefetchRequest) Reset() {
 	*x = PrefetchRequest{}
-	mi := &file_seguepb_query_proto_msgTypes[4]
+	mi := &file_seguepb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +635,7 @@ func (x *PrefetchRequest) String() string {
 func (*PrefetchRequest) ProtoMessage() {}
 
 func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[4]
+	mi := &file_seguepb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +648,7 @@ func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PrefetchRequest) GetFiles() []*FileReference {
@@ -593,7 +673,7 @@ type PrefetchResponse struct {
 
 func (x *PrefetchResponse) Reset() {
 	*x = PrefetchResponse{}
-	mi := &file_seguepb_query_proto_msgTypes[5]
+	mi := &file_seguepb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +685,7 @@ func (x *PrefetchResponse) String() string {
 func (*PrefetchResponse) ProtoMessage() {}
 
 func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[5]
+	mi := &file_seguepb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,19 +698,20 @@ func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{6}
 }
 
 var File_seguepb_query_proto protoreflect.FileDescriptor
 
 const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x13seguepb/query.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\"g\n" +
+	"\x13seguepb/query.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\"\x81\x01\n" +
 	"\rReadHandshake\x12$\n" +
 	"\rauthorization\x18\x01 \x01(\tR\rauthorization\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1a\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\tR\acluster\x12\x1a\n" +
 	"\bfeatures\x18\n" +
-	" \x01(\x04R\bfeatures\"\x9d\x03\n" +
+	" \x01(\x04R\bfeatures\"\xcd\x03\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
@@ -646,7 +727,11 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"timeout_ms\x18\n" +
 	" \x01(\rR\ttimeoutMs\x12!\n" +
 	"\fread_indexes\x18\v \x03(\x04R\vreadIndexes\x12+\n" +
-	"\x11required_features\x18\x0f \x01(\x04R\x10requiredFeatures\"\xc4\x03\n" +
+	"\x11required_features\x18\x0f \x01(\x04R\x10requiredFeatures\x12.\n" +
+	"\titeration\x18\x10 \x01(\v2\x10.segue.IterationR\titeration\"F\n" +
+	"\tIteration\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
+	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\"\xc4\x03\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +
@@ -664,7 +749,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x14is_probe_count_fixed\x18\v \x01(\bR\x11isProbeCountFixed\x12&\n" +
 	"\x0fmin_probe_count\x18\f \x01(\rR\rminProbeCountB\x0f\n" +
 	"\r_min_distanceB\x0f\n" +
-	"\r_max_distance\"\xc7\x02\n" +
+	"\r_max_distance\"\xfe\x02\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -676,7 +761,9 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
 	"hit_counts\x18\a \x03(\rR\thitCounts\x12\x14\n" +
 	"\x05count\x18\b \x01(\x04R\x05count\x12!\n" +
-	"\fexecution_us\x18\t \x01(\rR\vexecutionUs\"]\n" +
+	"\fexecution_us\x18\t \x01(\rR\vexecutionUs\x12%\n" +
+	"\vfingerprint\x18\x10 \x01(\rH\x00R\vfingerprint\x88\x01\x01B\x0e\n" +
+	"\f_fingerprint\"]\n" +
 	"\x0fPrefetchRequest\x12*\n" +
 	"\x05files\x18\x01 \x03(\v2\x14.segue.FileReferenceR\x05files\x12\x1e\n" +
 	"\n" +
@@ -704,36 +791,39 @@ func file_seguepb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_seguepb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_seguepb_query_proto_goTypes = []any{
 	(ReadError)(0),           // 0: segue.ReadError
 	(*ReadHandshake)(nil),    // 1: segue.ReadHandshake
 	(*ReadRequest)(nil),      // 2: segue.ReadRequest
-	(*Search)(nil),           // 3: segue.Search
-	(*ReadResponse)(nil),     // 4: segue.ReadResponse
-	(*PrefetchRequest)(nil),  // 5: segue.PrefetchRequest
-	(*PrefetchResponse)(nil), // 6: segue.PrefetchResponse
-	(*Expression)(nil),       // 7: segue.Expression
-	(Metric)(0),              // 8: segue.Metric
-	(*HashRange)(nil),        // 9: segue.HashRange
-	(*ColumnData)(nil),       // 10: segue.ColumnData
-	(*FileReference)(nil),    // 11: segue.FileReference
+	(*Iteration)(nil),        // 3: segue.Iteration
+	(*Search)(nil),           // 4: segue.Search
+	(*ReadResponse)(nil),     // 5: segue.ReadResponse
+	(*PrefetchRequest)(nil),  // 6: segue.PrefetchRequest
+	(*PrefetchResponse)(nil), // 7: segue.PrefetchResponse
+	(*Expression)(nil),       // 8: segue.Expression
+	(Metric)(0),              // 9: segue.Metric
+	(*HashRange)(nil),        // 10: segue.HashRange
+	(*ColumnData)(nil),       // 11: segue.ColumnData
+	(*FileReference)(nil),    // 12: segue.FileReference
 }
 var file_seguepb_query_proto_depIdxs = []int32{
-	7,  // 0: segue.ReadRequest.filter:type_name -> segue.Expression
-	3,  // 1: segue.ReadRequest.search:type_name -> segue.Search
-	8,  // 2: segue.Search.metric:type_name -> segue.Metric
-	0,  // 3: segue.ReadResponse.error:type_name -> segue.ReadError
-	9,  // 4: segue.ReadResponse.ranges:type_name -> segue.HashRange
-	10, // 5: segue.ReadResponse.columns:type_name -> segue.ColumnData
-	11, // 6: segue.PrefetchRequest.files:type_name -> segue.FileReference
-	5,  // 7: segue.Query.Prefetch:input_type -> segue.PrefetchRequest
-	6,  // 8: segue.Query.Prefetch:output_type -> segue.PrefetchResponse
-	8,  // [8:9] is the sub-list for method output_type
-	7,  // [7:8] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 0: segue.ReadRequest.filter:type_name -> segue.Expression
+	4,  // 1: segue.ReadRequest.search:type_name -> segue.Search
+	3,  // 2: segue.ReadRequest.iteration:type_name -> segue.Iteration
+	8,  // 3: segue.Iteration.filter:type_name -> segue.Expression
+	9,  // 4: segue.Search.metric:type_name -> segue.Metric
+	0,  // 5: segue.ReadResponse.error:type_name -> segue.ReadError
+	10, // 6: segue.ReadResponse.ranges:type_name -> segue.HashRange
+	11, // 7: segue.ReadResponse.columns:type_name -> segue.ColumnData
+	12, // 8: segue.PrefetchRequest.files:type_name -> segue.FileReference
+	6,  // 9: segue.Query.Prefetch:input_type -> segue.PrefetchRequest
+	7,  // 10: segue.Query.Prefetch:output_type -> segue.PrefetchResponse
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_query_proto_init() }
@@ -744,14 +834,15 @@ func file_seguepb_query_proto_init() {
 	file_seguepb_schema_proto_init()
 	file_seguepb_catalog_proto_init()
 	file_seguepb_filter_proto_init()
-	file_seguepb_query_proto_msgTypes[2].OneofWrappers = []any{}
+	file_seguepb_query_proto_msgTypes[3].OneofWrappers = []any{}
+	file_seguepb_query_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_query_proto_rawDesc), len(file_seguepb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,6 +19,8 @@ const (
 	ExactNumbers
 	// PeerService is the service with which a starting node checks its ID and its bucket.
 	PeerService
+	// IterationViews is the retention of a search iterator's view, and the fingerprint of its rows.
+	IterationViews
 )
 
 // definitions has a row for each feature that this binary supports.
@@ -32,6 +34,7 @@ var definitions = []struct {
 	{StrictDecoding, "strict_decoding", 3},
 	{ExactNumbers, "exact_numbers", 0},
 	{PeerService, "peer_service", 0},
+	{IterationViews, "iteration_views", 0},
 }
 
 // GetSupported returns the features of this binary.

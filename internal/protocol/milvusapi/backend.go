@@ -103,6 +103,9 @@ type SearchRequest struct {
 	Exact                     bool
 	// Only rows with MinDistance <= distance < MaxDistance match. A nil bound is absent.
 	MinDistance, MaxDistance *float32
+	// Iteration is set on a page of a search iterator, and IsContinuation if the result must have a Fingerprint.
+	Iteration      *seguepb.Iteration
+	IsContinuation bool
 }
 
 // GetQueryCount returns the number of query vectors.
@@ -115,4 +118,6 @@ type SearchResult struct {
 	Distances []float32
 	// HitCounts holds the row count of each query vector.
 	HitCounts []uint32
+	// Fingerprint identifies the rows of an iteration. It is nil if a query node has returned none.
+	Fingerprint *uint32
 }

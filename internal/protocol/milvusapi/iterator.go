@@ -11,12 +11,8 @@ import (
 	"github.com/segue-db/segue/internal/model/column"
 )
 
-const (
-	// iteratorToken is constant, because the whole cursor of a search iterator is its last bound.
-	iteratorToken = "segue"
-	// maxTieRows bounds the rows of equal distance that one page of a search iterator can hold.
-	maxTieRows = 1<<18 - 1
-)
+// maxTieRows bounds the rows of equal distance that one page of a search iterator can hold.
+const maxTieRows = 1<<18 - 1
 
 // iteratorParameters marks a request as a page of an iterator. Proxies keep no iterator state.
 type iteratorParameters struct {
@@ -27,6 +23,8 @@ type iteratorParameters struct {
 	lastBound *float32
 	// collectionID is the collection that the iteration began on, or empty.
 	collectionID string
+	// token is that of an earlier page, or empty.
+	token string
 }
 
 // setValue decodes an iterator parameter, and passes any other to checkReadParameter.
@@ -40,6 +38,8 @@ func (p *iteratorParameters) setValue(key, value string) (err error) {
 		p.isIterator = p.isIterator || p.hasBoundCursor
 	case "search_iter_last_bound":
 		p.lastBound, err = parseBound(key, value)
+	case "search_iter_id":
+		p.token = value
 	case "collection_id":
 		p.collectionID = value
 	default:
@@ -78,13 +78,13 @@ func getNextDistance(distance float32) float32 {
 
 // searchPage returns the next page of a search iterator, and the cursor if the protocol has one. The search is
 // exact, because a row that an approximate page missed would be behind the cursor for good.
-func (s *Server) searchPage(
-	ctx context.Context, collection *Collection, search SearchRequest, iterator iteratorParameters, maxRowCount int,
+func (i *iteration) searchPage(
+	ctx context.Context, search SearchRequest, iterator iteratorParameters, maxRowCount int,
 ) (SearchResult, *schemapb.SearchIteratorV2Results, error) {
 	if search.GetQueryCount() != 1 || search.Offset != 0 {
 		return SearchResult{}, nil, newInvalidError("a search iterator needs nq 1 and offset 0, not %d and %d", search.GetQueryCount(), search.Offset)
 	}
-	if err := iterator.checkCollection(collection); err != nil {
+	if err := iterator.checkCollection(i.collection); err != nil {
 		return SearchResult{}, nil, err
 	}
 	minDistance := float32(math.Inf(-1))
@@ -94,10 +94,10 @@ func (s *Server) searchPage(
 	// An exact search uses no quantized distance, so its pages do not depend on the format version.
 	search.Strong, search.Exact, search.MinDistance = true, true, &minDistance
 	if !iterator.hasBoundCursor {
-		page, err := s.backend.Search(ctx, collection, &search)
+		page, err := i.runSearch(ctx, search)
 		return page, nil, err
 	}
-	cursor := &schemapb.SearchIteratorV2Results{Token: iteratorToken, LastBound: convertScore(-math.MaxFloat32, search.Metric)}
+	cursor := &schemapb.SearchIteratorV2Results{LastBound: convertScore(-math.MaxFloat32, search.Metric)}
 	if iterator.lastBound != nil {
 		cursor.LastBound = *iterator.lastBound
 		lastDistance := convertScore(cursor.LastBound, search.Metric)
@@ -106,7 +106,8 @@ func (s *Server) searchPage(
 			search.MaxDistance = &minDistance
 		}
 	}
-	page, err := s.searchWholeTies(ctx, collection, search, min(maxRowCount, maxTieRows))
+	page, err := i.searchWholeTies(ctx, search, min(maxRowCount, maxTieRows))
+	cursor.Token = i.handle.formatToken()
 	if len(page.Distances) > 0 {
 		cursor.LastBound = convertScore(page.Distances[len(page.Distances)-1], search.Metric)
 	}
@@ -115,12 +116,12 @@ func (s *Server) searchPage(
 
 // searchWholeTies never ends a page between two rows of equal distance, since the cursor has no key. The page
 // ends before such a group, or consists of the whole group if that exceeds search.Limit.
-func (s *Server) searchWholeTies(ctx context.Context, collection *Collection, search SearchRequest, maxRowCount int) (SearchResult, error) {
+func (i *iteration) searchWholeTies(ctx context.Context, search SearchRequest, maxRowCount int) (SearchResult, error) {
 	for {
 		// One more row shows whether the last group continues.
 		extended := search
 		extended.Limit++
-		page, err := s.backend.Search(ctx, collection, &extended)
+		page, err := i.runSearch(ctx, extended)
 		if err != nil || len(page.Distances) <= search.Limit {
 			return page, err
 		}

@@ -1,6 +1,7 @@
 package milvusapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"math"
@@ -58,10 +59,14 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 	}
 	var result SearchResult
 	var cursor *schemapb.SearchIteratorV2Results
+	sessionTimestamp := parameters.iterator.getSessionTimestamp()
 	if parameters.iterator.isIterator {
-		result, cursor, err = s.searchPage(ctx, collection, *search, parameters.iterator, output.getMaxRowCount())
+		pages := newIteration(s.backend, collection, findHandle(parameters.iterator.token, request.GetGuaranteeTimestamp()))
+		result, cursor, err = pages.searchPage(ctx, *search, parameters.iterator, output.getMaxRowCount())
+		sessionTimestamp = cmp.Or(uint64(pages.handle), sessionTimestamp)
 	} else {
-		result, err = s.backend.Search(ctx, collection, search)
+		maxDepth := min(maxWindowRows, output.getMaxRowCount()/search.GetQueryCount())
+		result, err = searchAtOffset(ctx, s.backend, collection, search, maxDepth)
 	}
 	if err != nil {
 		return nil, err
@@ -82,7 +87,7 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 	if data.FieldsData, err = output.encodeRows(result.Rows); err != nil {
 		return nil, err
 	}
-	return &milvuspb.SearchResults{Status: newSuccess(), Results: data, CollectionName: collection.GetName(), SessionTs: parameters.iterator.getSessionTimestamp()}, nil
+	return &milvuspb.SearchResults{Status: newSuccess(), Results: data, CollectionName: collection.GetName(), SessionTs: sessionTimestamp}, nil
 }
 
 func checkSearchFeatures(request *milvuspb.SearchRequest) error {

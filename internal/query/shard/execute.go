@@ -32,19 +32,31 @@ func newInvalidError(format string, arguments ...any) error {
 // collection. It ignores the request's shard IDs, consistency and timeout, which are the caller's.
 // A failure is reported in the response. The response does not alias the views' files.
 func Execute(ctx context.Context, views []*View, request *seguepb.ReadRequest) *seguepb.ReadResponse {
+	if request.GetIteration() != nil {
+		return executeIteration(ctx, views, request)
+	}
+	return executeOnViews(ctx, views, request)
+}
+
+func executeOnViews(ctx context.Context, views []*View, request *seguepb.ReadRequest) *seguepb.ReadResponse {
 	e := executorPool.Get().(*executor)
 	e.views, e.request = views, request
 	response := responsePool.Get().(*seguepb.ReadResponse)
 	e.response, response.RequestId = response, request.GetRequestId()
 	if err := e.execute(ctx); err != nil {
-		response = &seguepb.ReadResponse{RequestId: request.GetRequestId(), Error: seguepb.ReadError_READ_ERROR_UNAVAILABLE, ErrorMessage: err.Error()}
-		if errors.Is(err, errInvalidRequest) || errors.Is(err, filter.ErrInvalidExpression) {
-			response.Error = seguepb.ReadError_READ_ERROR_INVALID
-		}
+		response = newErrorResponse(request, err)
 	}
 	e.reset()
 	executorPool.Put(e)
 	return response
+}
+
+func newErrorResponse(request *seguepb.ReadRequest, err error) *seguepb.ReadResponse {
+	code := seguepb.ReadError_READ_ERROR_UNAVAILABLE
+	if errors.Is(err, errInvalidRequest) || errors.Is(err, filter.ErrInvalidExpression) {
+		code = seguepb.ReadError_READ_ERROR_INVALID
+	}
+	return &seguepb.ReadResponse{RequestId: request.GetRequestId(), Error: code, ErrorMessage: err.Error()}
 }
 
 var executorPool = sync.Pool{New: func() any {

@@ -50,6 +50,8 @@ type Replica struct {
 	// view is nil before the first load and after Close.
 	view atomic.Pointer[View]
 
+	iterations iterationCache
+
 	// loadMutex serializes LoadManifest. It is taken before mutex.
 	loadMutex sync.Mutex
 	// mutex guards the fields below and the stores to view.

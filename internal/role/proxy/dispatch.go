@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/segue-db/segue/api/seguepb"
 )
 
@@ -73,7 +75,11 @@ func (r *read) shouldHedge(slow *call, node *queryNode, now, hedgeDelay time.Dur
 	if 2*node.estimateDelay(now) > now-slow.startTime {
 		return false
 	}
-	return slow.node.getSilence(now) > max(minSilence, 2*hedgeDelay) || !r.route.overload.isShedding() && r.reader.hedges.trySpend()
+	if slow.node.getSilence(now) > max(minSilence, 2*hedgeDelay) {
+		return true
+	}
+	// Another replica lacks the view of an iteration.
+	return r.iteration == nil && !r.route.overload.isShedding() && r.reader.hedges.trySpend()
 }
 
 // scheduleRetry returns the time at which the failed nodes become candidates again.
@@ -126,6 +132,10 @@ func (r *read) chooseNode(shardIndex int, now time.Duration) (best *queryNode) {
 		}
 		if nodeIndex >= shard.preferredCount {
 			cost += fallbackCost
+		}
+		if r.iteration != nil {
+			// Every proxy prefers the same node, which has the iteration's view.
+			cost = time.Duration(xxhash.Sum64String(node.address) * (2*r.iteration.GetId() + 1) >> 2)
 		}
 		if cost < bestCost {
 			best, bestCost = node, cost

@@ -49,6 +49,9 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 	if plan.search != nil {
 		result.Distances = make([]float32, 0, capacity)
 	}
+	if plan.iteration != nil {
+		result.Fingerprint = sumFingerprints(answers)
+	}
 	for queryIndex := range plan.queryCount {
 		for index := range cursors {
 			c := &cursors[index]
@@ -87,4 +90,17 @@ func findFirstCursor(cursors []cursor) (first *cursor) {
 		}
 	}
 	return first
+}
+
+// sumFingerprints returns nil if an answer has no fingerprint.
+func sumFingerprints(answers []*call) *uint32 {
+	var sum uint32
+	for _, answer := range answers {
+		fingerprint := answer.getResponse().Fingerprint
+		if fingerprint == nil {
+			return nil
+		}
+		sum += *fingerprint
+	}
+	return &sum
 }

@@ -25,6 +25,8 @@ type readPlan struct {
 	// search is nil for a query or a count.
 	search     *seguepb.Search
 	queryCount int
+	// iteration is set on a page of a search iterator.
+	iteration *seguepb.Iteration
 	// If hasKeys is set, the filter matches the rows that have one of keys and match keyRemainder.
 	hasKeys      bool
 	keys         column.Column

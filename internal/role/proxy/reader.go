@@ -8,6 +8,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/search/filter"
@@ -57,6 +58,10 @@ func (r *reader) Search(ctx context.Context, collection *milvusapi.Collection, r
 	plan.requestBytes += len(plan.search.Vectors)
 	if request.Exact {
 		plan.class = heavyRead
+	}
+	plan.iteration = request.Iteration
+	if request.IsContinuation {
+		plan.requiredFeatures |= feature.IterationViews
 	}
 	var result milvusapi.SearchResult
 	err := r.executeRead(ctx, collection, &plan, &r.metrics.search, func(answers []*call) { result = mergeAnswers(&plan, answers) })
@@ -108,6 +113,7 @@ func planRead(collection *milvusapi.Collection, options milvusapi.ReadOptions, q
 	}
 	if options.Filter != nil {
 		plan.requestBytes = proto.Size(options.Filter)
+		plan.requiredFeatures |= filter.GetRequiredFeatures(collectionSchema, options.Filter)
 		if plan.keys, plan.keyRemainder, plan.hasKeys = filter.SplitKeys(collectionSchema, options.Filter); plan.hasKeys {
 			plan.options.Limit = min(options.Limit, max(plan.keys.Len(), 1))
 		}

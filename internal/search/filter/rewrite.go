@@ -76,11 +76,7 @@ func SplitKeys(collection *seguepb.Schema, expression *seguepb.Expression) (keys
 	keyField := schema.FindPrimaryKey(collection)
 	var buffer [8]*seguepb.Expression
 	conjuncts := appendConjuncts(buffer[:0], expression, 0)
-	index := slices.IndexFunc(conjuncts, func(conjunct *seguepb.Expression) bool {
-		operands := conjunct.GetOperands()
-		return conjunct.GetOperator() == operatorIn && len(operands) == 1 && operands[0].GetOperator() == operatorField &&
-			operands[0].GetFieldId() == keyField.GetId() && len(operands[0].GetPath()) == 0
-	})
+	index := slices.IndexFunc(conjuncts, func(conjunct *seguepb.Expression) bool { return isKeyList(keyField, conjunct) })
 	if index < 0 {
 		return column.Column{}, expression, false
 	}
@@ -102,4 +98,19 @@ func SplitKeys(collection *seguepb.Schema, expression *seguepb.Expression) (keys
 		}
 	}
 	return keys, And(slices.Delete(conjuncts, index, index+1)...), true
+}
+
+// RemoveKeyExclusions returns expression without its conjuncts of the form "key not in [...]".
+func RemoveKeyExclusions(collection *seguepb.Schema, expression *seguepb.Expression) *seguepb.Expression {
+	keyField := schema.FindPrimaryKey(collection)
+	return And(slices.DeleteFunc(appendConjuncts(nil, expression, 0), func(conjunct *seguepb.Expression) bool {
+		operands := conjunct.GetOperands()
+		return conjunct.GetOperator() == operatorNot && len(operands) == 1 && isKeyList(keyField, operands[0])
+	})...)
+}
+
+func isKeyList(keyField *seguepb.Field, expression *seguepb.Expression) bool {
+	operands := expression.GetOperands()
+	return expression.GetOperator() == operatorIn && len(operands) == 1 && operands[0].GetOperator() == operatorField &&
+		operands[0].GetFieldId() == keyField.GetId() && len(operands[0].GetPath()) == 0
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
 )
@@ -28,7 +30,11 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 	buffer = appendBytesField(buffer, 6, column.Cast[byte](r.Distances))
 	buffer = appendPackedField(buffer, 7, r.HitCounts)
 	buffer = appendVarintField(buffer, 8, r.Count)
-	return appendVarintField(buffer, 9, uint64(r.ExecutionUs)), nil
+	buffer = appendVarintField(buffer, 9, uint64(r.ExecutionUs))
+	if r.Fingerprint != nil {
+		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 16, protowire.VarintType), uint64(*r.Fingerprint))
+	}
+	return buffer, nil
 }
 
 func appendColumn(buffer []byte, data *seguepb.ColumnData) []byte {

@@ -16,7 +16,9 @@ func CheckSupport(request *seguepb.ReadRequest) error {
 	if missing := feature.Set(request.GetRequiredFeatures()) &^ feature.GetSupported(); missing != 0 {
 		return fmt.Errorf("the features %s are %w", missing, feature.ErrUnsupported)
 	}
-	return errors.Join(checkFields(request), checkFields(request.GetSearch()), checkExpression(request.GetFilter()))
+	return errors.Join(
+		checkFields(request), checkFields(request.GetSearch()), checkExpression(request.GetFilter()),
+		checkFields(request.GetIteration()), checkExpression(request.GetIteration().GetFilter()))
 }
 
 func checkExpression(expression *seguepb.Expression) error {

@@ -111,3 +111,49 @@ def test_iterators_refuse_another_collection_of_the_same_name(
     for iterator in iterators:
         with pytest.raises(MilvusException, match="iterator began on collection ID"):
             iterator.next()
+
+
+@pytest.mark.filterwarnings("ignore:.*ORM-style")
+@pytest.mark.parametrize("protocol", ["client", "orm"])
+def test_search_iterator_returns_rows_that_are_replaced_meanwhile_once(
+    cluster: LocalCluster, client: MilvusClient, name: str, protocol: str
+) -> None:
+    vectors = create_tied_rows(client, name, "L2")
+    expected_keys = sort_by_squared_norm(vectors)
+    origin = [0.0] * DIMENSION
+    connections.connect(name, uri=cluster.get_uri())
+    if protocol == "orm":
+        iterator = Collection(name, using=name).search_iterator(
+            [origin], "vector", {"metric_type": "L2"}, batch_size=700
+        )
+    else:
+        iterator = client.search_iterator(name, [origin], batch_size=700)
+    hits = read_pages(iterator, 3)
+    behind_cursor = [{"id": key, "vector": origin} for key in expected_keys[-100:]]
+    after_cursor = [{"id": key, "vector": [99.0] * DIMENSION} for key in expected_keys[:100]]
+    client.upsert(name, behind_cursor + after_cursor)
+    client.flush(name)
+    assert list_keys(hits + read_pages(iterator)) == expected_keys
+    connections.disconnect(name)
+
+
+def test_search_iterator_without_its_view_fails_only_if_its_rows_have_changed(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    vectors = create_tied_rows(client, name, "L2")
+    origin = [0.0] * DIMENSION
+    even, odd = (
+        client.search_iterator(name, [origin], batch_size=700, filter=f"id % 2 == {parity}")
+        for parity in (0, 1)
+    )
+    even_hits = read_pages(even, 2)
+    read_pages(odd, 2)
+    client.upsert(name, [{"id": 1, "vector": origin}, {"id": 2, "vector": vectors[2]}])
+    for node in cluster.read_state()["nodes"]:
+        if node["role"] == "query":
+            cluster.run_command("segue-dev", "node", "restart", node["id"])
+    assert list_keys(even_hits + read_pages(even)) == [
+        key for key in sort_by_squared_norm(vectors) if key % 2 == 0
+    ]
+    with pytest.raises(MilvusException, match="search iterator has expired"):
+        odd.next()
