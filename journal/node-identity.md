@@ -49,3 +49,13 @@ predecessor has gone.
 ## The cache directory
 
 `flock` on the directory ends with the process, and needs no free space, unlike a lock file.
+
+## Cost
+
+A killed data node was restarted 15 times per run at S3's latency, on a busy host. The median time until it was ready:
+
+| Build | Median of each run |
+| --- | --- |
+| Without these checks and with the sequential test of the store | 301, 347 and 264 ms |
+| The test of the store, and then the proof of the bucket | 509 ms |
+| Both at once (chosen) | 359 and 323 ms |

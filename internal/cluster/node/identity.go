@@ -33,11 +33,15 @@ type peerService struct {
 	env *Env
 }
 
-func (s peerService) GetIncarnation(context.Context, *seguepb.GetIncarnationRequest) (*seguepb.GetIncarnationResponse, error) {
+func (s peerService) GetIncarnation(
+	context.Context, *seguepb.GetIncarnationRequest,
+) (*seguepb.GetIncarnationResponse, error) {
 	return &seguepb.GetIncarnationResponse{Incarnation: s.env.Registration.GetIncarnation()}, nil
 }
 
-func (s peerService) FindProbe(ctx context.Context, request *seguepb.FindProbeRequest) (*seguepb.FindProbeResponse, error) {
+func (s peerService) FindProbe(
+	ctx context.Context, request *seguepb.FindProbeRequest,
+) (*seguepb.FindProbeResponse, error) {
 	key := request.GetKey()
 	if !strings.HasPrefix(key, objstore.ProbePrefix) {
 		return nil, status.Errorf(codes.InvalidArgument, "key is %q, expected the prefix %q", key, objstore.ProbePrefix)

@@ -36,12 +36,16 @@ func (f *fixture) requireRefusal(expected error, message string) {
 	err := f.waitForExit()
 	require.ErrorIs(f.t, err, expected)
 	require.ErrorContains(f.t, err, message)
+	f.requireNotStarted()
+	requireNoProbe(f.t, f.config.S3)
+}
+
+func (f *fixture) requireNotStarted() {
 	select {
 	case <-f.started:
 		require.Fail(f.t, "a refused node created its components")
 	default:
 	}
-	requireNoProbe(f.t, f.config.S3)
 }
 
 // registerPeer keeps a registration in etcd whose address accepts connections, and answers nothing unless
@@ -93,7 +97,7 @@ func TestNodesThatStartTogetherConfirmEachOtherAndRefuseADuplicateIDOrCacheDirec
 
 	sharing := first.addNode("query-5")
 	sharing.config.CacheDirectory = first.config.CacheDirectory
-	sharing.requireRefusal(filecache.ErrDirectoryInUse, first.config.CacheDirectory+` is locked by "node query-1, process `)
+	sharing.requireRefusal(filecache.ErrDirectoryInUse, first.config.CacheDirectory+` is locked by "node query-1,`)
 	first.addNode("query-2").requireRefusal(ErrDuplicateID, `has the ID "query-2"`)
 	for _, node := range nodes {
 		require.Empty(t, node.result)

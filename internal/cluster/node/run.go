@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -199,12 +198,17 @@ func (p *process) requestDrain() {
 	p.env.NotifyChange()
 }
 
-// joinCluster returns when the node is registered and has passed the gate check.
+// joinCluster returns when the node is registered and has passed its checks.
 func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return p.checkStore(groupContext) })
-	group.Go(func() error { return p.openCluster(groupContext) })
-	if err := group.Wait(); err != nil {
+	storeChecked := make(chan struct{})
+	background.Go(func() {
+		if err := p.checkStore(ctx); err != nil {
+			p.fail(err)
+		} else {
+			close(storeChecked)
+		}
+	})
+	if err := p.openCluster(ctx); err != nil {
 		return err
 	}
 	joined := make(chan struct{})
@@ -214,10 +218,7 @@ func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) e
 			Check: func(ctx context.Context) error {
 				// While etcd is down the node keeps working: it polls the gate, and no finalization can list nodes.
 				p.gateChecked.Store(false)
-				if err := p.checkRegistration(ctx); err != nil {
-					return err
-				}
-				return p.checkIdentity(ctx)
+				return p.runChecks(ctx, storeChecked)
 			},
 			OnChecked: func() {
 				p.gateChecked.Store(true)
@@ -233,6 +234,22 @@ func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) e
 		if p.env.HasCapability(CapabilityCoordinate) {
 			background.Go(func() { p.collectProbes(ctx) })
 		}
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// runChecks runs after each registration. It also waits for the test of the store, which runs meanwhile.
+func (p *process) runChecks(ctx context.Context, storeChecked <-chan struct{}) error {
+	if err := p.checkRegistration(ctx); err != nil {
+		return err
+	}
+	if err := p.checkIdentity(ctx); err != nil {
+		return err
+	}
+	select {
+	case <-storeChecked:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

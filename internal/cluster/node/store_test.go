@@ -41,6 +41,13 @@ func TestAStoreWhoseListingsLagIsRefused(t *testing.T) {
 	f := newFixture(t)
 	controlURL, conditions := f.config.S3.Endpoint+emulator.StoreControlPath, emulator.Conditions{ListingLagSeconds: 60}
 	require.NoError(t, emulator.CallControl(t.Context(), http.MethodPut, controlURL, conditions, nil))
+	// The node's other checks finish first.
+	f.interceptStore(func(request *http.Request) {
+		if request.URL.Query().Has("list-type") {
+			time.Sleep(500 * time.Millisecond)
+		}
+	})
 	f.startNode()
 	require.ErrorIs(t, f.waitForExit(), objstore.ErrStaleRead)
+	f.requireNotStarted()
 }

@@ -43,8 +43,8 @@ func (p *process) checkBucket(ctx context.Context, others []*seguepb.NodeRegistr
 	}
 	storedName, err := p.storeBucketName(ctx)
 	if err == nil && len(witnesses) == 0 && storedName != p.config.S3.Bucket {
-		return fmt.Errorf("%w: --s3-bucket is %q, and this etcd's nodes have used %q; to move the cluster, start an empty etcd",
-			ErrBucketCopy, p.config.S3.Bucket, storedName)
+		return fmt.Errorf("%w: --s3-bucket is %q, and this etcd's nodes have used %q; "+
+			"to move the cluster, start an empty etcd", ErrBucketCopy, p.config.S3.Bucket, storedName)
 	}
 	p.hasProvenBucket = err == nil
 	return err
@@ -94,8 +94,8 @@ func (p *process) confirmProbe(ctx context.Context, key string, witnesses []*seg
 	if _, _, err := objstore.Read(ctx, p.store, key); err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: node %s does not find %s, which this node has written to %q; check --s3-bucket and --s3-endpoint",
-		ErrBucketCopy, witness.GetId(), key, p.config.S3.Bucket)
+	return fmt.Errorf("%w: node %s does not find %s, which this node has written to %q; "+
+		"check --s3-bucket and --s3-endpoint", ErrBucketCopy, witness.GetId(), key, p.config.S3.Bucket)
 }
 
 // findProbe returns the first answer of a witness.

@@ -18,7 +18,9 @@ import (
 
 func TestPrefetchOfADamagedOrAbsentFileReportsDataLoss(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		grantBudget := func(context.Context, string, any, any, *grpc.ClientConn, grpc.UnaryInvoker, ...grpc.CallOption) error {
+		grantBudget := func(
+			context.Context, string, any, any, *grpc.ClientConn, grpc.UnaryInvoker, ...grpc.CallOption,
+		) error {
 			return nil
 		}
 		env := f.component.env
@@ -32,7 +34,8 @@ func TestPrefetchOfADamagedOrAbsentFileReportsDataLoss(t *testing.T) {
 			"intact": codes.OK, "damaged": codes.DataLoss, "truncated": codes.DataLoss, "absent": codes.DataLoss,
 		} {
 			file := catalog.NewFileReference(key, format.KindSegment, 1, []byte("content"))
-			_, err := f.component.Prefetch(f.t.Context(), &seguepb.PrefetchRequest{Files: []*seguepb.FileReference{file}})
+			request := &seguepb.PrefetchRequest{Files: []*seguepb.FileReference{file}}
+			_, err := f.component.Prefetch(f.t.Context(), request)
 			require.Equal(f.t, expected, status.Code(err), "%s: %v", key, err)
 		}
 	})

@@ -26,7 +26,8 @@ func (c *Cache) LockDirectory(nodeID string) (unlock func(), err error) {
 	ownerPath := filepath.Join(c.directory, ownerFileName)
 	err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	if err == nil {
-		_ = os.WriteFile(ownerPath, fmt.Appendf(nil, "node %s, process %d", nodeID, os.Getpid()), 0o600) // The disk may be full.
+		owner := fmt.Appendf(nil, "node %s, process %d", nodeID, os.Getpid())
+		_ = os.WriteFile(ownerPath, owner, 0o600) // The disk may be full.
 		return unlock, nil
 	}
 	unlock()
@@ -34,5 +35,6 @@ func (c *Cache) LockDirectory(nodeID string) (unlock func(), err error) {
 		return nil, fmt.Errorf("lock the cache directory %s: %w", c.directory, err)
 	}
 	owner, _ := os.ReadFile(ownerPath)
-	return nil, fmt.Errorf("%w: %s is locked by %q; give each node its own --cache-dir", ErrDirectoryInUse, c.directory, owner)
+	return nil, fmt.Errorf("%w: %s is locked by %q; give each node its own --cache-dir",
+		ErrDirectoryInUse, c.directory, owner)
 }

@@ -62,7 +62,7 @@ func CheckConsistency(ctx context.Context, store Store) error {
 		var group errgroup.Group
 		group.Go(func() error { return expectPreconditionFailure(ctx, "If-None-Match: * on an existing key", putIf("")) })
 		group.Go(func() error {
-			return expectPreconditionFailure(ctx, "If-Match and an outdated ETag", putIf(first.etag))
+			return expectPreconditionFailure(ctx, "an outdated If-Match", putIf(first.etag))
 		})
 		group.Go(func() error { return checkContent(ctx, store, key, second.data) })
 		if err := group.Wait(); err != nil {

@@ -75,8 +75,7 @@ func (s *S3) checkDigests(ctx context.Context) (verifiesCRC32C bool, err error) 
 	sums.sha256 = formatSHA256([]byte(sent))
 	isStored, err = s.probeUpload(ctx, []byte(received), sums)
 	if isStored {
-		return false, fmt.Errorf("%w: it stored a body that matches neither x-amz-checksum-crc32c nor x-amz-content-sha256",
-			ErrDigestIgnored)
+		return false, fmt.Errorf("%w: it ignores both x-amz-checksum-crc32c and x-amz-content-sha256", ErrDigestIgnored)
 	}
 	return false, err
 }

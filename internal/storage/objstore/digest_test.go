@@ -36,7 +36,8 @@ func TestEveryUploadToAnUncheckedStoreCarriesBothDigestsOverTLS(t *testing.T) {
 	require.NoError(t, err)
 	_, err = store.Put(t.Context(), "key", []byte("whole"), PutOptions{})
 	require.NoError(t, err)
-	_, err = store.Put(t.Context(), "key", []byte("paced"), PutOptions{Pacer: func(context.Context, int) error { return nil }})
+	paced := PutOptions{Pacer: func(context.Context, int) error { return nil }}
+	_, err = store.Put(t.Context(), "key", []byte("paced"), paced)
 	require.NoError(t, err)
 	_, err = store.createInParts(t.Context(), "key", []byte("part"))
 	require.NoError(t, err)
@@ -45,7 +46,8 @@ func TestEveryUploadToAnUncheckedStoreCarriesBothDigestsOverTLS(t *testing.T) {
 
 func TestUploadWithoutASHA256NeedsItsCRC32CInTheResponse(t *testing.T) {
 	data := []byte("data")
-	for returnedChecksum, isAcknowledged := range map[string]bool{formatChecksum(data): true, "": false, "AAAAAA==": false} {
+	for _, returnedChecksum := range []string{formatChecksum(data), "", "AAAAAA=="} {
+		isAcknowledged := returnedChecksum == formatChecksum(data)
 		payloadHashes := make(chan string, 2)
 		store := startMockS3(t, func(response http.ResponseWriter, request *http.Request) {
 			payloadHashes <- request.Header.Get("X-Amz-Content-Sha256")

@@ -38,7 +38,7 @@ func checkObjectRange(output *s3.GetObjectOutput, offset, byteCount int64) error
 		}
 	}
 	if first != offset || last-first+1 != length || length != min(byteCount, objectBytes-offset) {
-		return fmt.Errorf("the response, with bytes %d-%d of %d and Content-Length %d, does not match the range from byte %d",
+		return fmt.Errorf("the response has bytes %d-%d of %d and Content-Length %d, expected the range from byte %d",
 			first, last, objectBytes, length, offset)
 	}
 	return nil
@@ -63,7 +63,7 @@ func checkPage(page *s3.ListObjectsV2Output, prefix, previousKey string, hasNext
 	for _, object := range page.Contents {
 		key := aws.ToString(object.Key)
 		if key <= previousKey || !strings.HasPrefix(key, prefix) {
-			return fmt.Errorf("the listing has the key %q, expected one after %q with the prefix %q", key, previousKey, prefix)
+			return fmt.Errorf("the listing has %q, expected a key after %q with prefix %q", key, previousKey, prefix)
 		}
 		previousKey = key
 	}

@@ -51,11 +51,11 @@ func TestMultipartUploadNeedsTheResultOfEachRequest(t *testing.T) {
 				case requestCount.Add(1) == int64(failingStep):
 					fmt.Fprint(response, body)
 				case request.URL.Query().Has("uploads"):
-					fmt.Fprint(response, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+					fmt.Fprint(response, "<Result><UploadId>1</UploadId></Result>")
 				case request.Method == http.MethodPut:
 					response.Header().Set("ETag", "part")
 				default:
-					fmt.Fprint(response, "<CompleteMultipartUploadResult><ETag>object</ETag></CompleteMultipartUploadResult>")
+					fmt.Fprint(response, "<Result><ETag>object</ETag></Result>")
 				}
 			})
 			etag, err := store.createInParts(t.Context(), "key", []byte("data"))

@@ -88,7 +88,9 @@ func (callCredentials) RequireTransportSecurity() bool { return false }
 
 // GetServerOptions refuses the calls of another cluster with UNAVAILABLE, which callers treat as a dead node.
 func (i *Identity) GetServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(i.interceptCall), grpc.ChainStreamInterceptor(i.interceptStream)}
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(i.interceptCall), grpc.ChainStreamInterceptor(i.interceptStream),
+	}
 }
 
 func (i *Identity) checkMetadata(ctx context.Context) error {
