@@ -22,4 +22,15 @@ searches, and pages 5 to 16 three, which run concurrently.
 
 A row that one page missed appears on a later one, so scores are sorted within a page, but not always across pages.
 
-The tiers rely on equal searches of unchanged rows having equal results on every replica.
+## Equal searches must have equal results
+
+The tiers removed every repeat on one query node, but not on three, with 5 shards of 2 replicas and 400,000 rows. The proxy put all shards
+that it sent to one node into one call, so the grouping changed with the load, and a node's pruning depends on the share that it searches.
+A call now has one *group*: the shards that have the same replicas. Placement already prefers equal sets of nodes.
+
+| Queries of 100 that repeat a row, generations 1 and 2 | Within 2 pages | Within 10 pages |
+| --- | --- | --- |
+| Tiers, calls by node | 10, 3 | 24, 13 |
+| Tiers, calls by group | 0, 0 | 0, 0 |
+
+A search loop must keep this property: its result is a function of the rows, the index files, the group and the request.

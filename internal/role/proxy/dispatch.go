@@ -28,6 +28,10 @@ func (r *read) dispatchCalls(now time.Duration) (wakeTime time.Duration, err err
 		if !shard.isOpen() {
 			continue
 		}
+		if first := r.findFirstOfGroup(index); first != index {
+			shard.chosenNode = r.shards[first].chosenNode
+			continue
+		}
 		latest := r.findLatestCall(index)
 		if latest != nil && now < latest.startTime+hedgeDelay {
 			wakeTime = min(wakeTime, latest.startTime+hedgeDelay)
@@ -63,6 +67,16 @@ func (r *read) dispatchCalls(now time.Duration) (wakeTime time.Duration, err err
 		}
 	}
 	return min(wakeTime, r.deadline) + r.startCalls(now) - now, nil
+}
+
+// findFirstOfGroup returns the first open shard of the group of an open shard.
+func (r *read) findFirstOfGroup(shardIndex int) int {
+	group := r.route.shards[shardIndex].group
+	first := group
+	for r.route.shards[first].group != group || !r.shards[first].isOpen() {
+		first++
+	}
+	return first
 }
 
 // getNextCheckTime spaces the checks of a slow call geometrically. At a fixed interval, a backlog of thousands
@@ -125,7 +139,7 @@ func (r *read) chooseNode(shardIndex int, now time.Duration) (best *queryNode) {
 		cost := node.estimateCost(now)
 		cost += cost / 512 * time.Duration(rand.Uint32()&255)
 		if slices.ContainsFunc(r.shards[:shardIndex], func(other shardState) bool { return other.chosenNode == node }) {
-			cost /= 2 // One call for several shards shares its overhead and its top-k bound.
+			cost /= 2 // The calls to one node share a packet.
 		}
 		if node.isHeld.Load() {
 			cost /= 4 // The call joins a batch, and so needs no packet or wakeup of its own.
@@ -144,41 +158,44 @@ func (r *read) chooseNode(shardIndex int, now time.Duration) (best *queryNode) {
 	return best
 }
 
-// startCalls starts one call for each chosen node, and returns the time by which they are written. Hedges
-// and retries are written at once.
+// startCalls starts one call for each group with a chosen node, and returns the time by which they are written.
+// Hedges and retries are written at once.
 func (r *read) startCalls(now time.Duration) (sendTime time.Duration) {
 	var nodeStorage [16]*queryNode
-	nodes, shardCount := nodeStorage[:0], 0
-	for index := range r.shards {
-		if node := r.shards[index].chosenNode; node != nil {
-			shardCount++
-			if !slices.Contains(nodes, node) {
-				nodes = append(nodes, node)
-			}
+	nodes, firstCall := nodeStorage[:0], len(r.calls)
+	for first := range r.shards {
+		node := r.shards[first].chosenNode
+		if node == nil {
+			continue
 		}
-	}
-	if shardCount == 0 {
-		return now
-	}
-	isFirstRound := !r.hasStarted
-	if r.hasStarted = true; isFirstRound {
-		r.awaitedCount.Store(int32(len(nodes)))
-		r.reader.hedges.earnTokens(shardCount)
-	}
-	encoder := requestEncoders.Get().(*requestEncoder)
-	defer encoder.release()
-	encoder.encodeSharedPart(r, now)
-	r.referenceCount.Add(int32(len(nodes)))
-	for _, node := range nodes {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
 		c := r.addCall(node, now)
-		for index := range r.shards {
-			if r.shards[index].chosenNode == node {
+		for index := first; index < len(r.shards); index++ {
+			if r.shards[index].chosenNode == node && r.route.shards[index].group == r.route.shards[first].group {
 				r.shards[index].chosenNode = nil
 				c.shardIndexes = append(c.shardIndexes, uint32(index))
 			}
 		}
+	}
+	calls := r.calls[firstCall:]
+	if len(calls) == 0 {
+		return now
+	}
+	isFirstRound := !r.hasStarted
+	r.hasStarted = true
+	if isFirstRound {
+		r.awaitedCount.Store(int32(len(calls)))
+		r.reader.hedges.earnTokens(len(calls))
+	}
+	encoder := requestEncoders.Get().(*requestEncoder)
+	defer encoder.release()
+	encoder.encodeSharedPart(r, now)
+	r.referenceCount.Add(int32(len(calls)))
+	for _, c := range calls {
 		encoder.selectCall(c)
-		node.startCall(c, encoder)
+		c.node.startCall(c, encoder)
 	}
 	if !isFirstRound {
 		for _, node := range nodes {

@@ -48,6 +48,14 @@ type shardRoute struct {
 	// nodes[:preferredCount] serve the shard; the others are loading it or draining.
 	nodes          []*queryNode
 	preferredCount int
+	// group is the index of the first shard with the same nodes. A call has the shards of one group. An approximate
+	// result depends on which shards are searched together, so it then does not depend on the choice of replicas.
+	group int
+}
+
+func (s *shardRoute) hasSameNodes(other *shardRoute) bool {
+	isMissing := func(node *queryNode) bool { return !slices.Contains(other.nodes, node) }
+	return len(s.nodes) == len(other.nodes) && !slices.ContainsFunc(s.nodes, isMissing)
 }
 
 // router holds the current routing table.
@@ -146,6 +154,9 @@ func (r *router) buildRoute(collection *milvusapi.Collection, previous *route) *
 			target.nodes = previous.shards[index].nodes
 		}
 		built.shards = append(built.shards, target)
+		built.shards[index].group = slices.IndexFunc(built.shards, func(other shardRoute) bool {
+			return other.hasSameNodes(&target)
+		})
 		if !slices.Contains(built.logs, shard.GetLog()) {
 			built.logs = append(built.logs, shard.GetLog())
 		}
