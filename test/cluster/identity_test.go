@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/transport/clusterid"
+	"github.com/segue-db/segue/internal/transport/framed"
 )
 
 func TestNodesWithAMistakenIdentityAreRefused(t *testing.T) {
@@ -49,6 +50,10 @@ func (c *testCluster) requireNodesToRefuseAnotherCluster() {
 		require.Equal(c.t, codes.Unavailable, status.Code(err), node.ID)
 		require.ErrorContains(c.t, err, "the caller is in cluster staging")
 		require.NoError(c.t, connection.Close())
+		if node.Role == localcluster.RoleQuery {
+			_, err = framed.Dialer{Cluster: &other}.Dial(c.ctx, node.Address)
+			require.ErrorContains(c.t, err, "the caller is in cluster staging")
+		}
 	}
 }
 

@@ -154,7 +154,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1),
 		Peers: NewPeers(append(config.Security.GetNodeDialOptions(), identity.GetDialOption(), grpc.WithContextDialer(dial))...),
 	}
-	p.env.ReadDialer = framed.Dialer{DialTCP: dial, Security: config.Security}
+	p.env.ReadDialer = framed.Dialer{DialTCP: dial, Security: config.Security, Cluster: identity}
 	p.env.Gate = gate.NewKeeper(p.env.Catalog, config.Generation)
 	p.env.Log = wal.NewClient(wal.ClientConfig{
 		Store: p.store, Catalog: p.env.Catalog, Logger: logger,
@@ -284,7 +284,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	for _, component := range components {
 		component.Register(server)
 		if reads, isReadServer := component.(ReadServer); isReadServer {
-			listener = framed.Serve(listener, p.config.Security, feature.GetSupported(), p.env.Logger, reads.ServeReads)
+			listener = framed.Serve(listener, p.config.Security, identity, feature.GetSupported(), p.env.Logger, reads.ServeReads)
 		}
 		running.Go(func() {
 			if err := component.Run(workContext); err != nil && workContext.Err() == nil {

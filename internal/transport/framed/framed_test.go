@@ -19,6 +19,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/certificates"
 	"github.com/segue-db/segue/internal/dev/fuzztest"
+	"github.com/segue-db/segue/internal/transport/clusterid"
 	"github.com/segue-db/segue/internal/transport/security"
 )
 
@@ -50,7 +51,7 @@ func echoFrames(_ context.Context, connection *Conn) error {
 func startServer(t *testing.T, policy *security.Policy, handle Handler) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	others := Serve(listener, policy, 0, slog.New(slog.DiscardHandler), handle)
+	others := Serve(listener, policy, nil, 0, slog.New(slog.DiscardHandler), handle)
 	t.Cleanup(func() { _ = others.Close() })
 	return others
 }
@@ -141,6 +142,23 @@ func TestConnectionNeedsTheNodeTokenAndACertificateOfTheAuthority(t *testing.T) 
 	plaintextServer := startServer(t, newPolicy(t, nodeToken, security.TLSFiles{}), echoFrames)
 	_, err := Dialer{}.Dial(t.Context(), plaintextServer.Addr().String())
 	assert.ErrorIs(t, err, ErrRefused)
+}
+
+func TestConnectionOfAnotherClusterIsRefused(t *testing.T) {
+	var production, staging clusterid.Identity
+	production.AddEtcd("production", "first")
+	staging.AddEtcd("staging", "second")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer Serve(listener, nil, &production, 0, slog.New(slog.DiscardHandler), echoFrames).Close()
+	_, err = Dialer{Cluster: &staging}.Dial(t.Context(), listener.Addr().String())
+	require.ErrorIs(t, err, ErrRefused)
+	require.ErrorContains(t, err, "the caller is in cluster staging")
+	for _, cluster := range []*clusterid.Identity{&production, nil} {
+		connection, err := Dialer{Cluster: cluster}.Dial(t.Context(), listener.Addr().String())
+		require.NoError(t, err)
+		connection.Close()
+	}
 }
 
 func TestOtherProtocolsKeepTheirFirstByteAndCloseEndsFramedConnections(t *testing.T) {

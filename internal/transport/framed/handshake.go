@@ -14,6 +14,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/transport/clusterid"
 	"github.com/segue-db/segue/internal/transport/security"
 )
 
@@ -32,8 +33,9 @@ var ErrRefused = errors.New("the connection was refused by the peer")
 type Dialer struct {
 	// DialTCP returns a connection that exposes its descriptor. If it is nil, Dial connects directly.
 	DialTCP func(ctx context.Context, address string) (net.Conn, error)
-	// Security may be nil.
+	// Security and Cluster may be nil.
 	Security *security.Policy
+	Cluster  *clusterid.Identity
 }
 
 // Dial returns a connection that the node at address has accepted.
@@ -54,8 +56,9 @@ func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
 		if config := d.Security.NewNodeClientTLS(address); config != nil {
 			c.stream = tls.Client(c.socket, config)
 		}
+		request := &seguepb.ReadHandshake{Authorization: d.Security.GetNodeAuthorization(), Cluster: d.Cluster.GetName()}
 		response := &seguepb.ReadHandshake{}
-		if err := c.writeHandshake(&seguepb.ReadHandshake{Authorization: d.Security.GetNodeAuthorization()}); err != nil {
+		if err := c.writeHandshake(request); err != nil {
 			return err
 		} else if err := c.readHandshake(response); err != nil {
 			return err
@@ -67,25 +70,29 @@ func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
 	})
 }
 
-func acceptConnection(ctx context.Context, connection net.Conn, policy *security.Policy, features feature.Set) (*Conn, error) {
-	return runHandshake(ctx, connection, func(c *Conn) error {
+func (l *splitListener) acceptConnection(connection net.Conn) (*Conn, error) {
+	return runHandshake(l.ctx, connection, func(c *Conn) error {
 		var received [len(preface)]byte
 		if _, err := io.ReadFull(c.socket, received[:]); err != nil {
 			return err
 		} else if string(received[:]) != preface {
 			return fmt.Errorf("the preface is %q, expected %q", received, preface)
 		}
-		if config := policy.GetNodeServerTLS(); config != nil {
+		if config := l.policy.GetNodeServerTLS(); config != nil {
 			c.stream = tls.Server(c.socket, config)
 		}
 		request := &seguepb.ReadHandshake{}
 		if err := c.readHandshake(request); err != nil {
 			return err
 		}
-		if err := policy.Authorize(request.GetAuthorization(), security.AccessNode); err != nil {
+		err := l.policy.Authorize(request.GetAuthorization(), security.AccessNode)
+		if err == nil {
+			err = l.cluster.CheckCaller(request.GetCluster())
+		}
+		if err != nil {
 			return errors.Join(err, c.writeHandshake(&seguepb.ReadHandshake{Error: err.Error()}))
 		}
-		return c.writeHandshake(&seguepb.ReadHandshake{Features: uint64(features)})
+		return c.writeHandshake(&seguepb.ReadHandshake{Features: uint64(l.features)})
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/transport/clusterid"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/security"
 )
@@ -19,6 +20,7 @@ type Handler func(ctx context.Context, connection *Conn) error
 type splitListener struct {
 	net.Listener
 	policy   *security.Policy
+	cluster  *clusterid.Identity
 	features feature.Set
 	handle   Handler
 	logger   *slog.Logger
@@ -28,13 +30,14 @@ type splitListener struct {
 }
 
 // Serve passes the framed connections of listener to handle, and returns a listener of all its other
-// connections. Closing that closes listener and the framed connections. policy may be nil.
+// connections. Closing that closes listener and the framed connections. policy and cluster may be nil.
 // The handshake tells each client that handle supports features.
 func Serve(
-	listener net.Listener, policy *security.Policy, features feature.Set, logger *slog.Logger, handle Handler,
+	listener net.Listener, policy *security.Policy, cluster *clusterid.Identity, features feature.Set,
+	logger *slog.Logger, handle Handler,
 ) net.Listener {
 	l := &splitListener{
-		Listener: listener, policy: policy, features: features, handle: handle, logger: logger,
+		Listener: listener, policy: policy, cluster: cluster, features: features, handle: handle, logger: logger,
 		others: make(chan net.Conn),
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -62,7 +65,7 @@ func (l *splitListener) routeConnection(connection net.Conn) {
 }
 
 func (l *splitListener) serveConnection(connection net.Conn) error {
-	accepted, err := acceptConnection(l.ctx, connection, l.policy, l.features)
+	accepted, err := l.acceptConnection(connection)
 	if err != nil {
 		return err
 	}
