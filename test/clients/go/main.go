@@ -1,5 +1,6 @@
 // Command go checks a cluster with the unmodified Milvus Go client: go ADDRESS COLLECTION. It repeats a step of
 // writes and checked reads until its standard input closes, and prints a line after each step.
+// With the first argument write-commands, it runs the writes of its standard input instead.
 package main
 
 import (
@@ -141,6 +142,10 @@ func runWithTimeout(step func(context.Context)) {
 }
 
 func main() {
+	if os.Args[1] == "write-commands" {
+		runWriteCommands(os.Args[2], os.Args[3])
+		return
+	}
 	input, closeInput := context.WithCancel(context.Background())
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin)

@@ -1,0 +1,160 @@
+"""Breaks the connection of each SDK during a write, and lets it retry by default."""
+
+import json
+import subprocess
+import sys
+import urllib.request
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import pytest
+from fault_relay import BreakPoint, Fault, Relay, start_relay
+from local_cluster import BIN_DIRECTORY, LocalCluster
+from pymilvus import DataType, MilvusClient
+
+CLIENTS_DIRECTORY = Path(__file__).parents[1]
+COMMANDS = {
+    "python": [sys.executable, str(CLIENTS_DIRECTORY / "python/write_commands.py")],
+    "node": ["node", str(CLIENTS_DIRECTORY / "node/write_commands.js")],
+    "go": [str(BIN_DIRECTORY / "go-client-test"), "write-commands"],
+}
+LANGUAGES = [pytest.param("python", marks=pytest.mark.pymilvus), "node", "go"]
+DEDUPLICATION = {"segue.deduplicate_by_request_id": "true"}
+LABEL = "label of the interrupted call"
+
+
+@dataclass
+class Writer:
+    """An SDK whose connections pass through relay."""
+
+    process: subprocess.Popen[str]
+    relay: Relay
+
+    def run_command(self, operation: str, **fields: Any) -> list[int]:
+        defaults = {"id": 1, "label": LABEL, "call_id": "", "call_count": 1}
+        command = json.dumps({**defaults, "operation": operation, **fields})
+        print(command, file=self.process.stdin, flush=True)
+        assert self.process.stdout is not None
+        return [int(key) for key in json.loads(self.process.stdout.readline())]
+
+    def run_with_fault(self, fault: Fault, operation: str, **fields: Any) -> list[int]:
+        self.relay.fault = fault
+        keys = self.run_command(operation, **fields)
+        assert fault.has_broken.is_set()
+        return keys
+
+
+@pytest.fixture(params=LANGUAGES)
+def writer(
+    request: pytest.FixtureRequest, cluster: LocalCluster, name: str
+) -> Iterator[Writer]:
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        command = [*COMMANDS[request.param], relay.get_address(), name]
+        with subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        ) as process:
+            try:
+                yield Writer(process, relay)
+            finally:
+                process.kill()
+
+
+def create_collection(
+    client: MilvusClient, name: str, auto_id: bool = False, **options: Any
+) -> None:
+    schema = client.create_schema(auto_id=auto_id)
+    schema.add_field("id", DataType.INT64, is_primary=True)
+    schema.add_field("vector", DataType.FLOAT_VECTOR, dim=2)
+    schema.add_field("label", DataType.VARCHAR, max_length=64)
+    indexes = client.prepare_index_params("vector", metric_type="L2")
+    client.create_collection(
+        name, schema=schema, index_params=indexes, num_shards=4, **options
+    )
+
+
+def read_labels(client: MilvusClient, name: str) -> dict[int, str]:
+    rows = client.query(name, "id > 0", ["label"], consistency_level="Strong")
+    return {row["id"]: row["label"] for row in rows}
+
+
+def make_lost_response_and_overwrite(client: MilvusClient, name: str) -> Fault:
+    row = {"id": 1, "vector": [1, 2], "label": "newer"}
+    return Fault(BreakPoint.RESPONSE, LABEL.encode(), lambda: client.upsert(name, row))
+
+
+@pytest.mark.parametrize("break_point", [BreakPoint.REQUEST, BreakPoint.PING_ACK])
+def test_abandoned_attempt_does_not_restore_a_deleted_row(
+    client: MilvusClient, name: str, writer: Writer, break_point: BreakPoint
+) -> None:
+    create_collection(client, name)
+    fault = Fault(break_point, LABEL.encode())
+    writer.run_with_fault(fault, "upsert")
+    assert read_labels(client, name) == {1: LABEL}
+    writer.run_command("delete")
+    fault.deliver_withheld_frame()
+    writer.run_command("upsert", id=2)
+    assert read_labels(client, name) == {2: LABEL}
+
+
+def test_resend_with_a_request_id_returns_the_first_automatic_keys(
+    client: MilvusClient, name: str, writer: Writer
+) -> None:
+    create_collection(client, name, auto_id=True, properties=DEDUPLICATION)
+    fault = Fault(BreakPoint.RESPONSE, LABEL.encode())
+    keys = writer.run_with_fault(fault, "insert", call_id="first")
+    keys += writer.run_command("insert", call_id="second")
+    assert len(set(keys)) == 6
+    assert sorted(read_labels(client, name)) == sorted(keys)
+
+
+def test_resend_with_a_request_id_does_not_overwrite_a_newer_row(
+    client: MilvusClient, name: str, writer: Writer
+) -> None:
+    create_collection(client, name, properties=DEDUPLICATION)
+    fault = make_lost_response_and_overwrite(client, name)
+    writer.run_with_fault(fault, "upsert", call_id="first")
+    assert read_labels(client, name) == {1: "newer"}
+
+
+@pytest.mark.parametrize("writer", ["node"], indirect=True)
+def test_resend_of_the_node_sdk_needs_no_request_id(
+    client: MilvusClient, name: str, writer: Writer
+) -> None:
+    create_collection(client, name)
+    writer.run_with_fault(make_lost_response_and_overwrite(client, name), "upsert")
+    assert read_labels(client, name) == {1: "newer"}
+
+
+def test_equal_calls_with_one_trace_id_all_apply(
+    client: MilvusClient, name: str, writer: Writer
+) -> None:
+    create_collection(client, name, auto_id=True)
+    keys = writer.run_command("insert", call_id="trace", call_count=20)
+    assert len(read_labels(client, name)) == len(set(keys)) == 60
+    for operation in ["upsert", "delete"] * 3:
+        writer.run_command(operation, call_id="trace")
+        assert (1 in read_labels(client, name)) == (operation == "upsert")
+
+
+def test_rest_insert_with_an_idempotency_key_applies_once_across_proxies(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    create_collection(client, name, auto_id=True)
+    body = {"collectionName": name, "data": [{"vector": [1, 2], "label": "a"}] * 50}
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def insert_rows(proxy: str, key: str) -> list[int]:
+        url = f"http://{proxy}/v2/vectordb/entities/insert"
+        headers = {"Idempotency-Key": key}
+        request = urllib.request.Request(url, json.dumps(body).encode(), headers)
+        with opener.open(request) as response:
+            return json.load(response)["data"]["insertIds"]
+
+    first_proxy, second_proxy = cluster.read_state()["proxies"][:2]
+    keys = insert_rows(first_proxy, "first")
+    assert insert_rows(second_proxy, "first") == keys
+    keys += insert_rows(second_proxy, "second")
+    assert sorted(read_labels(client, name)) == sorted(keys)
+    assert len(keys) == 100
