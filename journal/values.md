@@ -38,7 +38,9 @@ Export used the validation of writes to decode its pages. With stricter rules it
 `x < -Inf`, `x < ""` and `contains_any(x, [])` are false for a number, a string and an array, and unknown otherwise. No operator does that for
 a boolean, but only negated conditions change, and there `x != true` is `x == false`. The added test would parse each row twice and make
 the index range inexact, so new nodes fuse the two leaves. Likewise `x * 1.0` makes any node calculate in floats. Unsigned constants have no such
-form, and need the feature `exact_numbers`. Repeated keys in stored rows have none either; a feature for them would cover every JSON filter.
+form, and need the feature `exact_numbers`. The first rule for it looked at the whole filter, and the differential test on released nodes
+showed that a `Double` array beside a large key then failed, as every page of automatic keys would; it now looks at each comparison.
+Repeated keys in stored rows have none either; a feature for them would cover every JSON filter.
 
 Reading the last value of a key means that a match no longer ends the scan of an object. The scan continues only if the rest of the text
 has the key or a backslash. On rows of 100 bytes, an unindexed `color == "c1"` went from 162–198 to 249–271 ns per row; searching for the quoted key

@@ -257,7 +257,8 @@ func TestQueryNodesOfAPreviousReleaseEvaluateFiltersByTheCurrentRules(t *testing
 			require.NoError(t, c.RestartNode(c.ctx, node.ID, localcluster.NodeOptions{}))
 		}
 	}
-	for _, items := range c.createModelCollections() {
+	collections := c.createModelCollections()
+	for _, items := range collections {
 		// Larger constants can require a feature.
 		items.generator.MaxBits = 52
 		for range 3 {
@@ -266,4 +267,8 @@ func TestQueryNodesOfAPreviousReleaseEvaluateFiltersByTheCurrentRules(t *testing
 			items.flush()
 		}
 	}
+	_, err := collections[0].client.Delete(c.ctx, &milvuspb.DeleteRequest{
+		CollectionName: collections[0].name, Expr: "first != 18446744073709551615",
+	})
+	require.ErrorContains(t, err, "lacks the features exact_numbers")
 }

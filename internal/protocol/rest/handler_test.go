@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/fuzztest"
@@ -201,6 +202,14 @@ func TestOnlyASerializedObjectOrArrayIsParsed(t *testing.T) {
 		assert.Contains(t, response, `"details":`+expected)
 		assert.Contains(t, response, `"note":`+sent, "a dynamic key has no declared type")
 	}
+}
+
+func TestHeadersThatIdentifyAWriteBecomeMetadata(t *testing.T) {
+	request := httptest.NewRequest(http.MethodPost, pathPrefix+"entities/insert", nil)
+	request.Header.Set("idempotency-key", "a")
+	request.Header.Set("client-request-id", "b")
+	headers, _ := metadata.FromIncomingContext(forwardHeaders(request))
+	assert.Equal(t, metadata.Pairs("idempotency-key", "a", "client-request-id", "b"), headers)
 }
 
 func TestOnlyARequestWithoutEffectGetsARetryableStatus(t *testing.T) {

@@ -10,7 +10,13 @@ import (
 
 // GetRequiredFeatures returns the features that a node needs to evaluate expression. A node without
 // feature.ExactNumbers rounds a stored number only onto a constant that is at least as large.
-func GetRequiredFeatures(collection *seguepb.Schema, expression *seguepb.Expression) feature.Set {
+func GetRequiredFeatures(collection *seguepb.Schema, expression *seguepb.Expression) (required feature.Set) {
+	if operator := expression.GetOperator(); operator == operatorAnd || operator == operatorOr || operator == operatorNot {
+		for _, condition := range expression.GetOperands() {
+			required |= GetRequiredFeatures(collection, condition)
+		}
+		return required
+	}
 	readsDoubleArray := containsExpression(expression, func(term *seguepb.Expression) bool {
 		return term.GetOperator() == operatorField &&
 			schema.FindField(collection, term.GetFieldId()).GetElementType() == schema.TypeDouble

@@ -101,6 +101,7 @@ func TestOnlyLargeConstantsRequireAFeature(t *testing.T) {
 	for text, expected := range map[string]feature.Set{
 		`color != "red" and not flag and color / 2 > 0.5 and sizes[0] / 2 == 1`: 0,
 		`-9223372036854775808 <= color <= 9223372036854775807 or price < 1e300`: 0,
+		`array_contains(sizes, 1) and id > 9007199254740992`:                    0,
 		`color == 9223372036854775808`:                                          feature.ExactNumbers,
 		`flag and color == [[1, 18446744073709551615]]`:                         feature.ExactNumbers,
 		`array_contains(sizes, -9007199254740992)`:                              feature.ExactNumbers,
