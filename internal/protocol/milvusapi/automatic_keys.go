@@ -28,12 +28,12 @@ func (g *keyGenerator) generateKeys(keys *column.Column, firstID, endID int64) (
 	*keys = column.Column{FieldID: keys.FieldID, Width: keys.Width}
 	var key []byte
 	for id := firstID; id < endID && keys.Len() < g.rowCount; id++ {
-		if g.field.GetType() == typeInt64 {
+		if g.field.GetType() == schema.TypeInt64 {
 			key = binary.LittleEndian.AppendUint64(key[:0], uint64(id))
 		} else {
 			key = strconv.AppendInt(key[:0], id, 10)
 		}
-		if g.field.GetType() != typeInt64 && len(key) > int(g.field.GetMaxLength()) {
+		if g.field.GetType() != schema.TypeInt64 && len(key) > int(g.field.GetMaxLength()) {
 			return 0, newInvalidError("field %q: the automatic key %s exceeds max_length %d", g.field.GetName(), key, g.field.GetMaxLength())
 		}
 		if g.isUsable(key) {

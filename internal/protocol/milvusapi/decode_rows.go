@@ -171,27 +171,27 @@ func newSource[Value any](values []Value, appendValue func(*column.Column, Value
 
 func newValueSource(field *seguepb.Field, scalars *schemapb.ScalarField) (valueSource, error) {
 	switch field.GetType() {
-	case typeBool:
+	case schema.TypeBool:
 		return newSource(scalars.GetBoolData().GetData(), (*column.Column).AppendBool), nil
-	case typeInt8, typeInt16, typeInt32:
+	case schema.TypeInt8, schema.TypeInt16, schema.TypeInt32:
 		return newSource(scalars.GetIntData().GetData(), func(target *column.Column, value int32) {
 			target.AppendInt64(int64(value))
 		}), nil
-	case typeInt64:
+	case schema.TypeInt64:
 		return newSource(scalars.GetLongData().GetData(), (*column.Column).AppendInt64), nil
-	case typeFloat:
+	case schema.TypeFloat:
 		return newSource(scalars.GetFloatData().GetData(), func(target *column.Column, value float32) {
 			target.AppendFloat64(float64(value))
 		}), nil
-	case typeDouble:
+	case schema.TypeDouble:
 		return newSource(scalars.GetDoubleData().GetData(), (*column.Column).AppendFloat64), nil
-	case typeString:
+	case schema.TypeString:
 		return newSource(scalars.GetStringData().GetData(), func(target *column.Column, value string) {
 			target.Append([]byte(value))
 		}), nil
-	case typeJSON:
+	case schema.TypeJSON:
 		return newSource(scalars.GetJsonData().GetData(), (*column.Column).Append), nil
-	case typeArray:
+	case schema.TypeArray:
 		arrays := scalars.GetArrayData().GetData()
 		return valueSource{len(arrays), func(target *column.Column, index int) error {
 			text, err := formatArray(field, arrays[index])

@@ -8,6 +8,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 func wrapBools(values []bool) *schemapb.ScalarField {
@@ -65,32 +66,32 @@ func encodeColumn(field *seguepb.Field, values *column.Column) (*schemapb.FieldD
 	}
 	var scalars *schemapb.ScalarField
 	switch field.GetType() {
-	case typeVector:
+	case schema.TypeVector:
 		data.Field = &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
 			Dim:  int64(field.GetDimension()),
 			Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: column.Cast[float32](values.Data)}},
 		}}
 		return data, nil
-	case typeBool:
+	case schema.TypeBool:
 		scalars = wrapBools(mapRows(values, func(row int) bool { return values.Data[row] != 0 }))
-	case typeInt8, typeInt16, typeInt32:
+	case schema.TypeInt8, schema.TypeInt16, schema.TypeInt32:
 		scalars = wrapInt32s(mapRows(values, func(row int) int32 { return int32(values.Int64(row)) }))
-	case typeInt64:
+	case schema.TypeInt64:
 		scalars = wrapInt64s(column.Cast[int64](values.Data))
-	case typeFloat:
+	case schema.TypeFloat:
 		scalars = wrapFloat32s(mapRows(values, func(row int) float32 { return float32(values.Float64(row)) }))
-	case typeDouble:
+	case schema.TypeDouble:
 		scalars = wrapFloat64s(column.Cast[float64](values.Data))
-	case typeString:
+	case schema.TypeString:
 		scalars = wrapStrings(copyStrings(values))
-	case typeJSON:
+	case schema.TypeJSON:
 		scalars = wrapJSON(mapRows(values, func(row int) []byte {
 			if values.IsNull(row) {
 				return []byte("null")
 			}
 			return values.Bytes(row)
 		}))
-	case typeArray:
+	case schema.TypeArray:
 		arrays := &schemapb.ArrayArray{ElementType: milvusTypes[field.GetElementType()], Data: make([]*schemapb.ScalarField, values.Len())}
 		for row := range arrays.Data {
 			var err error
@@ -107,15 +108,15 @@ func encodeColumn(field *seguepb.Field, values *column.Column) (*schemapb.FieldD
 // parseArray returns the elements of one row. text is empty for a null.
 func parseArray(elementType seguepb.DataType, text []byte) (*schemapb.ScalarField, error) {
 	switch elementType {
-	case typeBool:
+	case schema.TypeBool:
 		return parseElements(text, wrapBools)
-	case typeInt64:
+	case schema.TypeInt64:
 		return parseElements(text, wrapInt64s)
-	case typeFloat:
+	case schema.TypeFloat:
 		return parseElements(text, wrapFloat32s)
-	case typeDouble:
+	case schema.TypeDouble:
 		return parseElements(text, wrapFloat64s)
-	case typeString:
+	case schema.TypeString:
 		return parseElements(text, wrapStrings)
 	}
 	return parseElements(text, wrapInt32s)

@@ -67,7 +67,7 @@ func (s *Server) CreateIndex(ctx context.Context, request *milvuspb.CreateIndexR
 		if isSameField && maps.Equal(existing.Parameters, index.Parameters) && (existing.Name == index.Name || request.GetIndexName() == "") {
 			return newSuccess(), nil
 		}
-		if existing.Name == index.Name || isSameField && field.GetType() != typeJSON {
+		if existing.Name == index.Name || isSameField && field.GetType() != schema.TypeJSON {
 			return nil, NewError(ErrAlreadyExists, "index %q on field %q has a different definition; drop it first", existing.Name, existing.FieldName)
 		}
 	}

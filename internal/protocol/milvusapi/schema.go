@@ -14,31 +14,23 @@ import (
 
 const dynamicFieldName = "$meta"
 
-// Short names for the field types.
-const (
-	typeBool   = seguepb.DataType_DATA_TYPE_BOOL
-	typeInt8   = seguepb.DataType_DATA_TYPE_INT8
-	typeInt16  = seguepb.DataType_DATA_TYPE_INT16
-	typeInt32  = seguepb.DataType_DATA_TYPE_INT32
-	typeInt64  = seguepb.DataType_DATA_TYPE_INT64
-	typeFloat  = seguepb.DataType_DATA_TYPE_FLOAT
-	typeDouble = seguepb.DataType_DATA_TYPE_DOUBLE
-	typeString = seguepb.DataType_DATA_TYPE_STRING
-	typeJSON   = seguepb.DataType_DATA_TYPE_JSON
-	typeArray  = seguepb.DataType_DATA_TYPE_ARRAY
-	typeVector = seguepb.DataType_DATA_TYPE_FLOAT_VECTOR
-)
-
 // milvusTypes is indexed by seguepb.DataType.
 var milvusTypes = [...]schemapb.DataType{
-	typeBool: schemapb.DataType_Bool, typeInt8: schemapb.DataType_Int8, typeInt16: schemapb.DataType_Int16,
-	typeInt32: schemapb.DataType_Int32, typeInt64: schemapb.DataType_Int64, typeFloat: schemapb.DataType_Float,
-	typeDouble: schemapb.DataType_Double, typeString: schemapb.DataType_VarChar, typeJSON: schemapb.DataType_JSON,
-	typeArray: schemapb.DataType_Array, typeVector: schemapb.DataType_FloatVector,
+	schema.TypeBool:   schemapb.DataType_Bool,
+	schema.TypeInt8:   schemapb.DataType_Int8,
+	schema.TypeInt16:  schemapb.DataType_Int16,
+	schema.TypeInt32:  schemapb.DataType_Int32,
+	schema.TypeInt64:  schemapb.DataType_Int64,
+	schema.TypeFloat:  schemapb.DataType_Float,
+	schema.TypeDouble: schemapb.DataType_Double,
+	schema.TypeString: schemapb.DataType_VarChar,
+	schema.TypeJSON:   schemapb.DataType_JSON,
+	schema.TypeArray:  schemapb.DataType_Array,
+	schema.TypeVector: schemapb.DataType_FloatVector,
 }
 
 func decodeType(milvusType schemapb.DataType) (seguepb.DataType, error) {
-	for dataType := typeBool; int(dataType) < len(milvusTypes); dataType++ {
+	for dataType := schema.TypeBool; int(dataType) < len(milvusTypes); dataType++ {
 		if milvusTypes[dataType] == milvusType {
 			return dataType, nil
 		}
@@ -106,7 +98,7 @@ func decodeSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, error) {
 		return nil, newInvalidError("the schema has %d vector fields, outside [1, %d]", vectorCount, maxVectorFieldCount)
 	}
 	if hasDynamicField {
-		decoded.Fields = append(decoded.Fields, &seguepb.Field{Name: dynamicFieldName, Type: typeJSON, Dynamic: true})
+		decoded.Fields = append(decoded.Fields, &seguepb.Field{Name: dynamicFieldName, Type: schema.TypeJSON, Dynamic: true})
 	}
 	for index, field := range decoded.Fields {
 		field.Id = uint32(schema.FirstFieldID + index)
@@ -128,13 +120,13 @@ func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
 	}
 	hasDefault := source.GetDefaultValue().GetData() != nil
 	switch {
-	case (field.PrimaryKey || field.PartitionKey) && dataType != typeInt64 && dataType != typeString:
+	case (field.PrimaryKey || field.PartitionKey) && dataType != schema.TypeInt64 && dataType != schema.TypeString:
 		return nil, newInvalidError("a primary or partition key must be Int64 or VarChar, not %s", source.GetDataType())
 	case field.PrimaryKey && (field.Nullable || hasDefault):
 		return nil, newInvalidError("a primary key cannot be nullable or have a default value")
 	case field.AutoId && !field.PrimaryKey:
 		return nil, newInvalidError("only the primary key can have auto_id")
-	case dataType == typeVector && field.Nullable:
+	case dataType == schema.TypeVector && field.Nullable:
 		return nil, newUnsupportedError("nullable vector fields")
 	case len(field.Description) > maxAttributeBytes:
 		return nil, newInvalidError("the description has %d bytes, and the limit is %d", len(field.Description), maxAttributeBytes)
@@ -160,15 +152,15 @@ func decodeTypeParameters(field *seguepb.Field, source *schemapb.FieldSchema) (e
 		return uint32(size), err
 	}
 	switch field.Type {
-	case typeVector:
+	case schema.TypeVector:
 		field.Dimension, err = parseSize("dim", maxDimension)
-	case typeArray:
-		if field.ElementType, err = decodeType(source.GetElementType()); err != nil || field.ElementType > typeString {
+	case schema.TypeArray:
+		if field.ElementType, err = decodeType(source.GetElementType()); err != nil || field.ElementType > schema.TypeString {
 			return newUnsupportedError("array element type %s", source.GetElementType())
 		}
 		field.MaxCapacity, err = parseSize("max_capacity", maxArrayCapacity)
 	}
-	if err == nil && (field.Type == typeString || field.ElementType == typeString) {
+	if err == nil && (field.Type == schema.TypeString || field.ElementType == schema.TypeString) {
 		if field.AutoId && parameters["max_length"] == "" {
 			parameters["max_length"] = strconv.Itoa(maxStringBytes)
 		}
@@ -196,25 +188,25 @@ func decodeDefaultValue(field *seguepb.Field, value *schemapb.ValueField) ([]byt
 	case *schemapb.ValueField_LongData:
 		// pymilvus types a default by its Python value, so every integer arrives as an int64.
 		switch narrowed := int32(data.LongData); {
-		case field.GetType() == typeFloat:
+		case field.GetType() == schema.TypeFloat:
 			scalars = wrapFloat32s([]float32{float32(data.LongData)})
-		case field.GetType() == typeDouble:
+		case field.GetType() == schema.TypeDouble:
 			double, err := jsonvalue.ParseDouble(strconv.FormatInt(data.LongData, 10))
 			if err != nil {
 				return nil, newInvalidError("%v", err)
 			}
 			scalars = wrapFloat64s([]float64{double})
-		case field.GetType() != typeInt64 && int64(narrowed) == data.LongData:
+		case field.GetType() != schema.TypeInt64 && int64(narrowed) == data.LongData:
 			scalars = wrapInt32s([]int32{narrowed})
 		default:
 			scalars = wrapInt64s([]int64{data.LongData})
 		}
 	case *schemapb.ValueField_FloatData:
-		if scalars = wrapFloat32s([]float32{data.FloatData}); field.GetType() == typeDouble {
+		if scalars = wrapFloat32s([]float32{data.FloatData}); field.GetType() == schema.TypeDouble {
 			scalars = wrapFloat64s([]float64{float64(data.FloatData)})
 		}
 	case *schemapb.ValueField_DoubleData:
-		if scalars = wrapFloat64s([]float64{data.DoubleData}); field.GetType() == typeFloat {
+		if scalars = wrapFloat64s([]float64{data.DoubleData}); field.GetType() == schema.TypeFloat {
 			scalars = wrapFloat32s([]float32{float32(data.DoubleData)})
 		}
 	case *schemapb.ValueField_StringData:
@@ -241,17 +233,17 @@ func encodeDefaultValue(field *seguepb.Field) *schemapb.ValueField {
 	values.Append(field.DefaultValue)
 	value := &schemapb.ValueField{}
 	switch field.GetType() {
-	case typeBool:
+	case schema.TypeBool:
 		value.Data = &schemapb.ValueField_BoolData{BoolData: values.Data[0] != 0}
-	case typeInt8, typeInt16, typeInt32:
+	case schema.TypeInt8, schema.TypeInt16, schema.TypeInt32:
 		value.Data = &schemapb.ValueField_IntData{IntData: int32(values.Int64(0))}
-	case typeInt64:
+	case schema.TypeInt64:
 		value.Data = &schemapb.ValueField_LongData{LongData: values.Int64(0)}
-	case typeFloat:
+	case schema.TypeFloat:
 		value.Data = &schemapb.ValueField_FloatData{FloatData: float32(values.Float64(0))}
-	case typeDouble:
+	case schema.TypeDouble:
 		value.Data = &schemapb.ValueField_DoubleData{DoubleData: values.Float64(0)}
-	case typeString:
+	case schema.TypeString:
 		value.Data = &schemapb.ValueField_StringData{StringData: string(values.Data)}
 	default:
 		value.Data = &schemapb.ValueField_BytesData{BytesData: values.Data}
