@@ -34,7 +34,8 @@ func (g *keyGenerator) generateKeys(keys *column.Column, firstID, endID int64) (
 			key = strconv.AppendInt(key[:0], id, 10)
 		}
 		if g.field.GetType() != schema.TypeInt64 && len(key) > int(g.field.GetMaxLength()) {
-			return 0, newInvalidError("field %q: the automatic key %s exceeds max_length %d", g.field.GetName(), key, g.field.GetMaxLength())
+			return 0, newInvalidError("field %q: the automatic key %s exceeds max_length %d",
+				g.field.GetName(), key, g.field.GetMaxLength())
 		}
 		if g.isUsable(key) {
 			firstUsedID = cmp.Or(firstUsedID, id)
@@ -56,7 +57,9 @@ func (g *keyGenerator) isUsable(key []byte) bool {
 
 // listLogRanges returns the ranges of all shards on the log that has hash. No split changes their union.
 func listLogRanges(shards []*seguepb.Shard, hash uint64) (hashRanges []*seguepb.HashRange) {
-	selected := slices.IndexFunc(shards, func(shard *seguepb.Shard) bool { return schema.ContainsHash(shard.GetRange(), hash) })
+	selected := slices.IndexFunc(shards, func(shard *seguepb.Shard) bool {
+		return schema.ContainsHash(shard.GetRange(), hash)
+	})
 	for _, shard := range shards {
 		if selected >= 0 && shard.GetLog() == shards[selected].GetLog() {
 			hashRanges = append(hashRanges, shard.GetRange())
@@ -67,13 +70,16 @@ func listLogRanges(shards []*seguepb.Shard, hash uint64) (hashRanges []*seguepb.
 
 // insertWithAutomaticKeys writes rows, and sets their keys. With an idempotency key, every attempt takes only IDs
 // of the log that the key selects. That log keeps one attempt, whose first ID determines all of its keys.
-func (s *Server) insertWithAutomaticKeys(ctx context.Context, collection *Collection, rows column.Batch, rowCount int) error {
+func (s *Server) insertWithAutomaticKeys(
+	ctx context.Context, collection *Collection, rows column.Batch, rowCount int,
+) error {
 	request := &WriteRequest{Collection: collection, Mutation: record.Mutation{Operation: record.Insert, Rows: rows}}
 	generator := keyGenerator{field: schema.FindPrimaryKey(getSchema(collection)), rowCount: rowCount}
 	callKey := findIdempotencyKey(ctx, collection)
 	if callKey != "" {
 		request.ResendID = deriveResendID(callKey, collection, request.Mutation)
-		generator.hashRanges = listLogRanges(collection.GetCollection().GetShards(), schema.HashKey(request.ResendID[:]))
+		shards := collection.GetCollection().GetShards()
+		generator.hashRanges = listLogRanges(shards, schema.HashKey(request.ResendID[:]))
 	}
 	firstID, err := s.allocateKeys(ctx, &generator, rows.Keys())
 	if err != nil {
@@ -91,13 +97,13 @@ func (s *Server) insertWithAutomaticKeys(ctx context.Context, collection *Collec
 }
 
 // allocateKeys reserves ever larger ranges of IDs until one has enough usable ones.
-func (s *Server) allocateKeys(ctx context.Context, generator *keyGenerator, keys *column.Column) (firstUsedID int64, err error) {
+func (s *Server) allocateKeys(ctx context.Context, generator *keyGenerator, keys *column.Column) (int64, error) {
 	for idCount := generator.rowCount; ; idCount *= 2 {
 		firstID, err := s.backend.AllocateIDs(ctx, idCount)
 		if err != nil {
 			return 0, err
 		}
-		firstUsedID, err = generator.generateKeys(keys, firstID, firstID+int64(idCount))
+		firstUsedID, err := generator.generateKeys(keys, firstID, firstID+int64(idCount))
 		if err != nil || keys.Len() == generator.rowCount {
 			return firstUsedID, err
 		}

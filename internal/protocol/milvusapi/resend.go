@@ -50,7 +50,8 @@ func findNodeCallKey(ctx context.Context) string {
 		return ""
 	}
 	identifier, timestamp := getHeader(ctx, "identifier"), getHeader(ctx, "client-request-unixmsec")
-	if number, err := strconv.ParseInt(identifier, 10, 64); err != nil || number < minClientIdentifier || timestamp == "" {
+	number, err := strconv.ParseInt(identifier, 10, 64)
+	if err != nil || number < minClientIdentifier || timestamp == "" {
 		return ""
 	}
 	return "node:" + identifier + ":" + timestamp

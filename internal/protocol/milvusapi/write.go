@@ -158,7 +158,8 @@ func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expr
 		// After several reads, some logs have deleted only an earlier page, which can end at a lower key.
 		if readCount == 1 {
 			lastKey := page.Keys().Bytes(page.Len() - 1)
-			options.Filter = filter.And(expression, filter.MatchGreater(schema.FindPrimaryKey(getSchema(collection)), lastKey))
+			keyField := schema.FindPrimaryKey(getSchema(collection))
+			options.Filter = filter.And(expression, filter.MatchGreater(keyField, lastKey))
 		}
 	}
 }

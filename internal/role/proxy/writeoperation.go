@@ -43,10 +43,14 @@ type logPart struct {
 func newWriteOperation(w *writer, request *milvusapi.WriteRequest) *writeOperation {
 	dependsOnRead := request.ReadRows != nil
 	template := wal.Request{
-		ID: request.ResendID, IsResendable: request.ResendID != chunk.RequestID{}, MatchesIDPrefix: request.FirstAutomaticID != 0,
-		CollectionID: request.Collection.GetCollection().GetId(), CollectionName: milvusapi.GetRequestedName(request.Collection),
+		ID:              request.ResendID,
+		IsResendable:    request.ResendID != chunk.RequestID{},
+		MatchesIDPrefix: request.FirstAutomaticID != 0,
+		CollectionID:    request.Collection.GetCollection().GetId(),
+		CollectionName:  milvusapi.GetRequestedName(request.Collection),
+		DependsOnRead:   dependsOnRead,
 		// Released proxies delete by filter without a condition, so that must keep working beside released nodes.
-		DependsOnRead: dependsOnRead, RequiresCondition: dependsOnRead && request.Operation != record.Delete,
+		RequiresCondition: dependsOnRead && request.Operation != record.Delete,
 	}
 	if !template.IsResendable {
 		template.ID = wal.NewRequestID()
@@ -156,7 +160,8 @@ func (o *writeOperation) encodeParts(ctx context.Context, mutation record.Mutati
 		}
 		byteCount += part.rows.byteCount
 		if byteCount > maxEncodedBytes {
-			return nil, milvusapi.NewError(milvusapi.ErrInvalid, "the encoded rows exceed the limit of %d bytes", maxEncodedBytes)
+			return nil, milvusapi.NewError(milvusapi.ErrInvalid,
+				"the encoded rows exceed the limit of %d bytes", maxEncodedBytes)
 		}
 		parts = append(parts, part)
 	}
@@ -191,7 +196,7 @@ func (o *writeOperation) acquireTokens(ctx context.Context, parts ...*logPart) e
 // accepted its part, it sends the refused parts again until the retry timeout.
 func (o *writeOperation) appendParts(ctx context.Context, parts []*logPart) error {
 	var deadline time.Time
-	for remaining := parts; len(remaining) > 0; {
+	for remaining := parts; ; {
 		runForEachPart(remaining, func(part *logPart) {
 			part.err = o.appendPart(ctx, part)
 			part.isLogged = part.err == nil
@@ -202,7 +207,8 @@ func (o *writeOperation) appendParts(ctx context.Context, parts []*logPart) erro
 		remaining = slices.DeleteFunc(slices.Clone(remaining), func(part *logPart) bool {
 			return !errors.Is(part.err, wal.ErrBackpressure) && !errors.Is(part.err, wal.ErrNoOwner)
 		})
-		if len(remaining) > 0 && (!o.mayBeWritten() || time.Now().After(deadline) || !syncutil.Sleep(ctx, appendRetryDelay)) {
+		shouldRetry := len(remaining) > 0 && o.mayBeWritten() && time.Now().Before(deadline)
+		if !shouldRetry || !syncutil.Sleep(ctx, appendRetryDelay) {
 			break
 		}
 	}

@@ -86,7 +86,8 @@ func (w *writer) runAdmitted(rows column.Batch, write func() error) error {
 	}
 	defer func() { w.queue.removeWrite(queued, readClock(), weight) }()
 	if !w.inFlight.tryAcquire(weight) {
-		return fmt.Errorf("%w: the proxy is at its limit of %d bytes of concurrent writes", errWriteOverload, w.config.MaxWriteBytes)
+		return fmt.Errorf("%w: the proxy is at its limit of %d bytes of concurrent writes",
+			errWriteOverload, w.config.MaxWriteBytes)
 	}
 	defer w.inFlight.release(weight)
 	return write()

@@ -106,8 +106,8 @@ func validateRequest(request *seguepb.AppendIfRequest) (byteCount int, err error
 	}
 	rowCount := 0
 	for _, record := range records {
-		if record.GetCollectionId() != request.CollectionId {
-			return 0, fmt.Errorf("a record has collection %d, expected %d", record.GetCollectionId(), request.CollectionId)
+		if record.CollectionId != request.CollectionId {
+			return 0, fmt.Errorf("record has collection %d, expected %d", record.CollectionId, request.CollectionId)
 		}
 		rowCount += int(record.GetRowCount())
 	}
@@ -131,7 +131,8 @@ func (t *term) appendRecords(
 			return nil, ctx.Err()
 		}
 	}
-	if err := t.server.directory.refreshUnlessAccepted(ctx, request.CollectionName, request.Append.Records); err != nil {
+	err := t.server.directory.refreshUnlessAccepted(ctx, request.CollectionName, request.Append.Records)
+	if err != nil {
 		// The bucket is unavailable.
 		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE}, nil
 	}

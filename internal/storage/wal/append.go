@@ -129,7 +129,8 @@ func (l *logClient) sendAttempts(
 		if !request.MayBeLogged {
 			request.seenSequence = status.GetEndSequence()
 		}
-		message.Append.SeenSequence, message.Append.Retry = request.seenSequence, request.MayBeLogged || request.IsResendable
+		message.Append.SeenSequence = request.seenSequence
+		message.Append.Retry = request.MayBeLogged || request.IsResendable
 		route := l.route.Load()
 		var receiver peer.Peer
 		response, err := callOwner(ctx, l, route, timeout, sendAppend, message, grpc.Peer(&receiver))
