@@ -209,6 +209,32 @@ func TestOwnerListsAboveItsFence(t *testing.T) {
 	})
 }
 
+func TestOwnerReadsTheTrimPointAfterItsListing(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		previous := c.startOwner("a", Limits{})
+		successor := c.addOwner("b", Limits{})
+		unblock := successor.blockRequests(func(request objstore.Request) bool { return isChunkRequest(request, "PUT", 2) })
+		successor.SetAssignments(successor.makeAssignments())
+		time.Sleep(time.Second)
+		c.appendNumbers(5)
+		previous.kill()
+		c.replaceObject(formatTestKey(2), nil)
+		// The chunks above the fence are trimmed just before the successor looks for them.
+		trimLog := sync.OnceFunc(func() { c.trimLog(7) })
+		successor.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			if request.Method == "LIST" || isChunkRequest(request, "GET", 3) {
+				time.Sleep(storeLatency)
+				trimLog()
+			}
+			return apply()
+		})
+		unblock()
+		successor.waitUntilActive()
+		c.assignLog(successor)
+		assert.EqualValues(c, 8, c.appendValues("x"))
+	})
+}
+
 func TestCandidateThatFindsTheNextFenceLeavesItsSuccessorAlone(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		candidate := c.addOwner("a", Limits{})
