@@ -41,6 +41,7 @@ type Task struct {
 	//	*Task_MergeTombstones
 	//	*Task_Train
 	//	*Task_Copy
+	//	*Task_DeriveTombstones
 	Operation     isTask_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -177,6 +178,15 @@ func (x *Task) GetCopy() *CopyTask {
 	return nil
 }
 
+func (x *Task) GetDeriveTombstones() *DeriveTombstonesTask {
+	if x != nil {
+		if x, ok := x.Operation.(*Task_DeriveTombstones); ok {
+			return x.DeriveTombstones
+		}
+	}
+	return nil
+}
+
 type isTask_Operation interface {
 	isTask_Operation()
 }
@@ -201,6 +211,10 @@ type Task_Copy struct {
 	Copy *CopyTask `protobuf:"bytes,14,opt,name=copy,proto3,oneof"`
 }
 
+type Task_DeriveTombstones struct {
+	DeriveTombstones *DeriveTombstonesTask `protobuf:"bytes,20,opt,name=derive_tombstones,json=deriveTombstones,proto3,oneof"`
+}
+
 func (*Task_Flush) isTask_Operation() {}
 
 func (*Task_Rewrite) isTask_Operation() {}
@@ -210,6 +224,8 @@ func (*Task_MergeTombstones) isTask_Operation() {}
 func (*Task_Train) isTask_Operation() {}
 
 func (*Task_Copy) isTask_Operation() {}
+
+func (*Task_DeriveTombstones) isTask_Operation() {}
 
 // Writes the shard's records in chunks [inputs.flush_sequence, end_sequence) as one sorted run and
 // one tombstone file, which has the last position of every key that was put or deleted.
@@ -342,6 +358,43 @@ func (x *MergeTombstonesTask) GetKeepAll() bool {
 	return false
 }
 
+// Writes at most one tombstone file, which covers each row of the input segments whose key has a later row in them.
+type DeriveTombstonesTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeriveTombstonesTask) Reset() {
+	*x = DeriveTombstonesTask{}
+	mi := &file_seguepb_worker_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeriveTombstonesTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeriveTombstonesTask) ProtoMessage() {}
+
+func (x *DeriveTombstonesTask) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_worker_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeriveTombstonesTask.ProtoReflect.Descriptor instead.
+func (*DeriveTombstonesTask) Descriptor() ([]byte, []int) {
+	return file_seguepb_worker_proto_rawDescGZIP(), []int{4}
+}
+
 // Trains a codebook on a sample of the input segments, which may be of several shards.
 type TrainTask struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -354,7 +407,7 @@ type TrainTask struct {
 
 func (x *TrainTask) Reset() {
 	*x = TrainTask{}
-	mi := &file_seguepb_worker_proto_msgTypes[4]
+	mi := &file_seguepb_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +419,7 @@ func (x *TrainTask) String() string {
 func (*TrainTask) ProtoMessage() {}
 
 func (x *TrainTask) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_worker_proto_msgTypes[4]
+	mi := &file_seguepb_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +432,7 @@ func (x *TrainTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainTask.ProtoReflect.Descriptor instead.
 func (*TrainTask) Descriptor() ([]byte, []int) {
-	return file_seguepb_worker_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TrainTask) GetFieldId() uint32 {
@@ -413,7 +466,7 @@ type CopyTask struct {
 
 func (x *CopyTask) Reset() {
 	*x = CopyTask{}
-	mi := &file_seguepb_worker_proto_msgTypes[5]
+	mi := &file_seguepb_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +478,7 @@ func (x *CopyTask) String() string {
 func (*CopyTask) ProtoMessage() {}
 
 func (x *CopyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_worker_proto_msgTypes[5]
+	mi := &file_seguepb_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +491,7 @@ func (x *CopyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyTask.ProtoReflect.Descriptor instead.
 func (*CopyTask) Descriptor() ([]byte, []int) {
-	return file_seguepb_worker_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopyTask) GetFiles() []*FileReference {
@@ -463,7 +516,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_seguepb_worker_proto_msgTypes[6]
+	mi := &file_seguepb_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +528,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_worker_proto_msgTypes[6]
+	mi := &file_seguepb_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +541,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_seguepb_worker_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TaskResult) GetSegments() []*Segment {
@@ -537,7 +590,7 @@ var File_seguepb_worker_proto protoreflect.FileDescriptor
 
 const file_seguepb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x14seguepb/worker.proto\x12\x05segue\x1a\x15seguepb/catalog.proto\"\xae\x04\n" +
+	"\x14seguepb/worker.proto\x12\x05segue\x1a\x15seguepb/catalog.proto\"\xfa\x04\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\tR\tattemptId\x127\n" +
@@ -556,13 +609,15 @@ const file_seguepb_worker_proto_rawDesc = "" +
 	"\arewrite\x18\v \x01(\v2\x12.segue.RewriteTaskH\x00R\arewrite\x12G\n" +
 	"\x10merge_tombstones\x18\f \x01(\v2\x1a.segue.MergeTombstonesTaskH\x00R\x0fmergeTombstones\x12(\n" +
 	"\x05train\x18\r \x01(\v2\x10.segue.TrainTaskH\x00R\x05train\x12%\n" +
-	"\x04copy\x18\x0e \x01(\v2\x0f.segue.CopyTaskH\x00R\x04copyB\v\n" +
+	"\x04copy\x18\x0e \x01(\v2\x0f.segue.CopyTaskH\x00R\x04copy\x12J\n" +
+	"\x11derive_tombstones\x18\x14 \x01(\v2\x1b.segue.DeriveTombstonesTaskH\x00R\x10deriveTombstonesB\v\n" +
 	"\toperation\".\n" +
 	"\tFlushTask\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\"\r\n" +
 	"\vRewriteTask\"0\n" +
 	"\x13MergeTombstonesTask\x12\x19\n" +
-	"\bkeep_all\x18\x01 \x01(\bR\akeepAll\"y\n" +
+	"\bkeep_all\x18\x01 \x01(\bR\akeepAll\"\x16\n" +
+	"\x14DeriveTombstonesTask\"y\n" +
 	"\tTrainTask\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x1f\n" +
 	"\vcodebook_id\x18\x02 \x01(\x04R\n" +
@@ -593,44 +648,46 @@ func file_seguepb_worker_proto_rawDescGZIP() []byte {
 	return file_seguepb_worker_proto_rawDescData
 }
 
-var file_seguepb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_seguepb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_seguepb_worker_proto_goTypes = []any{
-	(*Task)(nil),                // 0: segue.Task
-	(*FlushTask)(nil),           // 1: segue.FlushTask
-	(*RewriteTask)(nil),         // 2: segue.RewriteTask
-	(*MergeTombstonesTask)(nil), // 3: segue.MergeTombstonesTask
-	(*TrainTask)(nil),           // 4: segue.TrainTask
-	(*CopyTask)(nil),            // 5: segue.CopyTask
-	(*TaskResult)(nil),          // 6: segue.TaskResult
-	(*CollectionRecord)(nil),    // 7: segue.CollectionRecord
-	(*Shard)(nil),               // 8: segue.Shard
-	(*ShardContents)(nil),       // 9: segue.ShardContents
-	(*FileReference)(nil),       // 10: segue.FileReference
-	(*Segment)(nil),             // 11: segue.Segment
-	(*TombstoneFile)(nil),       // 12: segue.TombstoneFile
-	(*CodebookReference)(nil),   // 13: segue.CodebookReference
+	(*Task)(nil),                 // 0: segue.Task
+	(*FlushTask)(nil),            // 1: segue.FlushTask
+	(*RewriteTask)(nil),          // 2: segue.RewriteTask
+	(*MergeTombstonesTask)(nil),  // 3: segue.MergeTombstonesTask
+	(*DeriveTombstonesTask)(nil), // 4: segue.DeriveTombstonesTask
+	(*TrainTask)(nil),            // 5: segue.TrainTask
+	(*CopyTask)(nil),             // 6: segue.CopyTask
+	(*TaskResult)(nil),           // 7: segue.TaskResult
+	(*CollectionRecord)(nil),     // 8: segue.CollectionRecord
+	(*Shard)(nil),                // 9: segue.Shard
+	(*ShardContents)(nil),        // 10: segue.ShardContents
+	(*FileReference)(nil),        // 11: segue.FileReference
+	(*Segment)(nil),              // 12: segue.Segment
+	(*TombstoneFile)(nil),        // 13: segue.TombstoneFile
+	(*CodebookReference)(nil),    // 14: segue.CodebookReference
 }
 var file_seguepb_worker_proto_depIdxs = []int32{
-	7,  // 0: segue.Task.collection:type_name -> segue.CollectionRecord
-	8,  // 1: segue.Task.shard:type_name -> segue.Shard
-	9,  // 2: segue.Task.inputs:type_name -> segue.ShardContents
+	8,  // 0: segue.Task.collection:type_name -> segue.CollectionRecord
+	9,  // 1: segue.Task.shard:type_name -> segue.Shard
+	10, // 2: segue.Task.inputs:type_name -> segue.ShardContents
 	1,  // 3: segue.Task.flush:type_name -> segue.FlushTask
 	2,  // 4: segue.Task.rewrite:type_name -> segue.RewriteTask
 	3,  // 5: segue.Task.merge_tombstones:type_name -> segue.MergeTombstonesTask
-	4,  // 6: segue.Task.train:type_name -> segue.TrainTask
-	5,  // 7: segue.Task.copy:type_name -> segue.CopyTask
-	10, // 8: segue.CopyTask.files:type_name -> segue.FileReference
-	11, // 9: segue.TaskResult.segments:type_name -> segue.Segment
-	12, // 10: segue.TaskResult.tombstone_files:type_name -> segue.TombstoneFile
-	13, // 11: segue.TaskResult.codebook:type_name -> segue.CodebookReference
-	10, // 12: segue.TaskResult.copies:type_name -> segue.FileReference
-	0,  // 13: segue.Worker.RunTask:input_type -> segue.Task
-	6,  // 14: segue.Worker.RunTask:output_type -> segue.TaskResult
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 6: segue.Task.train:type_name -> segue.TrainTask
+	6,  // 7: segue.Task.copy:type_name -> segue.CopyTask
+	4,  // 8: segue.Task.derive_tombstones:type_name -> segue.DeriveTombstonesTask
+	11, // 9: segue.CopyTask.files:type_name -> segue.FileReference
+	12, // 10: segue.TaskResult.segments:type_name -> segue.Segment
+	13, // 11: segue.TaskResult.tombstone_files:type_name -> segue.TombstoneFile
+	14, // 12: segue.TaskResult.codebook:type_name -> segue.CodebookReference
+	11, // 13: segue.TaskResult.copies:type_name -> segue.FileReference
+	0,  // 14: segue.Worker.RunTask:input_type -> segue.Task
+	7,  // 15: segue.Worker.RunTask:output_type -> segue.TaskResult
+	15, // [15:16] is the sub-list for method output_type
+	14, // [14:15] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_worker_proto_init() }
@@ -645,6 +702,7 @@ func file_seguepb_worker_proto_init() {
 		(*Task_MergeTombstones)(nil),
 		(*Task_Train)(nil),
 		(*Task_Copy)(nil),
+		(*Task_DeriveTombstones)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -652,7 +710,7 @@ func file_seguepb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_worker_proto_rawDesc), len(file_seguepb_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 		newExportCommand(connection),
 		newInspectCommand(connection),
 		newCheckCommand(connection),
+		newRepairCommand(connection),
 	)
 	return root
 }

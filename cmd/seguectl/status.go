@@ -62,6 +62,9 @@ func printStatus(output io.Writer, report admin.Report) error {
 	fmt.Fprintf(table, "gate\t%s, writing generation %d\n", report.Gate, report.WriteGeneration)
 	fmt.Fprintf(table, "rollback allowed\t%t\n", report.RollbackAllowed)
 	fmt.Fprintf(table, "serving\t%t (%d under-replicated shards, search p99 %.1f ms)\n", report.Serving, report.UnderReplicatedShardCount, report.SearchP99Milliseconds)
+	for _, damage := range report.Damages {
+		fmt.Fprintf(table, "damaged\t%s: %s (see seguectl repair)\n", damage.Key, damage.Problem)
+	}
 	for _, version := range slices.Sorted(maps.Keys(report.Segments)) {
 		fmt.Fprintf(table, "format v%d\t%d segments, %s\n", version, report.Segments[version], formatMiB(report.BytesByVersion[version]))
 	}

@@ -14,6 +14,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No coordinator leads. Flushes, compaction and failover wait.
+      - alert: SegueObjectDamaged
+        expr: max(segue_damaged_objects{blocking="true"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An object of the bucket is missing, corrupt or outdated, and writes are refused. Run `seguectl repair`.
+      - alert: SegueRepairNeeded
+        expr: max(segue_damaged_objects{blocking="false"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: A snapshot is damaged or unfinished. Run `seguectl repair`.
       - alert: SegueRequestsFailing
         expr: >-
           sum by (operation) (rate(segue_proxy_request_failures_total[5m]))

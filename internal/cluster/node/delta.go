@@ -74,7 +74,8 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 }
 
 func encodeRoute(sent, route *seguepb.CollectionRoute) *seguepb.CollectionRoute {
-	if sent == nil || sent.GetCollection() != route.GetCollection() || sent.GetName() != route.GetName() {
+	if sent == nil || sent.GetCollection() != route.GetCollection() || sent.GetName() != route.GetName() ||
+		sent.GetDamage() != route.GetDamage() {
 		return route
 	}
 	delta := &seguepb.CollectionRoute{BaseCollectionId: route.GetCollection().GetId()}
@@ -136,7 +137,9 @@ func decodeRoute(base, delta *seguepb.CollectionRoute) (*seguepb.CollectionRoute
 		}
 		shards[index] = delta.GetShards()[position]
 	}
-	return &seguepb.CollectionRoute{Name: base.GetName(), Collection: base.GetCollection(), Shards: shards}, nil
+	return &seguepb.CollectionRoute{
+		Name: base.GetName(), Collection: base.GetCollection(), Shards: shards, Damage: base.GetDamage(),
+	}, nil
 }
 
 // sentDeadRows is the last transmission of one replica's dead row counts.

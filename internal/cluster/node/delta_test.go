@@ -61,7 +61,7 @@ func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
 		&seguepb.NodeDirective{}: 9, &seguepb.ReplicaAssignment{}: 4, &seguepb.Routing{}: 3,
 		// CollectionRoute.alias is never sent.
-		&seguepb.CollectionRoute{}: 6,
+		&seguepb.CollectionRoute{}: 7,
 	} {
 		require.Equal(t, expectedCount, message.ProtoReflect().Descriptor().Fields().Len(), "%T has a field that delta.go does not handle", message)
 	}

@@ -59,9 +59,14 @@ func (p *process) openCluster(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
+		// This check precedes the next read of the cluster record, which is older than every other object.
+		usedError := env.Catalog.CheckBucketIsNew(ctx)
 		cluster, err = env.Catalog.UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error {
 			if cluster.GetHeader() != nil {
 				return catalog.ErrUnchanged
+			}
+			if usedError != nil {
+				return usedError
 			}
 			if knownID != nil {
 				return fmt.Errorf("%w: etcd has cluster %s, and the bucket has no cluster", ErrClusterMismatch, knownID)

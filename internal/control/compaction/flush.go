@@ -24,8 +24,6 @@ const maxIdleLagChunks = 2048
 // FlushInput is everything that PlanFlush reads.
 type FlushInput struct {
 	FlushSequence uint64
-	// TrimPoint is a stored trim point of the shard's log.
-	TrimPoint uint64
 	// Log is the latest report of the shard's log, and State its entry for the shard. Both may be nil.
 	Log   *seguepb.LogReport
 	State *seguepb.ShardLogState
@@ -50,10 +48,6 @@ func (i FlushInput) IsIdle() bool {
 
 // PlanFlush returns the action for a shard and the sequence that it raises the flush sequence to.
 func PlanFlush(input FlushInput) (action FlushAction, endSequence uint64) {
-	// Trimming passes a flush sequence only for a collection that was created meanwhile.
-	if input.FlushSequence < input.TrimPoint {
-		return FlushAdvance, input.TrimPoint
-	}
 	reportedEnd := input.Log.GetEndSequence()
 	endSequence = max(reportedEnd, input.RequiredSequence)
 	isRequired := input.RequiredSequence > input.FlushSequence

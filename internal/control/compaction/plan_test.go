@@ -269,7 +269,6 @@ func TestPlanFlushSelectsAction(t *testing.T) {
 		"idle":                         {func(*FlushInput) {}, FlushNone, 0},
 		"idle for long":                {func(i *FlushInput) { i.IdleAge = time.Hour }, FlushAdvance, 20},
 		"idle far behind":              {func(i *FlushInput) { i.Log.EndSequence = 5000 }, FlushAdvance, 5000},
-		"below the trim point":         {func(i *FlushInput) { i.TrimPoint = 15 }, FlushAdvance, 15},
 		"large":                        {func(i *FlushInput) { i.State.UnflushedBytes = 100 }, FlushRecords, 20},
 		"large in an outdated report":  {func(i *FlushInput) { i.State.UnflushedBytes, i.State.FlushSequence = 100, 5 }, FlushNone, 0},
 		"unknown to a new owner":       {func(i *FlushInput) { i.Log.FirstKnownSequence, i.Age, i.IdleAge = 11, time.Hour, time.Hour }, FlushRecords, 20},

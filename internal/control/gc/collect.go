@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
-	"github.com/segue-db/segue/internal/control/compaction"
 	"github.com/segue-db/segue/internal/control/jobs"
 	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/format"
@@ -94,8 +94,11 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 	// A listing does not show formats, so every file that is unreferenced after the last conversion is suspect.
 	verifies := !hasOldFiles && collection.cleanGeneration != generation && (collection.suspects == nil || collection.suspectGeneration != generation)
 	lists := verifies || !now.Before(collection.listTime)
-	if collection.running || !collection.isPending && !lists || now.Before(collection.passTime) || collection.backoff.IsWaiting(now) ||
-		s.passCount >= maxPassCount || s.graceTimes == nil || !s.cluster.Host.HasCompletePins() {
+	hasWork := collection.isPending || lists
+	isDue := !collection.running && !now.Before(collection.passTime) && !collection.backoff.IsWaiting(now)
+	// The reconciliation takes back a dropped collection whose record says that it was undropped.
+	isAudited := collection.IsIntact && (s.cluster.IsReconciled || !collection.Dropped)
+	if !hasWork || !isDue || !isAudited || s.passCount >= maxPassCount || s.graceTimes == nil || !s.cluster.Host.HasCompletePins() {
 		return
 	}
 	collection.running, collection.isPending = true, false
@@ -139,8 +142,7 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 	})
 }
 
-// runPass deletes the garbage of one collection. The first pass of a term must list it: only
-// a listing finds the manifests of split parents, which can hold snapshots.
+// runPass deletes the garbage of one collection.
 func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error) {
 	release, err := collection.AcquireOperation(s.cluster.Context)
 	if err != nil {
@@ -159,6 +161,13 @@ func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error)
 		return Plan{}, err
 	}
 	plan := collection.collector.Plan(input, time.Now())
+	if s.deletesInheritedOrphan(input, plan) {
+		// A DELETE of an earlier leader may have arrived since the first audit. If that has made an outdated
+		// manifest incomplete, the orphans hold the last copy of its rows.
+		if err := s.auditor.ConfirmCollection(ctx, collection.ID); err != nil {
+			return Plan{}, err
+		}
+	}
 	if err := s.applyPlan(ctx, collection, input, plan); err != nil {
 		return Plan{}, err
 	}
@@ -169,39 +178,47 @@ func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error)
 		}
 	}
 	plan.Pending = plan.Pending || len(collection.listing) > 0 || len(plan.RemovedShardIDs) > 0
-	if input.Dropped && !plan.Pending && len(input.Tasks)+len(input.Manifests)+len(input.Snapshots) == 0 {
-		plan.Pending = true
-		return plan, s.deleteCollection(ctx, collection)
+	isEmpty := input.Dropped && !plan.Pending && len(input.Tasks)+len(input.Manifests)+len(input.Snapshots) == 0
+	if !isEmpty || input.Collection != nil && s.cluster.Mirror.IsLastCollection(collection.ID) {
+		return plan, nil
 	}
-	return plan, nil
+	if !lists {
+		// Only a listing shows that no file is left.
+		s.cluster.RequestListing(collection.ID)
+		return plan, nil
+	}
+	defer s.auditor.RequestSweep()
+	return plan, s.cluster.Mirror.DeleteCollection(ctx, collection.ID)
 }
 
-// listCollection adds the collection's data files to the listing, and stores this epoch in each manifest.
+// deletesInheritedOrphan reports whether plan deletes a file of an earlier epoch that no record has retired.
+func (s *Service) deletesInheritedOrphan(input Input, plan Plan) bool {
+	isInherited := func(key string) bool {
+		epoch, _, _ := catalog.ParseDataKey(key)
+		return epoch < input.Epoch
+	}
+	return slices.ContainsFunc(plan.DeletedKeys, isInherited) &&
+		slices.ContainsFunc(input.SelectUnreferenced(plan.DeletedKeys), isInherited)
+}
+
+// listCollection adds the collection's data files to the listing, and claims the manifests that the mirror lacks.
 func (s *Service) listCollection(ctx context.Context, collection *collectionState) error {
 	objects, err := objstore.List(ctx, s.cluster.Env.Store, catalog.FormatCollectionPrefix(collection.ID), "", 0)
 	if err != nil {
 		return err
 	}
 	for _, object := range objects {
-		shardID, isManifest := parseManifestKey(collection.ID, object.Key)
+		shardID, isManifest := catalog.ParseManifestKey(object.Key)
 		if !isManifest {
 			collection.listing[object.Key] = uint64(object.SizeBytes)
-			continue
-		}
-		_, err := s.cluster.Mirror.UpdateManifest(ctx, collection.ID, shardID, func(manifest *seguepb.Manifest) error {
-			if manifest.GetHeader() == nil || manifest.GetHeader().GetEpoch() == s.cluster.Mirror.Epoch() {
-				return catalog.ErrUnchanged
-			}
-			return nil
-		})
-		if err != nil {
+		} else if err := s.cluster.Mirror.ClaimManifest(ctx, collection.ID, shardID); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// readCollectionState fills a Input in the order that package gc requires.
+// readCollectionState fills an Input in the order that the package comment requires.
 func (s *Service) readCollectionState(ctx context.Context, collection *collectionState) (Input, error) {
 	input := Input{Listing: collection.listing, Epoch: s.cluster.Mirror.Epoch(), Pins: map[uint32]uint64{}}
 	s.cluster.Mutex.Lock()
@@ -210,18 +227,13 @@ func (s *Service) readCollectionState(ctx context.Context, collection *collectio
 		input.Tasks = append(input.Tasks, attempt.Task)
 	}
 	s.cluster.Mutex.Unlock()
-	if err := s.cluster.Mirror.ResolvePendingSwaps(ctx, collection.ID); err != nil {
-		return input, err
-	}
-	records := s.cluster.Mirror.GetCollectionRecords(collection.ID)
-	snapshotIDs := map[string]bool{}
-	for _, snapshot := range records.Snapshots {
-		snapshotIDs[snapshot.GetId()] = true
-	}
-	for shardID := range records.Manifests {
-		if err := s.releaseDroppedSnapshots(ctx, collection.ID, shardID, snapshotIDs); err != nil {
+	for _, collectionID := range []uint64{0, collection.ID} {
+		if err := cmp.Or(s.cluster.Mirror.ResolvePendingSwaps(ctx, collectionID), s.cluster.Mirror.CheckIntact(collectionID)); err != nil {
 			return input, err
 		}
+	}
+	if err := s.releaseSnapshots(ctx, collection.ID); err != nil {
+		return input, err
 	}
 	input.CollectionRecords = s.cluster.Mirror.GetCollectionRecords(collection.ID)
 	if !s.cluster.Host.HasCompletePins() {
@@ -235,28 +247,6 @@ func (s *Service) readCollectionState(ctx context.Context, collection *collectio
 		}
 	}
 	return input, nil
-}
-
-// releaseDroppedSnapshots retires the files of the manifest's snapshots that are not in snapshotIDs.
-func (s *Service) releaseDroppedSnapshots(ctx context.Context, collectionID uint64, shardID uint32, snapshotIDs map[string]bool) error {
-	isDropped := func(snapshotID string) bool { return !snapshotIDs[snapshotID] }
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(s.cluster.Mirror.GetManifest(collectionID, shardID).GetSnapshots())), isDropped) {
-		return nil
-	}
-	return s.cluster.UpdateManifest(ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error {
-		current := map[string]bool{}
-		for _, file := range catalog.ListFiles(manifest.GetContents()) {
-			// A sealed manifest's contents keep nothing once its readers are gone.
-			current[file.GetKey()] = !manifest.GetSealed()
-		}
-		for snapshotID, contents := range manifest.GetSnapshots() {
-			if isDropped(snapshotID) {
-				compaction.RetireFiles(manifest, slices.DeleteFunc(catalog.ListFiles(contents), func(file *seguepb.FileReference) bool { return current[file.GetKey()] })...)
-				delete(manifest.Snapshots, snapshotID)
-			}
-		}
-		return nil
-	})
 }
 
 func (s *Service) applyPlan(ctx context.Context, collection *collectionState, input Input, plan Plan) error {
@@ -289,10 +279,9 @@ func (s *Service) applyPlan(ctx context.Context, collection *collectionState, in
 		}
 	}
 	for _, shardID := range plan.RemovedShardIDs {
-		if err := objstore.Delete(ctx, s.cluster.Env.Store, catalog.FormatManifestKey(collection.ID, shardID)); err != nil {
+		if err := s.cluster.Mirror.DeleteManifest(ctx, collection.ID, shardID); err != nil {
 			return err
 		}
-		s.cluster.Mirror.ForgetManifest(collection.ID, shardID)
 	}
 	if len(plan.RemovedCodebookIDs) == 0 {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/control/audit"
 	"github.com/segue-db/segue/internal/control/jobs"
 	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/format"
@@ -13,7 +14,7 @@ import (
 type Service struct {
 	cluster     *state.Cluster
 	runner      *jobs.Runner
-	sweeper     *Sweeper
+	auditor     *audit.Auditor
 	values      ValueStore
 	gracePeriod time.Duration
 
@@ -26,10 +27,10 @@ type Service struct {
 
 // NewService returns the service for the term of cluster. It deletes nothing until PersistGraceTimes runs.
 func NewService(
-	cluster *state.Cluster, runner *jobs.Runner, sweeper *Sweeper, values ValueStore, gracePeriod time.Duration,
+	cluster *state.Cluster, runner *jobs.Runner, auditor *audit.Auditor, values ValueStore, gracePeriod time.Duration,
 ) *Service {
 	return &Service{
-		cluster: cluster, runner: runner, sweeper: sweeper, values: values, gracePeriod: gracePeriod,
+		cluster: cluster, runner: runner, auditor: auditor, values: values, gracePeriod: gracePeriod,
 		collections: map[uint64]*collectionState{},
 	}
 }

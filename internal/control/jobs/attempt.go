@@ -42,7 +42,7 @@ type Attempt struct {
 
 func (a *Attempt) isObsolete() bool {
 	isReplaced := a.Shard != nil && (a.Collection.FindShard(a.Shard.Description.GetId()) == nil || a.Shard.Manifest.GetSealed())
-	return a.Collection.Dropped || isReplaced
+	return a.Collection.Dropped || !a.Collection.IsIntact || isReplaced
 }
 
 // StartAttemptLocked runs the attempt's task on its worker, then commit, then finish with the mutex held.
@@ -84,6 +84,7 @@ func (r *Runner) StartAttemptLocked(
 				shard.FailedNodeID = worker.GetId()
 			}
 			if !IsTransient(err) {
+				collection.ReportErrorLocked(err.Error())
 				r.cluster.Logger.Warn("task failed", "collection", collection.ID, "attempt", task.AttemptId, "node", worker.GetId(), "error", err)
 			}
 		} else if shard != nil && shard.FailedNodeID == worker.GetId() {
@@ -169,7 +170,8 @@ func isRefusal(err error) bool {
 // IsTransient reports whether err says nothing about the task's inputs.
 func IsTransient(err error) bool {
 	return isRefusal(err) || errors.Is(err, errCancelled) || errors.Is(err, errNodeLost) ||
-		errors.Is(err, compaction.ErrInputsChanged) || errors.Is(err, catalog.ErrFenced) || errors.Is(err, catalog.ErrOutcomeUnknown)
+		errors.Is(err, compaction.ErrInputsChanged) || errors.Is(err, catalog.ErrFenced) || errors.Is(err, catalog.ErrOutcomeUnknown) ||
+		errors.Is(err, catalog.ErrDamaged)
 }
 
 // CommitResult applies a task's result to a manifest by one swap, if every reader can decode it.

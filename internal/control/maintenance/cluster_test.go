@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
@@ -108,6 +107,10 @@ type testCluster struct {
 	prefetched     map[string]bool
 	// listUnknownNodes, if set, returns the registrations in etcd that ListNodes omits.
 	listUnknownNodes func() []*seguepb.NodeRegistration
+	// cachedFiles is the cache of the query node, by key.
+	cachedFiles map[string][]byte
+	// staleListing, if set, answers the listings of the leaders.
+	staleListing objstore.Store
 	// etcdValues has the stored values by name.
 	etcdValues sync.Map
 	// realWorker, if set, runs the tasks instead of the simulation.
@@ -155,7 +158,8 @@ func (c *testCluster) startLeader() {
 	cluster, err := c.catalog.AcquireEpoch(c.t.Context())
 	require.NoError(c.t, err)
 	c.leaderStore = c.store.NewClient()
-	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Store: c.leaderStore, Catalog: catalog.New(c.leaderStore), Gate: c.keeper}
+	store := staleListingStore{c.leaderStore, c}
+	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Store: store, Catalog: catalog.New(store), Gate: c.keeper}
 	mirror, err := catalog.LoadMirror(c.t.Context(), env.Catalog, cluster.GetHeader().GetEpoch())
 	require.NoError(c.t, err)
 	manager := newManager(state.New(env, mirror, c, c), c.config, c, c.listRegistrations, func(address string) (grpc.ClientConnInterface, error) {
@@ -295,27 +299,19 @@ func (c *testCluster) getTrimPoint() uint64 {
 
 func (c *testCluster) createCollection(name string, shardCount int, metric seguepb.Metric) uint64 {
 	ctx := c.t.Context()
-	directory, err := c.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error { directory.LastCollectionId++; return nil })
+	creation, err := c.mirror.BeginCreation(ctx)
 	require.NoError(c.t, err)
-	record := &seguepb.CollectionRecord{Id: directory.GetLastCollectionId(), Schema: &seguepb.Schema{Fields: []*seguepb.Field{
+	defer creation.End(ctx)
+	contents := map[uint32]*seguepb.ShardContents{}
+	record := &seguepb.CollectionRecord{Schema: &seguepb.Schema{Fields: []*seguepb.Field{
 		{Id: vectorFieldID, Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Metric: metric},
 	}}}
 	for index := range uint64(shardCount) {
 		hashRange := &seguepb.HashRange{Start: index * schema.HashSpace / uint64(shardCount), End: (index + 1) * schema.HashSpace / uint64(shardCount)}
 		record.Shards = append(record.Shards, &seguepb.Shard{Id: uint32(index + 1), Range: hashRange})
-		_, err = c.mirror.UpdateManifest(ctx, record.GetId(), uint32(index+1), func(manifest *seguepb.Manifest) error {
-			manifest.Contents = &seguepb.ShardContents{FlushSequence: 1}
-			return nil
-		})
-		require.NoError(c.t, err)
+		contents[uint32(index+1)] = &seguepb.ShardContents{}
 	}
-	_, err = c.mirror.UpdateCollection(ctx, record.GetId(), func(stored *seguepb.CollectionRecord) error { proto.Merge(stored, record); return nil })
-	require.NoError(c.t, err)
-	_, err = c.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-		proto.Merge(directory, &seguepb.Directory{Collections: map[string]uint64{name: record.GetId()}})
-		return nil
-	})
-	require.NoError(c.t, err)
+	require.NoError(c.t, creation.Commit(ctx, name, record, contents))
 	c.change(func() { c.expected[record.GetId()] = map[uint64]uint64{} })
 	return record.GetId()
 }

@@ -119,18 +119,24 @@ func TestOutputsOfAnAmbiguousSwapAreKeptUntilALaterSwapSucceeds(t *testing.T) {
 	})
 }
 
-func TestDroppedAndAbandonedCollectionsAreDeleted(t *testing.T) {
+func TestDroppedAndIncompleteCollectionsAreDeleted(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		c.insertAndFlush(c.createCollection("dropped", 2, seguepb.Metric_METRIC_L2), 0, 500)
-		c.createCollection("abandoned", 2, noMetric)
+		incompleteID := c.createCollection("incomplete", 2, noMetric)
+		keptID := c.createCollection("kept", 1, noMetric)
 		time.Sleep(5 * time.Second)
 		c.dropCollection("dropped")
 		c.stopLeader()
-		_, err := c.mirror.UpdateDirectory(t.Context(), func(directory *seguepb.Directory) error { clear(directory.Collections); return nil })
+		c.replaceObject(catalog.FormatManifestKey(incompleteID, 2), nil)
+		_, err := c.mirror.UpdateDirectory(t.Context(), func(directory *seguepb.Directory) error {
+			delete(directory.Collections, "incomplete")
+			return nil
+		})
 		require.NoError(t, err)
 		c.startLeader()
 		c.waitUntil(20*time.Second, "deletion", func() bool {
-			return len(c.listKeys(catalog.CollectionsPrefix))+len(c.mirror.GetDirectory().GetDroppedCollectionIds()) == 0
+			return slices.Equal(c.listKeys(catalog.CollectionsPrefix), c.listReferencedKeys(keptID)) &&
+				len(c.mirror.GetDirectory().GetDroppedCollectionIds()) == 0
 		})
 	})
 }
@@ -202,7 +208,7 @@ func TestSnapshotTakesItsFilesFromTheRevisionThatItsSwapReplaces(t *testing.T) {
 	})
 }
 
-func TestInterruptedSnapshotAndRestoreLeaveNothing(t *testing.T) {
+func TestInterruptedSnapshotAndRestoreLeaveNothingOnceTheSnapshotIsDropped(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		collectionID := c.createCollection("c", 2, noMetric)
 		c.insertAndFlush(collectionID, 0, 300)
@@ -237,6 +243,13 @@ func TestInterruptedSnapshotAndRestoreLeaveNothing(t *testing.T) {
 		list, err := c.manager.ListSnapshots(t.Context(), &seguepb.SnapshotRequest{})
 		require.NoError(t, err)
 		require.Len(t, list.GetSnapshots(), 1)
+		require.Len(t, c.mirror.GetManifest(collectionID, 1).GetSnapshots(), 2, "an old directory would look the same")
+		require.Len(t, c.listDamagedKeys(), 1)
+		_, err = c.manager.DropSnapshot(t.Context(), &seguepb.SnapshotRequest{Name: "partial"})
+		require.NoError(t, err)
+		time.Sleep(20 * time.Second)
+		require.Empty(t, c.listDamagedKeys())
+		require.Len(t, c.mirror.GetDirectory().GetSnapshots(), 1)
 		require.Len(t, c.mirror.GetManifest(collectionID, 1).GetSnapshots(), 1)
 		require.Equal(t, c.listReferencedKeys(collectionID), c.listKeys(catalog.CollectionsPrefix))
 	})

@@ -64,7 +64,7 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 			for _, task := range shard.running {
 				running.addTask(task)
 			}
-			if freeCount <= 0 || collection.training.running || shard.manual != shard.options.manual {
+			if freeCount <= 0 || !collection.IsIntact || collection.training.running || shard.manual != shard.options.manual {
 				continue
 			}
 			for index, task := range shard.planned {

@@ -14,9 +14,10 @@ func (m *Manager) recordFlushLocked(shard *shardState, sizeBytes uint64) {
 	shard.flush.replicaCount = len(m.cluster.Host.ListReplicas(shard.collection.ID, shard.Description.GetId()))
 }
 
-// isOverloaded reports whether the shard's writes must wait. They never wait for a shard whose tasks all fail.
+// isOverloaded reports whether the shard's writes must wait. They never wait for a shard whose tasks all fail,
+// or cannot start.
 func (s *shardState) isOverloaded() bool {
-	return s.debt.IsOverloaded && len(s.planned)+len(s.running) > 0
+	return s.debt.IsOverloaded && s.collection.IsIntact && len(s.planned)+len(s.running) > 0
 }
 
 func (c *collectionState) selectEarlyMerge() {

@@ -65,6 +65,9 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 	}
 	var flushes []plannedFlush
 	for _, collection := range m.collections {
+		if !collection.IsIntact {
+			continue
+		}
 		for _, shard := range collection.shards {
 			if len(shard.flush.running) > 0 {
 				if endSequence := m.planPipelinedFlushLocked(shard); endSequence > 0 {
@@ -77,7 +80,7 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 			}
 			log := shard.Description.GetLog()
 			input := compaction.FlushInput{
-				FlushSequence: shard.GetFlushSequence(), TrimPoint: m.cluster.Logs[log].TrimPoint, Log: m.cluster.Logs[log].Report, State: shard.LogState,
+				FlushSequence: shard.GetFlushSequence(), Log: m.cluster.Logs[log].Report, State: shard.LogState,
 				RequiredSequence: max(shard.RequiredSequence, m.getConversionSequenceLocked(log, now)),
 				IdleAge:          now.Sub(shard.flush.changeTime),
 				Urgent:           collection.training.needsFlush || shard.LogState.GetUnflushedBytes() >= urgentBytes[log],

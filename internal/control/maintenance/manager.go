@@ -1,6 +1,6 @@
 // Package maintenance runs the background work of a cluster inside the leading coordinator. It flushes, trims,
-// compacts, converts, trains and splits as package compaction decides, and its step also drives packages jobs, gc
-// and snapshot. All progress is derived from the bucket, so a new leader needs nothing from its predecessor.
+// compacts, converts, trains and splits as package compaction decides, and its step also drives packages jobs,
+// audit and gc. All progress is derived from the bucket, so a new leader needs nothing from its predecessor.
 package maintenance
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/control/audit"
 	"github.com/segue-db/segue/internal/control/gc"
 	"github.com/segue-db/segue/internal/control/jobs"
 	"github.com/segue-db/segue/internal/control/snapshot"
@@ -33,7 +34,7 @@ type Manager struct {
 	cluster  *state.Cluster
 	runner   *jobs.Runner
 	garbage  *gc.Service
-	sweeper  *gc.Sweeper
+	auditor  *audit.Auditor
 	trimWake chan struct{}
 
 	// The cluster's mutex guards the following fields.
@@ -47,7 +48,7 @@ type Manager struct {
 	advanceCount int
 }
 
-// New returns the maintenance loop for the term of mirror. Call it before the term creates a collection.
+// New returns the maintenance loop for the term of mirror.
 func New(env *node.Env, mirror *catalog.Mirror, host state.Host, config Config) (*Manager, error) {
 	if err := config.Validate(); err != nil {
 		return nil, fmt.Errorf("maintenance: %w", err)
@@ -63,11 +64,12 @@ func newManager(
 	connect jobs.ConnectFunc,
 ) *Manager {
 	config = config.applyDefaults()
-	runner, sweeper := jobs.NewRunner(cluster, connect, config.DisableThrottle), gc.NewSweeper(cluster)
+	runner := jobs.NewRunner(cluster, connect, config.DisableThrottle)
+	auditor := audit.New(cluster, runner)
 	return &Manager{
-		Service: snapshot.NewService(cluster, runner, sweeper, listRegistrations, config.SegmentBytes),
-		garbage: gc.NewService(cluster, runner, sweeper, values, config.GracePeriod),
-		config:  config, cluster: cluster, runner: runner, sweeper: sweeper,
+		Service: snapshot.NewService(cluster, runner, listRegistrations, config.SegmentBytes),
+		garbage: gc.NewService(cluster, runner, auditor, values, config.GracePeriod),
+		config:  config, cluster: cluster, runner: runner, auditor: auditor,
 		trimWake: make(chan struct{}, 1), collections: map[uint64]*collectionState{},
 	}
 }
@@ -79,7 +81,8 @@ func (m *Manager) Run(ctx context.Context) error {
 	defer m.cluster.EndTerm()
 	m.runner.StartLoop(func() { m.runner.Budget.Run(m.cluster.Context) })
 	m.runner.StartLoop(m.runTrimmer)
-	m.runner.StartLoop(func() { m.sweeper.Run(m.DropIncompleteSnapshots) })
+	m.runner.StartLoop(func() { m.auditor.RunSweeps(m.DropIncompleteSnapshots) })
+	m.runner.StartLoop(func() { m.cluster.Mirror.RunShadowWriter(m.cluster.Context, m.cluster.Logger) })
 	m.runner.StartLoop(m.garbage.PersistGraceTimes)
 	for {
 		m.cluster.RunStep(m.scheduleLocked)
@@ -98,6 +101,7 @@ func (m *Manager) Run(ctx context.Context) error {
 // scheduleLocked starts the work that is due. Its cost for an unchanged shard is constant.
 func (m *Manager) scheduleLocked() {
 	now := time.Now()
+	m.auditor.ScheduleAuditsLocked(now)
 	m.runner.RefreshLocked(now)
 	m.garbage.RefreshLocked()
 	m.refreshPlansLocked(now)
@@ -122,3 +126,14 @@ func (m *Manager) ObserveReport(report *seguepb.NodeReport) {
 func (m *Manager) AcquireBudget(ctx context.Context, request *seguepb.BudgetRequest) (*seguepb.BudgetResponse, error) {
 	return m.runner.Budget.AcquireBudget(ctx, request)
 }
+
+// ListDamages returns the known damage of the catalog and of the files.
+func (m *Manager) ListDamages() []*seguepb.Damage { return m.auditor.ListDamages() }
+
+// RepairCatalog is audit.Auditor.Repair.
+func (m *Manager) RepairCatalog(ctx context.Context, apply, verifyFiles bool) (*seguepb.RepairResult, error) {
+	return m.auditor.Repair(ctx, apply, verifyFiles)
+}
+
+// RequestSweep requests an audit of the objects outside collections.
+func (m *Manager) RequestSweep() { m.auditor.RequestSweep() }

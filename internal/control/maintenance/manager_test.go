@@ -305,9 +305,14 @@ func TestFailingSegmentIsBackedOffAndNamedWhileTheOthersFinish(t *testing.T) {
 		collectionID := c.createCollection("c", 1, noMetric)
 		c.insertAndFlush(collectionID, 0, 1000)
 		broken := c.getContents(collectionID, 1).GetSegments()[3]
-		data, _, err := c.store.Get(t.Context(), broken.GetFiles()[0].GetKey())
-		require.NoError(t, err)
-		require.NoError(t, c.store.Delete(t.Context(), broken.GetFiles()[0].GetKey()))
+		c.change(func() {
+			c.interceptTask = func(_ context.Context, task *seguepb.Task, _ *seguepb.TaskResult) error {
+				if slices.ContainsFunc(task.GetInputs().GetSegments(), func(input *seguepb.Segment) bool { return input.GetId() == broken.GetId() }) {
+					return fmt.Errorf("cannot decode %s", broken.GetFiles()[0].GetKey())
+				}
+				return nil
+			}
+		})
 		c.armGate()
 		time.Sleep(2 * time.Minute)
 		storage := c.manager.GetStorageStatus()
@@ -315,8 +320,7 @@ func TestFailingSegmentIsBackedOffAndNamedWhileTheOthersFinish(t *testing.T) {
 		require.Len(t, storage.GetBlockers(), 1)
 		require.Contains(t, storage.GetBlockers()[0], broken.GetId())
 		require.Less(t, c.countTasks(isRewrite), 25)
-		_, err = c.store.Put(t.Context(), broken.GetFiles()[0].GetKey(), data, objstore.PutOptions{})
-		require.NoError(t, err)
+		c.change(func() { c.interceptTask = nil })
 		c.waitUntil(time.Minute, "conversion", c.isConverted)
 		require.Empty(t, c.manager.GetStorageStatus().GetBlockers())
 	})

@@ -73,6 +73,17 @@ func (c *testCluster) startRealWorker() {
 	})
 }
 
+// createRealCollection creates collection "c" with one shard and vectorSchema.
+func (c *testCluster) createRealCollection() uint64 {
+	collectionID := c.createCollection("c", 1, seguepb.Metric_METRIC_L2)
+	_, err := c.mirror.UpdateCollection(c.t.Context(), collectionID, func(collection *seguepb.CollectionRecord) error {
+		collection.Schema = proto.CloneOf(vectorSchema)
+		return nil
+	})
+	require.NoError(c.t, err)
+	return collectionID
+}
+
 // writeChunk stores a chunk with one real record for a collection of one shard, and flushes it.
 func (c *testCluster) writeChunk(collectionID uint64, keys []uint64, operation record.Operation) {
 	sequence := uint64(len(c.chunks)) + 1
@@ -153,12 +164,7 @@ func TestSlowSearchAndSnapshotSurviveConversionAndCollectionWithoutAGracePeriod(
 	config.SegmentBytes = 16 << 10
 	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
 		c.startRealWorker()
-		collectionID := c.createCollection("c", 1, seguepb.Metric_METRIC_L2)
-		_, err := c.mirror.UpdateCollection(t.Context(), collectionID, func(collection *seguepb.CollectionRecord) error {
-			collection.Schema = proto.CloneOf(vectorSchema)
-			return nil
-		})
-		require.NoError(t, err)
+		collectionID := c.createRealCollection()
 		c.writeChunk(collectionID, makeKeys(0, 600), record.Insert)
 		c.writeChunk(collectionID, makeKeys(0, 50), record.Delete)
 		time.Sleep(time.Minute)

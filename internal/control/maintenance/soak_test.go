@@ -21,6 +21,7 @@ import (
 	"github.com/segue-db/segue/internal/control/throttle"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // The load of the headline scenario. Rates are per second.
@@ -60,12 +61,21 @@ type soakCluster struct {
 	stepCount, refusedStepCount int
 }
 
+// modelledFileStore lets the audit find the files of the model, which have a size and no bytes.
+type modelledFileStore struct{ objstore.Store }
+
+func (modelledFileStore) GetRange(_ context.Context, _ string, _ int64, buffer []byte) (int, error) {
+	return len(buffer), nil
+}
+
 func newSoakCluster(t *testing.T, seed uint64, replicaCount int, storeMiBPerSecond float64) *soakCluster {
 	c := &soakCluster{
 		testCluster: newTestCluster(t, Config{}), replicaCount: replicaCount, storeRate: storeMiBPerSecond * mebibyte,
 		random: rand.New(rand.NewPCG(seed, 0)), endSequence: 1, slowdown: 1,
 	}
 	c.collectionID = c.createCollection("soak", soakShardCount, seguepb.Metric_METRIC_UNSPECIFIED)
+	c.stopLeader()
+	c.manager.cluster.Env.Store = modelledFileStore{c.store}
 	for shardID := range uint32(soakShardCount) {
 		_, err := c.mirror.UpdateManifest(t.Context(), c.collectionID, shardID+1, func(manifest *seguepb.Manifest) error {
 			manifest.Contents.Segments = c.buildRun(fmt.Sprint("loaded-", shardID), 1, soakShardRows, 1)
@@ -73,7 +83,6 @@ func newSoakCluster(t *testing.T, seed uint64, replicaCount int, storeMiBPerSeco
 		})
 		require.NoError(t, err)
 	}
-	c.stopLeader()
 	for _, nodeID := range []string{"data-1", "data-2"} {
 		c.nodes[nodeID].registration.CoreCount = 16
 	}

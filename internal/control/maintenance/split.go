@@ -17,7 +17,7 @@ func (m *Manager) scheduleSplitLocked(collection *collectionState, now time.Time
 	index := slices.IndexFunc(collection.shards, func(shard *shardState) bool {
 		return shard.Manifest.GetSealed() || shard.needsSplit && shard.Replica != nil
 	})
-	if index < 0 || collection.splitting || collection.splitBackoff.IsWaiting(now) {
+	if index < 0 || !collection.IsIntact || collection.splitting || collection.splitBackoff.IsWaiting(now) {
 		return
 	}
 	collection.splitting = true

@@ -13,11 +13,6 @@ import (
 
 const maxBlockerCount = 32
 
-// waitForCollection is WaitForCollection with this package's state of the collection.
-func (m *Manager) waitForCollection(ctx context.Context, collectionID uint64, isDone func(*collectionState) bool) error {
-	return m.cluster.WaitForCollection(ctx, collectionID, func(*state.Collection) bool { return isDone(m.collections[collectionID]) })
-}
-
 // FlushCollection returns when every write acknowledged before the call is in a segment.
 func (m *Manager) FlushCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
 	if err := m.cluster.WaitForFlush(ctx, request.GetCollectionId()); err != nil {
@@ -28,8 +23,8 @@ func (m *Manager) FlushCollection(ctx context.Context, request *seguepb.Collecti
 
 // CompactCollection requests a merge of each shard into one sorted run, and returns at once.
 func (m *Manager) CompactCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
-	err := m.waitForCollection(ctx, request.GetCollectionId(), func(collection *collectionState) bool {
-		for _, shard := range collection.shards {
+	err := m.cluster.WaitForIntactCollection(ctx, request.GetCollectionId(), func(collection *state.Collection) bool {
+		for _, shard := range m.collections[collection.ID].shards {
 			shard.manual = true
 		}
 		return true
@@ -43,7 +38,8 @@ func (m *Manager) CompactCollection(ctx context.Context, request *seguepb.Collec
 // GetCollectionState returns a collection's segments and its pending work.
 func (m *Manager) GetCollectionState(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
 	result := &seguepb.CollectionState{}
-	err := m.waitForCollection(ctx, request.GetCollectionId(), func(collection *collectionState) bool {
+	err := m.cluster.WaitForCollection(ctx, request.GetCollectionId(), func(*state.Collection) bool {
+		collection := m.collections[request.GetCollectionId()]
 		result.PendingIndexRowCount, result.Compacting = collection.countPendingIndexRows(), collection.training.running
 		listed := map[string]bool{}
 		for _, shard := range collection.shards {
@@ -100,7 +96,7 @@ func (m *Manager) GetStorageStatus() *seguepb.StorageStatus {
 	}
 	storage.Converted = m.hasReachedGoalLocked(storage.UnflushedBytes)
 	m.garbage.FillStatusLocked(storage)
-	storage.Blockers = m.appendBlockersLocked(storage.Blockers)
+	storage.Blockers = m.appendBlockersLocked(m.auditor.AppendBlockersLocked(storage.Blockers))
 	return storage
 }
 

@@ -87,7 +87,7 @@ func (m *Manager) scheduleTrainingLocked(collection *collectionState, now time.T
 			training.planned = compaction.PlanTraining(input)
 		}
 	}
-	if training.planned == nil || training.isStale || training.running || training.backoff.IsWaiting(now) {
+	if training.planned == nil || !collection.IsIntact || training.isStale || training.running || training.backoff.IsWaiting(now) {
 		return
 	}
 	inputs := &seguepb.ShardContents{Segments: training.planned.Segments}

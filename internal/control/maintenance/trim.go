@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/control/compaction"
 )
@@ -43,17 +42,20 @@ func (m *Manager) runTrimmer() {
 // trimLogs trims each log as far as its shards permit, and at most to its entry in ends, which the
 // caller has observed before the call.
 func (m *Manager) trimLogs(ctx context.Context, ends []uint64) error {
-	if len(m.planTrims(m.cluster.Mirror.GetDirectory(), ends)) == 0 {
+	ends = m.cluster.Mirror.LimitTrims(ends)
+	if len(m.planTrims(ends)) == 0 {
 		return nil
 	}
-	// The directory comes from the bucket: the mirror of a deposed coordinator lacks new collections.
-	directory, err := m.cluster.Env.Catalog.ReadDirectory(ctx)
-	if err != nil {
+	// The mirror of a deposed coordinator lacks new collections, and so does one with an ambiguous swap.
+	if err := m.cluster.Mirror.ClaimDirectory(ctx); err != nil {
+		return err
+	}
+	if err := m.cluster.Mirror.ResolvePendingSwaps(ctx, 0); err != nil {
 		return err
 	}
 	var group sync.WaitGroup
 	failures := make([]error, len(ends))
-	for log, sequence := range m.planTrims(directory, ends) {
+	for log, sequence := range m.planTrims(ends) {
 		group.Go(func() { failures[log] = m.trimLog(ctx, log, sequence) })
 	}
 	group.Wait()
@@ -62,39 +64,47 @@ func (m *Manager) trimLogs(ctx context.Context, ends []uint64) error {
 
 // planTrims returns the trim point of each log that needs a trim. A mirrored flush sequence may be
 // out of date, but is never too high.
-func (m *Manager) planTrims(directory *seguepb.Directory, ends []uint64) map[uint32]uint64 {
-	var shards []compaction.Shard
-	for _, collectionID := range directory.GetCollections() {
-		collection := m.cluster.Mirror.GetCollection(collectionID)
-		if collection == nil {
-			return nil
-		}
-		for _, shard := range collection.GetShards() {
-			shards = append(shards, compaction.Shard{Shard: shard, Manifest: m.cluster.Mirror.GetManifest(collectionID, shard.GetId())})
-		}
-	}
+func (m *Manager) planTrims(ends []uint64) map[uint32]uint64 {
 	m.cluster.Mutex.Lock()
 	defer m.cluster.Mutex.Unlock()
+	mirror := m.cluster.Mirror
+	if !m.cluster.IsReconciled || mirror.CheckIntact(0) != nil {
+		return nil
+	}
+	var shards []compaction.Shard
+	heldLogs := map[uint32]bool{}
+	for _, collectionID := range mirror.GetDirectory().GetCollections() {
+		record, collection := mirror.GetCollection(collectionID), m.cluster.Collections[collectionID]
+		if record == nil {
+			return nil
+		}
+		isHeld := collection == nil || !collection.IsIntact || mirror.CheckIntact(collectionID) != nil
+		for _, shard := range record.GetShards() {
+			heldLogs[shard.GetLog()] = heldLogs[shard.GetLog()] || isHeld
+			shards = append(shards, compaction.Shard{Shard: shard, Manifest: mirror.GetManifest(collectionID, shard.GetId())})
+		}
+	}
 	trims := map[uint32]uint64{}
-	for log, logState := range m.cluster.Logs {
+	for index, logState := range m.cluster.Logs {
+		log := uint32(index)
+		sequence := compaction.ComputeTrimPoint(log, ends[log], shards)
 		// The first trim finishes the deletions of an earlier coordinator.
-		if sequence := compaction.ComputeTrimPoint(uint32(log), ends[log], shards); sequence > logState.TrimPoint || !logState.IsTrimmed {
-			trims[uint32(log)] = sequence
+		if !heldLogs[log] && (sequence > logState.TrimPoint || !logState.IsTrimmed) {
+			trims[log] = sequence
 		}
 	}
 	return trims
 }
 
 func (m *Manager) trimLog(ctx context.Context, log uint32, sequence uint64) error {
-	trimError := m.cluster.LogClient.Trim(ctx, log, max(sequence, 1))
-	// A failed trim may have raised the trim point, and an earlier coordinator may have stored a higher one.
-	trimPoint, err := m.cluster.Env.Catalog.ReadTrimPoint(ctx, log)
+	trimPoint, err := m.cluster.Mirror.RaiseTrimPoint(ctx, log, sequence)
 	if err != nil {
-		return fmt.Errorf("read the trim point of log %d: %w", log, err)
+		return fmt.Errorf("raise the trim point of log %d: %w", log, err)
 	}
+	err = m.cluster.LogClient.Trim(ctx, log, trimPoint)
 	m.cluster.Mutex.Lock()
 	defer m.cluster.Mutex.Unlock()
-	m.cluster.Logs[log].TrimPoint, m.cluster.Logs[log].IsTrimmed = trimPoint, trimError == nil
+	m.cluster.Logs[log].TrimPoint, m.cluster.Logs[log].IsTrimmed = trimPoint, err == nil
 	m.cluster.RequestStep()
-	return trimError
+	return err
 }

@@ -30,6 +30,9 @@ type testConnection struct {
 
 func (n testConnection) Invoke(ctx context.Context, _ string, request, response any, _ ...grpc.CallOption) error {
 	c := n.cluster
+	if file, isRestore := request.(*seguepb.FileReference); isRestore {
+		return c.restoreCachedFile(file)
+	}
 	c.mutex.Lock()
 	isPaused, intercept, realWorker := !c.nodes[n.nodeID].pausedAt.IsZero(), c.interceptTask, c.realWorker
 	task, isTask := request.(*seguepb.Task)

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/control/compaction"
 	"github.com/segue-db/segue/internal/control/jobs"
-	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -35,33 +35,30 @@ func (s *Service) RestoreSnapshot(ctx context.Context, request *seguepb.Snapshot
 	defer end()
 	// The release also makes the storage status show the collection's old files before the call returns.
 	defer s.holdLowerBound()()
-	// This swap follows beginOperation, so a drop either precedes it or is refused.
-	directory, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+	// This update follows beginOperation, so a drop either precedes it or is refused.
+	_, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		if !snapshot.GetComplete() || directory.GetSnapshots()[name].GetId() != snapshot.GetId() {
 			return status.Errorf(codes.NotFound, "snapshot %q does not exist", name)
 		}
-		directory.LastCollectionId++
-		return catalog.CheckNameIsFree(directory, target, 0)
+		return cmp.Or(catalog.CheckNameIsFree(directory, target, 0), catalog.ErrUnchanged)
 	})
 	if err != nil {
 		return nil, s.convertOperationError(err)
 	}
-	collectionID := directory.GetLastCollectionId()
-	if err := s.restoreSnapshot(ctx, snapshot, collectionID, target); err != nil {
-		s.sweeper.NoteDeletion(collectionID)
-		cleanupContext, cancel := context.WithTimeout(s.cluster.Context, state.RecordTimeout)
-		defer cancel()
-		if err := s.sweeper.DropUnlistedCollections(cleanupContext, collectionID); err != nil {
-			s.cluster.Logger.Warn("the files of a failed restore remain until the next sweep", "collection", collectionID, "error", err)
-		}
+	if err := s.restoreSnapshot(ctx, snapshot, target); err != nil {
 		return nil, s.convertOperationError(err)
 	}
 	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(name, snapshot)}}, nil
 }
 
-func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapshot, collectionID uint64, name string) error {
+func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapshot, name string) error {
+	creation, err := s.cluster.Mirror.BeginCreation(ctx)
+	if err != nil {
+		return err
+	}
+	defer creation.End(ctx)
 	record := proto.CloneOf(snapshot.GetCollection())
-	record.Id, record.CreatedUnixMs = collectionID, time.Now().UnixMilli()
+	record.Id, record.CreatedUnixMs = creation.ID, time.Now().UnixMilli()
 	contentsByShard := map[uint32]*seguepb.ShardContents{}
 	var files []*seguepb.FileReference
 	for _, shard := range record.GetShards() {
@@ -96,33 +93,8 @@ func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 		}
 		contents := contentsByShard[shard.GetId()]
 		contents.FlushSequence = max(contents.GetFlushSequence(), readIndex)
-		_, err = s.cluster.Mirror.UpdateManifest(ctx, collectionID, shard.GetId(), func(manifest *seguepb.Manifest) error {
-			manifest.Contents = contents
-			return nil
-		})
-		if err != nil {
-			return err
-		}
 	}
-	_, err = s.cluster.Mirror.UpdateCollection(ctx, collectionID, func(stored *seguepb.CollectionRecord) error {
-		proto.Reset(stored)
-		proto.Merge(stored, record)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	_, err = s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-		if err := catalog.CheckNameIsFree(directory, name, collectionID); err != nil {
-			return err
-		}
-		if directory.Collections == nil {
-			directory.Collections = map[string]uint64{}
-		}
-		directory.Collections[name] = collectionID
-		return nil
-	})
-	return err
+	return creation.Commit(ctx, name, record, contentsByShard)
 }
 
 // copyFiles copies each distinct file into collection, and returns the new key of each old key.

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/control/gc"
 	"github.com/segue-db/segue/internal/control/jobs"
 	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -26,7 +25,6 @@ var snapshotNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,254
 type Service struct {
 	cluster           *state.Cluster
 	runner            *jobs.Runner
-	sweeper           *gc.Sweeper
 	listRegistrations ListRegistrationsFunc
 	// copyBatchBytes is the volume of one copy task.
 	copyBatchBytes uint64
@@ -36,10 +34,10 @@ type Service struct {
 
 // NewService returns the service for the term of cluster.
 func NewService(
-	cluster *state.Cluster, runner *jobs.Runner, sweeper *gc.Sweeper, listRegistrations ListRegistrationsFunc,
+	cluster *state.Cluster, runner *jobs.Runner, listRegistrations ListRegistrationsFunc,
 	copyBatchBytes uint64,
 ) *Service {
-	return &Service{cluster, runner, sweeper, listRegistrations, copyBatchBytes, map[string]int{}}
+	return &Service{cluster, runner, listRegistrations, copyBatchBytes, map[string]int{}}
 }
 
 // beginOperation returns a context that also ends with the term, and marks a snapshot as in use
@@ -92,8 +90,8 @@ func (s *Service) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotR
 	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(request.GetName(), snapshot)}}, nil
 }
 
-// createSnapshot writes the directory entry first, because garbage collection removes every
-// reference that has none, and marks it complete last.
+// createSnapshot writes the directory entry first, so that a failure can release the references, and marks it
+// complete last.
 func (s *Service) createSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.Snapshot, error) {
 	name := request.GetName()
 	snapshot := &seguepb.Snapshot{Id: catalog.NewAttemptID(s.cluster.Mirror.Epoch()), CollectionName: request.GetCollectionName(), CreatedUnixMs: time.Now().UnixMilli()}
@@ -105,14 +103,14 @@ func (s *Service) createSnapshot(ctx context.Context, request *seguepb.SnapshotR
 		if collectionID == 0 {
 			return status.Errorf(codes.NotFound, "collection %q does not exist", request.GetCollectionName())
 		}
-		if other := directory.GetSnapshots()[name]; other.GetComplete() || other != nil && other.GetId() != snapshot.GetId() && s.isSnapshotInUse(other.GetId()) {
-			return status.Errorf(codes.AlreadyExists, "snapshot %q exists", name)
-		}
-		if directory.Snapshots == nil {
-			directory.Snapshots = map[string]*seguepb.Snapshot{}
+		if other := directory.GetSnapshots()[name]; other != nil && other.GetId() != snapshot.GetId() {
+			if other.GetComplete() || s.isSnapshotInUse(other.GetId()) {
+				return status.Errorf(codes.AlreadyExists, "snapshot %q exists", name)
+			}
+			catalog.MarkSnapshotDropping(directory, other)
 		}
 		snapshot.Collection = &seguepb.CollectionRecord{Id: collectionID}
-		directory.Snapshots[name] = proto.CloneOf(snapshot)
+		catalog.SetSnapshot(directory, name, snapshot)
 		return nil
 	})
 	if err != nil {
@@ -133,7 +131,6 @@ func (s *Service) createSnapshot(ctx context.Context, request *seguepb.SnapshotR
 	if err := s.addSnapshotReferences(ctx, collectionID, snapshot); err != nil {
 		return nil, err
 	}
-	snapshot.Complete = true
 	_, err = s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		if directory.GetSnapshots()[name].GetId() != snapshot.GetId() {
 			return status.Errorf(codes.Aborted, "snapshot %q was dropped during its creation", name)
@@ -144,47 +141,27 @@ func (s *Service) createSnapshot(ctx context.Context, request *seguepb.SnapshotR
 	return snapshot, err
 }
 
-// addSnapshotReferences stores each manifest's contents under the snapshot's ID, and fills in the
-// snapshot's collection and size. It requires the collection's operation slot.
+// addSnapshotReferences stores each manifest's contents under the snapshot's ID, and completes
+// snapshot. It requires the collection's operation slot.
 func (s *Service) addSnapshotReferences(ctx context.Context, collectionID uint64, snapshot *seguepb.Snapshot) error {
 	if err := s.cluster.Mirror.ResolvePendingSwaps(ctx, collectionID); err != nil {
 		return err
 	}
-	sizes, usedCodebooks := map[string]uint64{}, map[uint64]bool{}
 	for _, shard := range s.cluster.Mirror.GetCollection(collectionID).GetShards() {
-		var contents *seguepb.ShardContents
 		err := s.cluster.UpdateManifest(ctx, collectionID, shard.GetId(), func(manifest *seguepb.Manifest) error {
 			// Only the revision that this swap replaces is certain to have all of its files.
 			if manifest.Snapshots == nil {
 				manifest.Snapshots = map[string]*seguepb.ShardContents{}
 			}
-			contents = proto.CloneOf(cmp.Or(manifest.GetContents(), &seguepb.ShardContents{}))
-			manifest.Snapshots[snapshot.GetId()] = contents
+			manifest.Snapshots[snapshot.GetId()] = proto.CloneOf(cmp.Or(manifest.GetContents(), &seguepb.ShardContents{}))
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		for _, file := range catalog.ListFiles(contents) {
-			sizes[file.GetKey()] = file.GetSizeBytes()
-		}
-		for _, segment := range contents.GetSegments() {
-			for _, index := range segment.GetIndexes() {
-				usedCodebooks[index.GetCodebookId()] = true
-			}
-		}
 	}
-	// The record is read last, so it has the codebook of every segment above.
-	record := proto.CloneOf(s.cluster.Mirror.GetCollection(collectionID))
-	if record == nil {
+	if !s.cluster.Mirror.GetCollectionRecords(collectionID).CompleteSnapshot(snapshot) {
 		return status.Errorf(codes.NotFound, "collection %d does not exist", collectionID)
-	}
-	record.Codebooks = slices.DeleteFunc(record.Codebooks, func(codebook *seguepb.CodebookReference) bool {
-		return !codebook.GetActive() && !usedCodebooks[codebook.GetId()]
-	})
-	snapshot.Collection = record
-	for _, sizeBytes := range sizes {
-		snapshot.SizeBytes += sizeBytes
 	}
 	return nil
 }
@@ -220,31 +197,29 @@ func (s *Service) DropSnapshot(ctx context.Context, request *seguepb.SnapshotReq
 			return status.Errorf(codes.FailedPrecondition, "snapshot %q is being created or restored", request.GetName())
 		}
 		dropped = snapshot
-		delete(directory.Snapshots, request.GetName())
+		catalog.MarkSnapshotDropping(directory, snapshot)
 		return nil
 	})
 	if err != nil {
 		return nil, state.ConvertError(err)
 	}
-	s.cluster.RequestListing(dropped.GetCollection().GetId())
 	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(request.GetName(), dropped)}}, nil
 }
 
-// DropIncompleteSnapshots removes the snapshots whose creation has ended without completing them.
+// DropIncompleteSnapshots drops the snapshots whose creation in this term has failed. The entry of an earlier term
+// may be that of a complete snapshot in an outdated directory.
 func (s *Service) DropIncompleteSnapshots(ctx context.Context) error {
-	var collectionIDs []uint64
 	_, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		result := catalog.ErrUnchanged
-		for name, snapshot := range directory.GetSnapshots() {
-			if !snapshot.GetComplete() && !s.isSnapshotInUse(snapshot.GetId()) {
-				delete(directory.Snapshots, name)
-				collectionIDs, result = append(collectionIDs, snapshot.GetCollection().GetId()), nil
+		for _, snapshot := range maps.Clone(directory.GetSnapshots()) {
+			isCreating := !snapshot.GetComplete() && !catalog.IsSnapshotDropping(snapshot)
+			isOfThisTerm := catalog.IsAttemptOfEpoch(snapshot.GetId(), s.cluster.Mirror.Epoch())
+			if isCreating && isOfThisTerm && !s.isSnapshotInUse(snapshot.GetId()) {
+				catalog.MarkSnapshotDropping(directory, snapshot)
+				result = nil
 			}
 		}
 		return result
 	})
-	for _, collectionID := range collectionIDs {
-		s.cluster.RequestListing(collectionID)
-	}
 	return err
 }

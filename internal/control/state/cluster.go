@@ -1,5 +1,5 @@
 // Package state is the leading coordinator's view of the cluster for background work: the collections, their
-// shards, and the latest reports about them and the logs. Packages jobs, gc, snapshot and maintenance share it.
+// shards, and the latest reports about them and the logs. The other packages of that work share it.
 //
 // The work advances in steps. A step holds Cluster.Mutex, applies the events since the last one, and lets each
 // package start what is due. Methods with the suffix Locked require that mutex. It is never held during I/O.
@@ -62,6 +62,8 @@ type Cluster struct {
 	Record      *seguepb.ClusterRecord
 	Collections map[uint64]*Collection
 	ShardCount  int
+	// IsReconciled is set once the directory has every collection that the bucket had at the start of the term.
+	IsReconciled bool
 	// RestoreCount is the number of restores whose files Collections may not show yet.
 	RestoreCount int
 	// Logs has a constant length, which may be read without the mutex.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // Collection is a collection of the directory, as of the last step.
@@ -20,14 +21,21 @@ type Collection struct {
 	Shards []*Shard
 	// ChangeCount increases when one of the collection's records changes.
 	ChangeCount uint64
+	// IsIntact is set from a passed audit until blocking damage appears. Without it, nothing of the collection is
+	// committed or deleted, and its logs are not trimmed.
+	IsIntact bool
+	// IsAuditRequested is set until an audit starts.
+	IsAuditRequested bool
 	// HasOldFiles is set while a shard has a file that awaits conversion.
 	HasOldFiles bool
 	// ListingRequestTime is zero, or when garbage collection should look for files that no record names.
 	ListingRequestTime time.Time
 
 	shardsByID map[uint32]*Shard
-	// operationSlot serializes the operations that read or write several manifests: garbage collection,
-	// splits and snapshots.
+	// reportedErrors has the errors that name an object of the collection, and whether an audit has taken each.
+	reportedErrors map[string]bool
+	// operationSlot serializes the operations that read or write several manifests: audits, garbage
+	// collection, splits and snapshots.
 	operationSlot chan struct{}
 }
 
@@ -72,7 +80,7 @@ func (c *Collection) RequestListingLocked(listingTime time.Time) {
 	}
 }
 
-// RequestListing asks garbage collection for a listing of a collection, if that exists.
+// RequestListing asks garbage collection for a listing of a collection, if that exists, unless its collection is damaged.
 func (c *Cluster) RequestListing(collectionID uint64) {
 	c.Mutex.Lock()
 	defer c.Mutex.Unlock()
@@ -95,6 +103,7 @@ func (c *Cluster) syncDirectoryLocked(changed map[uint64]bool) {
 		if dropped != collection.Dropped {
 			changed[collectionID] = true
 			collection.RequestListingLocked(time.Now())
+			collection.RequestAuditLocked()
 		}
 		collection.Name, collection.Dropped = name, dropped
 	}
@@ -103,6 +112,12 @@ func (c *Cluster) syncDirectoryLocked(changed map[uint64]bool) {
 	}
 	for _, collectionID := range directory.GetDroppedCollectionIds() {
 		syncEntry(collectionID, "(dropped)", true)
+	}
+	for _, snapshot := range directory.GetSnapshots() {
+		// Garbage collection releases the snapshot's references.
+		if catalog.IsSnapshotDropping(snapshot) {
+			changed[snapshot.GetCollection().GetId()] = true
+		}
 	}
 	maps.DeleteFunc(c.Collections, func(collectionID uint64, _ *Collection) bool { return !listed[collectionID] })
 }
@@ -128,7 +143,7 @@ func (c *Cluster) syncCollectionLocked(collection *Collection) {
 	collection.Shards, collection.shardsByID = shards, shardsByID
 }
 
-// UpdateManifest changes a manifest that exists.
+// UpdateManifest changes a manifest that exists, unless its collection is damaged.
 func (c *Cluster) UpdateManifest(
 	ctx context.Context, collectionID uint64, shardID uint32, mutate func(*seguepb.Manifest) error,
 ) error {
@@ -138,6 +153,9 @@ func (c *Cluster) UpdateManifest(
 		if manifest.GetHeader() == nil {
 			return fmt.Errorf("%w: shard %d of collection %d has no manifest", compaction.ErrInputsChanged, shardID, collectionID)
 		}
+		if err := c.Mirror.CheckIntact(collectionID); err != nil {
+			return err
+		}
 		return mutate(manifest)
 	})
 	return err
@@ -146,7 +164,7 @@ func (c *Cluster) UpdateManifest(
 // WaitForFlush returns when every write acknowledged before the call is in a segment.
 func (c *Cluster) WaitForFlush(ctx context.Context, collectionID uint64) error {
 	readIndexes := map[uint32]uint64{}
-	err := c.WaitForCollection(ctx, collectionID, func(collection *Collection) bool {
+	err := c.WaitForIntactCollection(ctx, collectionID, func(collection *Collection) bool {
 		for _, shard := range collection.Record.GetShards() {
 			readIndexes[shard.GetLog()] = 0
 		}
@@ -161,7 +179,7 @@ func (c *Cluster) WaitForFlush(ctx context.Context, collectionID uint64) error {
 		}
 	}
 	// A split may replace shards meanwhile. The children keep the log.
-	return c.WaitForCollection(ctx, collectionID, func(collection *Collection) bool {
+	return c.WaitForIntactCollection(ctx, collectionID, func(collection *Collection) bool {
 		isFlushed := true
 		for _, shard := range collection.Shards {
 			readIndex := readIndexes[shard.Description.GetLog()]

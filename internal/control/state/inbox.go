@@ -19,6 +19,7 @@ type events struct {
 	changedCollections map[uint64]bool
 	logs               map[uint32]*seguepb.LogReport
 	replicas           map[shardKey]*seguepb.ReplicaReport
+	replicaErrors      map[shardKey]string
 }
 
 // inbox receives events without waiting for a step.
@@ -31,7 +32,9 @@ func (i *inbox) takeEvents() events {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	taken := i.events
-	i.events = events{map[uint64]bool{}, map[uint32]*seguepb.LogReport{}, map[shardKey]*seguepb.ReplicaReport{}}
+	i.events = events{
+		map[uint64]bool{}, map[uint32]*seguepb.LogReport{}, map[shardKey]*seguepb.ReplicaReport{}, map[shardKey]string{},
+	}
 	return taken
 }
 
@@ -51,8 +54,12 @@ func (c *Cluster) ObserveReport(report *seguepb.NodeReport) {
 		}
 	}
 	for _, replica := range report.GetReplicas() {
+		key := shardKey{replica.GetCollectionId(), replica.GetShardId()}
 		if replica.GetServing() {
-			c.inbox.events.replicas[shardKey{replica.GetCollectionId(), replica.GetShardId()}] = replica
+			c.inbox.events.replicas[key] = replica
+		}
+		if replica.GetError() != "" {
+			c.inbox.events.replicaErrors[key] = replica.GetError()
 		}
 	}
 }
@@ -70,6 +77,11 @@ func (c *Cluster) applyEventsLocked(events events) {
 		// A deposed owner reports an earlier end than its successor.
 		if int(log) < len(c.Logs) && report.GetEndSequence() >= c.Logs[log].Report.GetEndSequence() {
 			c.applyLogReportLocked(log, report)
+		}
+	}
+	for key, message := range events.replicaErrors {
+		if collection := c.Collections[key.collectionID]; collection != nil {
+			collection.ReportErrorLocked(message)
 		}
 	}
 	for key, report := range events.replicas {

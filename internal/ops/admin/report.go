@@ -8,12 +8,13 @@ import (
 
 // Report is the JSON form of a cluster's status. Scripts depend on its field names.
 type Report struct {
-	ClusterID       string       `json:"cluster_id"`
-	Gate            string       `json:"gate"`
-	WriteGeneration uint32       `json:"write_generation"`
-	RollbackAllowed bool         `json:"rollback_allowed"`
-	Serving         bool         `json:"serving"`
-	Nodes           []NodeReport `json:"nodes"`
+	ClusterID       string         `json:"cluster_id"`
+	Gate            string         `json:"gate"`
+	WriteGeneration uint32         `json:"write_generation"`
+	RollbackAllowed bool           `json:"rollback_allowed"`
+	Serving         bool           `json:"serving"`
+	Nodes           []NodeReport   `json:"nodes"`
+	Damages         []DamageReport `json:"damages"`
 	// Segments counts the segments by format version.
 	Segments                  map[uint32]uint64 `json:"segments"`
 	BytesByVersion            map[uint32]uint64 `json:"bytes_by_version"`
@@ -83,6 +84,7 @@ func NewReport(cluster *seguepb.ClusterStatus) Report {
 		RollbackAllowed:           cluster.GetRollbackAllowed(),
 		Serving:                   cluster.GetServing(),
 		Nodes:                     []NodeReport{},
+		Damages:                   NewDamageReports(cluster.GetDamages()),
 		Segments:                  copyNonzeroCounts(storage.GetSegmentCounts()),
 		BytesByVersion:            copyNonzeroCounts(storage.GetBytesByVersion()),
 		UnderReplicatedShardCount: cluster.GetUnderReplicatedShardCount(),

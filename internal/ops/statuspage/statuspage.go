@@ -118,6 +118,9 @@ func listFormats(report admin.Report) (rows []formatRow) {
 
 // listBlockers returns what needs attention now. The blockers of later upgrade steps are in the plan.
 func listBlockers(report admin.Report) (blockers []string) {
+	for _, damage := range report.Damages {
+		blockers = append(blockers, fmt.Sprintf("%s is damaged: %s", damage.Key, damage.Problem))
+	}
 	if !report.Serving {
 		blockers = append(blockers, "a log has no active owner, or a shard has no serving replica")
 	}

@@ -31,6 +31,7 @@ func (c *coordinator) callOperator(ctx context.Context, action func(context.Cont
 func (t *term) getStatus() *seguepb.ClusterStatus {
 	result := t.scheduler.getStatus()
 	result.Storage = t.maintainer.GetStorageStatus()
+	result.Damages = append(t.maintainer.ListDamages(), result.Damages...)
 	return result
 }
 

@@ -68,6 +68,8 @@ func getRangeWidth(hashRange *seguepb.HashRange) uint64 {
 type collectionState struct {
 	name   string
 	record *seguepb.CollectionRecord
+	// damage is empty, or why the collection accepts no write.
+	damage string
 	// shards is parallel to record.Shards.
 	shards []*shardState
 	// parents are shards that were split and stay in the routing until their children serve.
@@ -121,7 +123,10 @@ func (s *scheduler) refreshCollectionsLocked(now time.Time) {
 			continue
 		}
 		collection := cmp.Or(s.collections[id], &collectionState{})
-		collection.name = name
+		collection.name, collection.damage = name, ""
+		if err := s.mirror.CheckIntact(id); err != nil {
+			collection.damage = err.Error()
+		}
 		if collection.record != record {
 			collection.setRecord(record, now)
 		}

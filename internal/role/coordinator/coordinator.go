@@ -77,6 +77,9 @@ type maintainer interface {
 	Run(ctx context.Context) error
 	ObserveReport(report *seguepb.NodeReport)
 	GetStorageStatus() *seguepb.StorageStatus
+	ListDamages() []*seguepb.Damage
+	RequestSweep()
+	RepairCatalog(ctx context.Context, apply, verifyFiles bool) (*seguepb.RepairResult, error)
 	AcquireBudget(context.Context, *seguepb.BudgetRequest) (*seguepb.BudgetResponse, error)
 	FlushCollection(context.Context, *seguepb.CollectionRequest) (*seguepb.CollectionState, error)
 	CompactCollection(context.Context, *seguepb.CollectionRequest) (*seguepb.CollectionState, error)
@@ -101,6 +104,7 @@ type coordinator struct {
 	// newMaintainer creates the maintenance loop of one term.
 	newMaintainer  func(*catalog.Mirror, state.Host) (maintainer, error)
 	runLogBarrier  logBarrierFunc
+	repairLog      logRepairFunc
 	clusterChanges chan struct{}
 
 	mutex sync.Mutex
@@ -116,6 +120,7 @@ func New(env *node.Env, config Config) (node.Component, error) {
 	}
 	c := newCoordinator(env, config, env.Membership)
 	c.runLogBarrier = env.Log.RunBarrier
+	c.repairLog = env.Log.RepairLog
 	c.newMaintainer = func(mirror *catalog.Mirror, host state.Host) (maintainer, error) {
 		return maintenance.New(env, mirror, host, config.Maintenance)
 	}

@@ -57,8 +57,10 @@ func (s *scheduler) updateRoutingLocked() {
 			shardRoutes[shardIndex] = shard.route
 		}
 		if route := collection.route; route.GetName() != collection.name || route.GetCollection() != collection.routedRecord ||
-			!slices.Equal(route.GetShards(), shardRoutes) {
-			collection.route = &seguepb.CollectionRoute{Name: collection.name, Collection: collection.routedRecord, Shards: shardRoutes}
+			route.GetDamage() != collection.damage || !slices.Equal(route.GetShards(), shardRoutes) {
+			collection.route = &seguepb.CollectionRoute{
+				Name: collection.name, Collection: collection.routedRecord, Shards: shardRoutes, Damage: collection.damage,
+			}
 		}
 		routes[index] = collection.route
 	}

@@ -37,6 +37,10 @@ func (e *catalogEditor) dropCollection(
 			return status.Errorf(codes.FailedPrecondition,
 				"collection %q has the aliases %q; drop or alter them first", name, aliases)
 		}
+		// A drop is the only way to get rid of a collection whose record is lost for good.
+		if err := e.mirror.CheckIntact(collectionID); err != nil && e.mirror.GetCollection(collectionID) != nil {
+			return err
+		}
 		if err := e.reserveName(ctx, collectionID, name); err != nil {
 			return err
 		}
@@ -178,7 +182,7 @@ func (e *catalogEditor) getPurgeTime(collectionID uint64) time.Time {
 
 func (e *catalogEditor) isExpired(collectionID uint64) bool {
 	purgeTime := e.getPurgeTime(collectionID)
-	return !purgeTime.IsZero() && time.Now().After(purgeTime)
+	return !purgeTime.IsZero() && time.Now().After(purgeTime) && e.mirror.CheckIntact(collectionID) == nil
 }
 
 // runPurges purges the expired collections until ctx ends.

@@ -1,13 +1,12 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -24,7 +23,6 @@ const (
 	createServingTimeout  = 10 * time.Second
 	restoreServingTimeout = 5 * time.Minute
 	proxyTimeout          = 5 * time.Second
-	manifestConcurrency   = 32
 )
 
 // catalogEditor creates, alters and drops collections and aliases, one change at a time. Every mutation
@@ -99,15 +97,7 @@ func checkCollectionIsLive(directory *seguepb.Directory, collectionID uint64) er
 // setCollectionName makes name the only name of a collection.
 func (e *catalogEditor) setCollectionName(ctx context.Context, collectionID uint64, name string) error {
 	_, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-		if err := catalog.CheckNameIsFree(directory, name, collectionID); err != nil {
-			return err
-		}
-		if directory.Collections == nil {
-			directory.Collections = map[string]uint64{}
-		}
-		maps.DeleteFunc(directory.Collections, func(_ string, id uint64) bool { return id == collectionID })
-		directory.Collections[name] = collectionID
-		return nil
+		return catalog.SetCollectionName(directory, collectionID, name)
 	})
 	return err
 }
@@ -118,23 +108,18 @@ func (e *catalogEditor) createCollection(ctx context.Context, request *seguepb.C
 	}
 	err = e.runExclusively(ctx, func(ctx context.Context) error {
 		if collectionID = e.mirror.GetDirectory().GetCollections()[request.GetName()]; collectionID != 0 {
-			return checkSameDefinition(request, e.mirror.GetCollection(collectionID))
+			return cmp.Or(e.mirror.CheckIntact(collectionID), checkSameDefinition(request, e.mirror.GetCollection(collectionID)))
 		}
 		if err := e.prepareCreation(ctx, request.GetName()); err != nil {
 			return err
 		}
-		directory, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-			directory.LastCollectionId++
-			return nil
-		})
+		creation, err := e.mirror.BeginCreation(ctx)
 		if err != nil {
 			return err
 		}
-		collectionID = directory.GetLastCollectionId()
-		if err = e.writeCollection(ctx, collectionID, request); err != nil {
-			e.abandonCollection(ctx, collectionID)
-		}
-		return err
+		defer creation.End(ctx)
+		collectionID = creation.ID
+		return e.writeCollection(ctx, creation, request)
 	})
 	if err != nil {
 		return 0, err
@@ -142,60 +127,26 @@ func (e *catalogEditor) createCollection(ctx context.Context, request *seguepb.C
 	return collectionID, e.waitForServing(ctx, collectionID, createServingTimeout)
 }
 
-// writeCollection writes the record and the manifests, and then the directory entry that makes them visible.
-func (e *catalogEditor) writeCollection(ctx context.Context, collectionID uint64, request *seguepb.CreateCollectionRequest) error {
+func (e *catalogEditor) writeCollection(
+	ctx context.Context, creation *catalog.Creation, request *seguepb.CreateCollectionRequest,
+) error {
+	record := &seguepb.CollectionRecord{
+		Schema: request.GetSchema(), ReplicaCount: request.GetReplicaCount(), Attributes: request.GetAttributes(),
+		CreatedUnixMs: time.Now().UnixMilli(),
+	}
 	shardCount := uint64(max(request.GetShardCount(), 1))
 	logs, endSequences := e.scheduler.chooseShardLogs(int(shardCount))
-	shards := make([]*seguepb.Shard, shardCount)
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(manifestConcurrency)
+	contents := map[uint32]*seguepb.ShardContents{}
 	for index := range shardCount {
-		shards[index] = &seguepb.Shard{
+		record.Shards = append(record.Shards, &seguepb.Shard{
 			Id:    uint32(index),
 			Range: &seguepb.HashRange{Start: index * schema.HashSpace / shardCount, End: (index + 1) * schema.HashSpace / shardCount},
 			Log:   logs[index],
-		}
-	}
-	createdTime := time.Now()
-	group.Go(func() error {
-		_, err := e.mirror.UpdateCollection(groupContext, collectionID, func(record *seguepb.CollectionRecord) error {
-			record.Id, record.Schema, record.Shards = collectionID, request.GetSchema(), shards
-			record.ReplicaCount, record.Attributes = request.GetReplicaCount(), request.GetAttributes()
-			record.CreatedUnixMs = createdTime.UnixMilli()
-			return nil
 		})
-		return err
-	})
-	for _, shard := range shards {
-		group.Go(func() error {
-			_, err := e.mirror.UpdateManifest(groupContext, collectionID, shard.GetId(), func(manifest *seguepb.Manifest) error {
-				// No chunk below the log's reported end can hold a row of a collection that is not listed yet.
-				manifest.Contents = &seguepb.ShardContents{FlushSequence: endSequences[shard.GetLog()]}
-				return nil
-			})
-			return err
-		})
+		// No chunk below the log's reported end can hold a row of a collection that is not listed yet.
+		contents[uint32(index)] = &seguepb.ShardContents{FlushSequence: endSequences[logs[index]]}
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return e.setCollectionName(ctx, collectionID, request.GetName())
-}
-
-// abandonCollection hands the objects of a failed creation to garbage collection, unless it did succeed.
-func (e *catalogEditor) abandonCollection(ctx context.Context, collectionID uint64) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proxyTimeout)
-	defer cancel()
-	_, err := e.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-		if checkCollectionIsLive(directory, collectionID) == nil || slices.Contains(directory.GetDroppedCollectionIds(), collectionID) {
-			return catalog.ErrUnchanged
-		}
-		directory.DroppedCollectionIds = append(directory.DroppedCollectionIds, collectionID)
-		return nil
-	})
-	if err != nil {
-		e.scheduler.logger.Warn("cannot release the records of a failed creation", "collection_id", collectionID, "error", err)
-	}
+	return creation.Commit(ctx, request.GetName(), record, contents)
 }
 
 // checkSameDefinition accepts a repeated creation. Metrics are set later, and splits add shards.
@@ -225,6 +176,9 @@ func (e *catalogEditor) alterCollection(ctx context.Context, request *seguepb.Al
 	}
 	return collectionID, runChange(ctx, func(ctx context.Context) error {
 		if err := checkCollectionIsLive(e.mirror.GetDirectory(), collectionID); err != nil {
+			return err
+		}
+		if err := e.mirror.CheckIntact(collectionID); err != nil {
 			return err
 		}
 		if request.GetNewName() != "" {

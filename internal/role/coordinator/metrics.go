@@ -47,6 +47,14 @@ func (c *coordinator) collectMetrics(metrics chan<- prometheus.Metric) {
 	}
 	addGauge("segue_nodes_awaiting_drain_permit", "Nodes that have requested a drain permit and hold none.", blockedCount, nil)
 	addGauge("segue_finalize_blockers", "Reasons for which finalization would be refused.", float64(len(cluster.GetFinalizeBlockers())), nil)
+	damageCounts := map[bool]float64{false: 0, true: 0}
+	for _, damage := range cluster.GetDamages() {
+		damageCounts[damage.GetBlocking()]++
+	}
+	for isBlocking, count := range damageCounts {
+		addGauge("segue_damaged_objects", "Objects that are missing, corrupt or outdated, by whether they block writes.",
+			count, prometheus.Labels{"blocking": fmt.Sprint(isBlocking)})
+	}
 
 	storage := cluster.GetStorage()
 	for version, count := range storage.GetSegmentCounts() {

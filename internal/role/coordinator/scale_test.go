@@ -25,7 +25,9 @@ func BenchmarkPass(b *testing.B) {
 	s := newScheduler(config, slog.New(slog.DiscardHandler), "leader", mirror, &seguepb.ClusterRecord{Gate: gate.New(2), LogCount: 16})
 	editor := newCatalogEditor(mirror, s, nil)
 	for index := range uint64(1000) {
-		require.NoError(b, editor.writeCollection(b.Context(), index+1, newCreateRequest(fmt.Sprint("collection-", index), 4)))
+		creation, err := mirror.BeginCreation(b.Context())
+		require.NoError(b, err)
+		require.NoError(b, editor.writeCollection(b.Context(), creation, newCreateRequest(fmt.Sprint("collection-", index), 4)))
 	}
 	for capability, count := range map[string]int{node.CapabilityQuery: 1000, node.CapabilityProxy: 16, node.CapabilityLog: 16} {
 		for index := range count {

@@ -141,6 +141,8 @@ type idleMaintainer struct{ maintainer }
 
 func (idleMaintainer) Run(ctx context.Context) error            { <-ctx.Done(); return nil }
 func (idleMaintainer) ObserveReport(*seguepb.NodeReport)        {}
+func (idleMaintainer) RequestSweep()                            {}
+func (idleMaintainer) ListDamages() []*seguepb.Damage           { return nil }
 func (idleMaintainer) GetStorageStatus() *seguepb.StorageStatus { return &seguepb.StorageStatus{} }
 
 // testNode follows its directives as a real node does. The cluster's mutex guards its mutable fields.

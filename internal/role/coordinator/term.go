@@ -159,6 +159,9 @@ func (t *term) pollCluster() {
 		if errors.Is(err, gate.ErrRefused) {
 			t.end(err)
 		}
+		if catalog.IsUnreadable(err) {
+			t.maintainer.RequestSweep()
+		}
 		t.scheduler.setBucketReachable(err == nil)
 	}
 }

@@ -74,3 +74,7 @@ func (f *adminForwarder) UndropCollection(ctx context.Context, request *seguepb.
 func (f *adminForwarder) PurgeCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CatalogChange, error) {
 	return forwardCall(ctx, f, seguepb.AdminClient.PurgeCollection, request)
 }
+
+func (f *adminForwarder) Repair(ctx context.Context, request *seguepb.RepairRequest) (*seguepb.RepairResult, error) {
+	return forwardCall(ctx, f, seguepb.AdminClient.Repair, request)
+}

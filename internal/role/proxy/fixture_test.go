@@ -16,6 +16,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -192,6 +193,9 @@ func (mockReadIndexes) ReadIndex(ctx context.Context, log uint32) (uint64, error
 func newTestEnv(t testing.TB) *node.Env {
 	store := objstore.NewMemory()
 	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers(), Catalog: catalog.New(store)}
+	// This directory has no revision, so it replaces the names of no routing.
+	directory := format.Seal(format.KindDirectory, catalog.RecordVersion, format.NewObject(0))
+	require.NoError(t, objstore.Create(t.Context(), store, catalog.DirectoryKey, directory, nil))
 	env.Log = wal.NewClient(wal.ClientConfig{Store: store, Catalog: env.Catalog, Logger: env.Logger})
 	t.Cleanup(env.Log.Close)
 	env.Gate = gate.NewKeeper(env.Catalog, 1)

@@ -62,7 +62,10 @@ func New(env *node.Env) node.Component {
 	return c
 }
 
-func (c *component) Register(server grpc.ServiceRegistrar) { seguepb.RegisterQueryServer(server, c) }
+func (c *component) Register(server grpc.ServiceRegistrar) {
+	seguepb.RegisterQueryServer(server, c)
+	seguepb.RegisterFileCacheServer(server, fileRestorer{env: c.env})
+}
 
 // Run needs no handover: the drain permit follows the proxies' switch to other replicas, and a proxy
 // retries whatever a closed connection leaves unanswered.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding"
 	"errors"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -255,13 +256,17 @@ func TestReplicaBehindTheTrimPointLoadsTheNewestManifest(t *testing.T) {
 	})
 }
 
-func TestSplitParentDoesNotSkipTrimmedRecords(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		f.commitManifest(segmentv1.Codec{})
-		sealed := f.updateManifest(func(manifest *seguepb.Manifest) { manifest.Sealed = true })
-		f.appendChunk(recordv1.Codec{})
-		f.trimLog()
-		f.assignManifest(sealed)
-		f.requireRefusal("split")
-	})
+func TestReplicaDoesNotSkipTrimmedRecords(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		t.Run(fmt.Sprint("sealed ", isSealed), func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.commitManifest(segmentv1.Codec{})
+				outdated := f.updateManifest(func(manifest *seguepb.Manifest) { manifest.Sealed = isSealed })
+				f.appendChunk(recordv1.Codec{})
+				f.trimLog()
+				f.assignManifest(outdated)
+				f.requireRefusal("has the lower flush sequence")
+			})
+		})
+	}
 }

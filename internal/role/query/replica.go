@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -211,15 +209,15 @@ func (r *replica) followLog(ctx context.Context) error {
 		if !isTrimmed {
 			return err
 		}
-		if err := r.skipTrimmedLog(ctx, trimmed.TrimPoint); err != nil {
+		if err := r.loadPastTrimPoint(ctx, trimmed.TrimPoint); err != nil {
 			return fmt.Errorf("continue from trim point %d: %w", trimmed.TrimPoint, err)
 		}
 	}
 }
 
-// skipTrimmedLog advances to trimPoint. A manifest read after the trim point holds every record below
-// it, provided that the shard still limits trimming: it is not sealed and its collection is not dropped.
-func (r *replica) skipTrimmedLog(ctx context.Context, trimPoint uint64) error {
+// loadPastTrimPoint advances to trimPoint by loading a manifest that has every record below it. No chunk is skipped:
+// a lower flush sequence means that the shard is split or dropped, or that its manifest is outdated.
+func (r *replica) loadPastTrimPoint(ctx context.Context, trimPoint uint64) error {
 	if r.shard.GetEndSequence() >= trimPoint {
 		return nil
 	}
@@ -227,19 +225,11 @@ func (r *replica) skipTrimmedLog(ctx context.Context, trimPoint uint64) error {
 	if err != nil {
 		return err
 	}
-	if manifest.GetContents().GetFlushSequence() < trimPoint {
-		directory, err := r.env.Catalog.ReadDirectory(ctx)
-		if err != nil {
-			return err
-		}
-		if manifest.GetSealed() || !slices.Contains(slices.Collect(maps.Values(directory.GetCollections())), r.selector.CollectionID) {
-			return errors.New("the shard has been split or dropped")
-		}
+	if flushSequence := manifest.GetContents().GetFlushSequence(); flushSequence < trimPoint {
+		key := catalog.FormatManifestKey(r.selector.CollectionID, r.shardID)
+		return fmt.Errorf("%s has the lower flush sequence %d", key, flushSequence)
 	}
-	if err := r.loadTarget(ctx); err != nil {
-		return err
-	}
-	return r.shard.Apply(wal.Batch{EndSequence: trimPoint})
+	return r.loadTarget(ctx)
 }
 
 // discardLostChunk reloads the replica if it has applied the chunk at sequence from the log. After a

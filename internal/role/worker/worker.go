@@ -143,6 +143,8 @@ func findOperation(task *seguepb.Task) operation {
 		return operation{"rewrite", []string{node.CapabilityCompact, node.CapabilityIndex}, (*attempt).rewriteSegments}
 	case *seguepb.Task_MergeTombstones:
 		return operation{"merge_tombstones", []string{node.CapabilityCompact}, (*attempt).mergeTombstones}
+	case *seguepb.Task_DeriveTombstones:
+		return operation{"derive_tombstones", []string{node.CapabilityCompact}, (*attempt).deriveTombstones}
 	case *seguepb.Task_Train:
 		return operation{"train", []string{node.CapabilityIndex}, (*attempt).trainCodebook}
 	case *seguepb.Task_Copy:

@@ -8,40 +8,6 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-// DamageKind selects the remedy of a Damage.
-type DamageKind int
-
-// The kinds of damage.
-const (
-	// DamageRecord is a record that is missing, corrupt or older than a known copy.
-	DamageRecord DamageKind = iota + 1
-	// DamageFlushSequence is a manifest whose flush sequence is below its log's trim point.
-	DamageFlushSequence
-	// DamageSnapshotReference is a manifest without the reference of a complete snapshot.
-	DamageSnapshotReference
-	// DamageCodebookEntry is a collection record without a codebook that a manifest uses.
-	DamageCodebookEntry
-	// DamageFile is an immutable file that is missing or corrupt.
-	DamageFile
-)
-
-// Damage is an object that contradicts the records. Package audit repairs it.
-type Damage struct {
-	Kind    DamageKind
-	Key     string
-	Problem string
-	// Missing is set if the object does not exist.
-	Missing bool
-
-	// Copy is the latest intact version of a damaged record, or nil.
-	Copy Record
-	// ShardID is set for a manifest, and SnapshotName for DamageSnapshotReference.
-	ShardID      uint32
-	SnapshotName string
-	// Reference is set for DamageFile. For DamageCodebookEntry it is an index that uses the codebook.
-	Reference Reference
-}
-
 // AuditRecords returns the contradictions between the records of a collection and the trim points, which are
 // indexed by log and were read before the records. It ignores absent records, which their reader reports.
 func AuditRecords(records CollectionRecords, trimPoints map[uint32]uint64) []Damage {

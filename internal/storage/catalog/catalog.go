@@ -1,8 +1,9 @@
 // Package catalog stores the mutable records of a cluster in the bucket, and names every object.
 //
 // Reads and updates retry until their context ends. An update passes a private copy of the record to
-// a mutation function; the copy of an absent record is empty and has no header. After a conflict the
+// a mutation function; the copy of a new record is empty and has no header. After a conflict the
 // function runs again on the newer record, which may already hold its change, so it must be idempotent.
+// A record that has existed and is missing, corrupt or older is damaged: no update continues from it.
 package catalog
 
 import (
@@ -71,21 +72,24 @@ func (c *Catalog) UpdateCluster(ctx context.Context, mutate func(*seguepb.Cluste
 }
 
 // AcquireEpoch raises the coordinator epoch. The result's header holds an epoch that only the caller has.
+// It also exceeds the directory's, because the cluster record may have been rolled back.
 func (c *Catalog) AcquireEpoch(ctx context.Context) (*seguepb.ClusterRecord, error) {
+	directory, err := c.ReadDirectory(ctx)
+	if err != nil && !IsUnreadable(err) {
+		return nil, err
+	}
 	return c.UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error {
 		if cluster.GetHeader() == nil {
 			return fmt.Errorf("%s: %w", ClusterKey, objstore.ErrNotFound)
 		}
-		cluster.Header.Epoch++
+		cluster.Header.Epoch = max(cluster.Header.GetEpoch(), directory.GetHeader().GetEpoch()) + 1
 		return nil
 	})
 }
 
-// ReadDirectory returns the directory, which is empty in a new cluster.
+// ReadDirectory returns the directory, or objstore.ErrNotFound. The first leader creates it before it assigns work.
 func (c *Catalog) ReadDirectory(ctx context.Context) (*seguepb.Directory, error) {
-	stored, err := c.loadOrEmpty(ctx, directoryLocation)
-	directory, _ := stored.record.(*seguepb.Directory)
-	return directory, err
+	return readExisting[*seguepb.Directory](ctx, c, directoryLocation)
 }
 
 // ReadCollection returns a collection's record, or objstore.ErrNotFound.
@@ -121,11 +125,19 @@ func (c *Catalog) RaiseTrimPoint(ctx context.Context, log uint32, sequence uint6
 // AllocateIDs reserves the positive IDs [first, first+count) for automatic primary keys. Each call
 // costs a swap, so callers reserve large blocks.
 func (c *Catalog) AllocateIDs(ctx context.Context, count int64) (first int64, err error) {
-	counter, err := update(ctx, c, autoIDLocation, func(counter *seguepb.CounterRecord) error {
-		// The clock keeps a lost or outdated counter from repeating IDs, and keeps new IDs above those of
-		// rows that were imported from another cluster.
-		counter.Value = max(counter.Value, uint64(time.Now().UnixMilli())<<18) + uint64(count)
+	stored, err := c.load(ctx, autoIDLocation)
+	if err != nil && !IsUnreadable(err) {
+		return 0, err
+	}
+	stored, err = c.swap(ctx, autoIDLocation, stored, 0, func(next Record) error {
+		// With 2^18 IDs for each millisecond, a cluster allocates no ID again if the counter is lost or rolled
+		// back, nor the IDs of rows that were imported from an older cluster.
+		counter := next.(*seguepb.CounterRecord)
+		counter.Value = max(counter.GetValue(), uint64(time.Now().UnixMilli())<<18) + uint64(count)
 		return nil
 	})
-	return int64(counter.GetValue()) - count + 1, err
+	if err != nil {
+		return 0, err
+	}
+	return int64(stored.record.(*seguepb.CounterRecord).GetValue()) - count + 1, nil
 }

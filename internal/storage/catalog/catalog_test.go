@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -130,27 +128,6 @@ func TestConcurrentCallersGetDistinctEpochsAndIDs(t *testing.T) {
 	for index, firstID := range firstIDs[1:] {
 		require.GreaterOrEqual(t, firstID, firstIDs[index]+10)
 	}
-}
-
-func TestAutomaticIDsAreNotRepeatedAfterTheCounterIsRolledBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := objstore.NewMemory()
-		allocateBlock := func() int64 {
-			time.Sleep(time.Second)
-			firstID, err := New(store).AllocateIDs(t.Context(), 1<<20)
-			require.NoError(t, err)
-			require.GreaterOrEqual(t, firstID, time.Now().UnixMilli()<<18)
-			return firstID
-		}
-		allocateBlock()
-		outdated, _, err := store.Get(t.Context(), AutoIDKey)
-		require.NoError(t, err)
-		used := allocateBlock()
-		require.NoError(t, store.Delete(t.Context(), AutoIDKey))
-		_, err = store.Put(t.Context(), AutoIDKey, outdated, objstore.PutOptions{})
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, allocateBlock(), used+1<<20)
-	})
 }
 
 func TestFutureRecordVersionIsNotCorruption(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 
 const recordConcurrency = 64
 
-// isUnreadable reports whether err says that an object is missing or corrupt.
-func isUnreadable(err error) bool {
+// IsUnreadable reports whether err says that an object is missing or corrupt.
+func IsUnreadable(err error) bool {
 	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt)
 }
 
@@ -32,7 +32,7 @@ func isOlder(record, other Record) bool {
 // findDamage compares the results of load with known, a version that was stored before the load began, or
 // an empty record. It returns nil if the record is intact.
 func findDamage(at location, loaded Record, loadError error, known Record) *Damage {
-	damage := &Damage{Kind: DamageRecord, Key: at.key, ShardID: at.shardID}
+	damage := &Damage{Kind: DamageRecord, Key: at.key, ShardID: at.shardID, at: at}
 	if known.GetHeader() != nil {
 		damage.Copy = known
 	}
@@ -50,15 +50,16 @@ func findDamage(at location, loaded Record, loadError error, known Record) *Dama
 	return damage
 }
 
-// check reads a record and its shadow, and compares the record with the later of the shadow and known.
-func (c *Catalog) check(ctx context.Context, at location, known Record) (storedRecord, *Damage, error) {
+// check reads a record and its shadow, and compares the record with the later of the shadow and known. A record
+// that is not required may be absent, and counts as absent if it is corrupt and has no copy.
+func (c *Catalog) check(ctx context.Context, at location, known Record, isRequired bool) (storedRecord, *Damage, error) {
 	var shadow storedRecord
 	var shadowError error
 	var group sync.WaitGroup
 	group.Go(func() { shadow, shadowError = c.load(ctx, at.locateShadow()) })
 	stored, err := c.load(ctx, at)
 	group.Wait()
-	if shadowError != nil && !isUnreadable(shadowError) {
+	if shadowError != nil && !IsUnreadable(shadowError) {
 		return storedRecord{}, nil, shadowError
 	}
 	if isOlder(known, shadow.record) {
@@ -68,39 +69,39 @@ func (c *Catalog) check(ctx context.Context, at location, known Record) (storedR
 		// The record and then its shadow may have been stored between the two reads.
 		stored, err = c.load(ctx, at)
 	}
-	if err != nil && !isUnreadable(err) {
+	if err != nil && !IsUnreadable(err) {
 		return storedRecord{}, nil, err
 	}
-	return stored, findDamage(at, stored.record, err, known), nil
+	damage := findDamage(at, stored.record, err, known)
+	if damage == nil || !isRequired && (damage.Missing || damage.Copy == nil) {
+		return stored, nil, nil
+	}
+	if at == directoryLocation && damage.Missing && damage.Copy == nil {
+		// The first leader creates the directory. A purge keeps the last collection's record.
+		objects, err := objstore.List(ctx, c.store, CollectionsPrefix, "", 1)
+		if err != nil || len(objects) == 0 {
+			return stored, nil, err
+		}
+	}
+	return stored, damage, nil
 }
 
-// readIntact returns the latest intact version of a record, or nil, and the record's damage. The absence of a
-// record that is not required is no damage.
+// readIntact returns the latest intact version of a record, or nil, and the record's damage.
 func readIntact[R Record](ctx context.Context, c *Catalog, at location, isRequired bool) (record R, _ []Damage, _ error) {
-	stored, damage, err := c.check(ctx, at, newRecord(at.kind))
+	stored, damage, err := c.check(ctx, at, newRecord(at.kind), isRequired)
 	switch {
-	case err != nil || damage != nil && damage.Missing && !isRequired:
-		return record, nil, err
 	case damage != nil:
 		record, _ = damage.Copy.(R)
 		return record, []Damage{*damage}, nil
+	case err != nil || stored.record.GetHeader() == nil:
+		return record, nil, err
 	}
 	return stored.record.(R), nil, nil
 }
 
 // CheckDirectory returns the latest intact version of the directory, or nil, and its damage.
 func (c *Catalog) CheckDirectory(ctx context.Context) (*seguepb.Directory, []Damage, error) {
-	isRequired, err := c.hasCollectionObjects(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	return readIntact[*seguepb.Directory](ctx, c, directoryLocation, isRequired)
-}
-
-// hasCollectionObjects reports whether the bucket has had a collection. A purge keeps the last one's record.
-func (c *Catalog) hasCollectionObjects(ctx context.Context) (bool, error) {
-	objects, err := objstore.List(ctx, c.store, CollectionsPrefix, "", 1)
-	return len(objects) > 0, err
+	return readIntact[*seguepb.Directory](ctx, c, directoryLocation, true)
 }
 
 // CheckCollection reads every record of a collection and returns the damaged ones. For each of these the

@@ -63,6 +63,12 @@ func FormatManifestKey(collectionID uint64, shardID uint32) string {
 	return fmt.Sprintf("%smanifests/%d", FormatCollectionPrefix(collectionID), shardID)
 }
 
+// ParseManifestKey returns the shard of a manifest's key.
+func ParseManifestKey(key string) (shardID uint32, isManifest bool) {
+	parsed, err := strconv.ParseUint(path.Base(key), 10, 32)
+	return uint32(parsed), err == nil && key == FormatManifestKey(ParseCollectionID(key), uint32(parsed))
+}
+
 // FormatDataPrefix returns the prefix of a collection's immutable files.
 func FormatDataPrefix(collectionID uint64) string {
 	return FormatCollectionPrefix(collectionID) + "data/"
@@ -71,6 +77,11 @@ func FormatDataPrefix(collectionID uint64) string {
 // NewAttemptID returns a unique name for one execution of a task.
 func NewAttemptID(epoch uint64) string {
 	return fmt.Sprintf("%d-%s", epoch, strings.ToLower(rand.Text()[:16]))
+}
+
+// IsAttemptOfEpoch reports whether the coordinator of epoch has created attemptID.
+func IsAttemptOfEpoch(attemptID string, epoch uint64) bool {
+	return strings.HasPrefix(attemptID, fmt.Sprintf("%d-", epoch))
 }
 
 // FormatDataKey returns the key of a task's output. suffix is unique in the attempt and has no slash.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,29 +10,35 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 )
 
-const mirrorLoadConcurrency = 64
-
 // Mirror is the leading coordinator's write-through copy of the directory, the collection records and
 // the manifests. Each record carries the mirror's epoch before the mirror returns it, so an earlier
 // coordinator can no longer change it. Getters never block, and their results must not be modified.
+// For a damaged record they return its latest intact copy, and updates fail with ErrDamaged.
 //
 // A collection's record and manifests are written first, and the directory entry last.
 type Mirror struct {
-	catalog   *Catalog
-	epoch     uint64
-	fenced    chan struct{}
-	fenceOnce sync.Once
+	catalog    *Catalog
+	epoch      uint64
+	fenced     chan struct{}
+	fenceOnce  sync.Once
+	shadowWake chan struct{}
+	// isReconciled is set when ReconcileDirectory has succeeded.
+	isReconciled atomic.Bool
 
 	mutex sync.RWMutex
 	// entries is indexed by collection ID, with the directory at 0.
-	entries     map[uint64]map[location]*mirrorEntry
-	subscribers []func(collectionID uint64)
+	entries         map[uint64]map[location]*mirrorEntry
+	recordDamages   map[uint64]map[location]*Damage
+	findings        map[uint64][]Damage
+	creations       map[uint64]*Creation
+	subscribers     []func(collectionID uint64)
+	outdatedShadows map[location]bool
+	// By log: the highest stored trim point, and a bound of every trim that is planned.
+	trimPoints, trimLimits map[uint32]uint64
 }
 
 type mirrorEntry struct {
@@ -42,43 +49,13 @@ type mirrorEntry struct {
 	stored    atomic.Pointer[storedRecord]
 }
 
-// LoadMirror stores epoch in the directory and in the record and manifests of each listed collection,
-// dropped ones included.
-func LoadMirror(ctx context.Context, catalog *Catalog, epoch uint64) (*Mirror, error) {
-	m := &Mirror{catalog: catalog, epoch: epoch, fenced: make(chan struct{}), entries: map[uint64]map[location]*mirrorEntry{}}
-	directory, err := m.UpdateDirectory(ctx, func(*seguepb.Directory) error { return nil })
-	if err != nil {
-		return nil, err
+func newEmptyMirror(catalog *Catalog, epoch uint64) *Mirror {
+	return &Mirror{
+		catalog: catalog, epoch: epoch, fenced: make(chan struct{}), shadowWake: make(chan struct{}, 1),
+		entries: map[uint64]map[location]*mirrorEntry{}, recordDamages: map[uint64]map[location]*Damage{},
+		findings: map[uint64][]Damage{}, creations: map[uint64]*Creation{}, outdatedShadows: map[location]bool{},
+		trimPoints: map[uint32]uint64{}, trimLimits: map[uint32]uint64{},
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(mirrorLoadConcurrency)
-	for _, collectionID := range slices.AppendSeq(slices.Clone(directory.GetDroppedCollectionIds()), maps.Values(directory.GetCollections())) {
-		group.Go(func() error {
-			if _, err := m.update(groupContext, collectionID, locateCollection(collectionID), rewriteIfPresent); err != nil {
-				return err
-			}
-			var shardGroup errgroup.Group
-			shardGroup.SetLimit(mirrorLoadConcurrency)
-			for _, shard := range m.GetCollection(collectionID).GetShards() {
-				shardGroup.Go(func() error {
-					_, err := m.update(groupContext, collectionID, locateManifest(collectionID, shard.GetId()), rewriteIfPresent)
-					return err
-				})
-			}
-			return shardGroup.Wait()
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return m, nil
-}
-
-func rewriteIfPresent(record Record) error {
-	if record.GetHeader() == nil {
-		return ErrUnchanged
-	}
-	return nil
 }
 
 // Epoch returns the coordinator epoch of the mirror.
@@ -91,50 +68,71 @@ func (m *Mirror) GetFencedSignal() <-chan struct{} { return m.fenced }
 func (m *Mirror) VerifyEpoch(ctx context.Context) error {
 	cluster, err := m.catalog.ReadCluster(ctx)
 	if epoch := cluster.GetHeader().GetEpoch(); err == nil && epoch > m.epoch {
-		m.fenceOnce.Do(func() { close(m.fenced) })
-		return fmt.Errorf("%s has epoch %d, above %d: %w", ClusterKey, epoch, m.epoch, ErrFenced)
+		return m.noteFence(fmt.Errorf("%s has epoch %d, above %d: %w", ClusterKey, epoch, m.epoch, ErrFenced))
 	}
 	return err
 }
 
-// Subscribe registers a function that is called after each change, with 0 for the directory. It runs
-// on the updating goroutine and must not block.
+// noteFence returns err, and closes the fenced signal for ErrFenced.
+func (m *Mirror) noteFence(err error) error {
+	if errors.Is(err, ErrFenced) {
+		m.fenceOnce.Do(func() { close(m.fenced) })
+	}
+	return err
+}
+
+// Subscribe registers a function that is called after each change of a record or of its damage, with 0 for the directory.
+// It runs on the updating goroutine and must not block.
 func (m *Mirror) Subscribe(notify func(collectionID uint64)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.subscribers = append(m.subscribers, notify)
 }
 
-func getMirrored[R Record](m *Mirror, collectionID uint64, at location) (record R) {
+func (m *Mirror) notifySubscribers(collectionID uint64) {
+	m.mutex.RLock()
+	subscribers := m.subscribers
+	m.mutex.RUnlock()
+	for _, notify := range subscribers {
+		notify(collectionID)
+	}
+}
+
+// getRecord returns a record, or nil.
+func (m *Mirror) getRecord(at location) Record {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	if entry := m.entries[collectionID][at]; entry != nil {
-		if stored := entry.stored.Load(); stored != nil && stored.etag != "" {
-			return stored.record.(R)
+	if entry := m.entries[at.collectionID][at]; entry != nil {
+		if stored := entry.stored.Load(); stored != nil && stored.record.GetHeader() != nil {
+			return stored.record
 		}
 	}
+	return nil
+}
+
+func getMirrored[R Record](m *Mirror, at location) R {
+	record, _ := m.getRecord(at).(R)
 	return record
 }
 
 // GetDirectory returns the directory.
 func (m *Mirror) GetDirectory() *seguepb.Directory {
-	return getMirrored[*seguepb.Directory](m, 0, directoryLocation)
+	return getMirrored[*seguepb.Directory](m, directoryLocation)
 }
 
 // GetCollection returns a collection's record, or nil.
 func (m *Mirror) GetCollection(collectionID uint64) *seguepb.CollectionRecord {
-	return getMirrored[*seguepb.CollectionRecord](m, collectionID, locateCollection(collectionID))
+	return getMirrored[*seguepb.CollectionRecord](m, locateCollection(collectionID))
 }
 
 // GetManifest returns a shard's manifest, or nil.
 func (m *Mirror) GetManifest(collectionID uint64, shardID uint32) *seguepb.Manifest {
-	return getMirrored[*seguepb.Manifest](m, collectionID, locateManifest(collectionID, shardID))
+	return getMirrored[*seguepb.Manifest](m, locateManifest(collectionID, shardID))
 }
 
 // GetCollectionRecords returns the records of a collection, with every manifest that the mirror has loaded.
 func (m *Mirror) GetCollectionRecords(collectionID uint64) CollectionRecords {
 	records := NewCollectionRecords(m.GetDirectory(), collectionID)
-	records.Collection = m.GetCollection(collectionID)
 	for _, at := range m.listLocations(collectionID) {
 		if at.kind != format.KindManifest {
 			continue
@@ -143,6 +141,8 @@ func (m *Mirror) GetCollectionRecords(collectionID uint64) CollectionRecords {
 			records.Manifests[at.shardID] = manifest
 		}
 	}
+	// The record is read last, so it has the codebook of every segment above.
+	records.Collection = m.GetCollection(collectionID)
 	return records
 }
 
@@ -152,8 +152,8 @@ func (m *Mirror) listLocations(collectionID uint64) []location {
 	return slices.Collect(maps.Keys(m.entries[collectionID]))
 }
 
-func updateMirrored[R Record](ctx context.Context, m *Mirror, collectionID uint64, at location, mutate func(R) error) (record R, err error) {
-	updated, err := m.update(ctx, collectionID, at, func(next Record) error { return mutate(next.(R)) })
+func updateMirrored[R Record](ctx context.Context, m *Mirror, at location, mutate func(R) error) (record R, err error) {
+	updated, err := m.update(ctx, at, func(next Record) error { return mutate(next.(R)) })
 	if err != nil {
 		return record, err
 	}
@@ -162,17 +162,17 @@ func updateMirrored[R Record](ctx context.Context, m *Mirror, collectionID uint6
 
 // UpdateDirectory changes the directory. Its maps may be nil.
 func (m *Mirror) UpdateDirectory(ctx context.Context, mutate func(*seguepb.Directory) error) (*seguepb.Directory, error) {
-	return updateMirrored(ctx, m, 0, directoryLocation, mutate)
+	return updateMirrored(ctx, m, directoryLocation, mutate)
 }
 
 // UpdateCollection changes or creates a collection's record.
 func (m *Mirror) UpdateCollection(ctx context.Context, collectionID uint64, mutate func(*seguepb.CollectionRecord) error) (*seguepb.CollectionRecord, error) {
-	return updateMirrored(ctx, m, collectionID, locateCollection(collectionID), mutate)
+	return updateMirrored(ctx, m, locateCollection(collectionID), mutate)
 }
 
 // UpdateManifest changes or creates a shard's manifest. mutate sees the revision that the swap replaces.
 func (m *Mirror) UpdateManifest(ctx context.Context, collectionID uint64, shardID uint32, mutate func(*seguepb.Manifest) error) (*seguepb.Manifest, error) {
-	return updateMirrored(ctx, m, collectionID, locateManifest(collectionID, shardID), mutate)
+	return updateMirrored(ctx, m, locateManifest(collectionID, shardID), mutate)
 }
 
 // ResolvePendingSwaps resolves each swap with an unknown outcome on the records of a collection (0: the directory).
@@ -180,46 +180,40 @@ func (m *Mirror) UpdateManifest(ctx context.Context, collectionID uint64, shardI
 // collection calls it before it reads references.
 func (m *Mirror) ResolvePendingSwaps(ctx context.Context, collectionID uint64) error {
 	for _, at := range m.listLocations(collectionID) {
-		if _, err := m.update(ctx, collectionID, at, func(Record) error { return ErrUnchanged }); err != nil {
+		if _, err := m.update(ctx, at, func(Record) error { return ErrUnchanged }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// ForgetManifest removes a manifest that was deleted from the bucket.
-func (m *Mirror) ForgetManifest(collectionID uint64, shardID uint32) {
+// acquireEntry returns the entry of a record with its slot held.
+func (m *Mirror) acquireEntry(ctx context.Context, at location) (entry *mirrorEntry, release func(), err error) {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	delete(m.entries[collectionID], locateManifest(collectionID, shardID))
-}
-
-// ForgetCollection removes a collection that was deleted from the bucket.
-func (m *Mirror) ForgetCollection(collectionID uint64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	delete(m.entries, collectionID)
-}
-
-func (m *Mirror) getOrCreateEntry(collectionID uint64, at location) *mirrorEntry {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.entries[collectionID] == nil {
-		m.entries[collectionID] = map[location]*mirrorEntry{}
+	if m.entries[at.collectionID] == nil {
+		m.entries[at.collectionID] = map[location]*mirrorEntry{}
 	}
-	if m.entries[collectionID][at] == nil {
-		m.entries[collectionID][at] = &mirrorEntry{writeSlot: make(chan struct{}, 1)}
+	if m.entries[at.collectionID][at] == nil {
+		m.entries[at.collectionID][at] = &mirrorEntry{writeSlot: make(chan struct{}, 1)}
 	}
-	return m.entries[collectionID][at]
-}
-
-func (m *Mirror) update(ctx context.Context, collectionID uint64, at location, mutate func(Record) error) (Record, error) {
-	entry := m.getOrCreateEntry(collectionID, at)
+	entry = m.entries[at.collectionID][at]
+	m.mutex.Unlock()
 	select {
 	case entry.writeSlot <- struct{}{}:
-		defer func() { <-entry.writeSlot }()
+		return entry, func() { <-entry.writeSlot }, nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, nil, ctx.Err()
+	}
+}
+
+func (m *Mirror) update(ctx context.Context, at location, mutate func(Record) error) (Record, error) {
+	entry, release, err := m.acquireEntry(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if damage := m.getRecordDamage(at); damage != nil {
+		return nil, damage
 	}
 	if entry.stored.Load() == nil {
 		stored, err := m.catalog.loadOrEmpty(ctx, at)
@@ -230,30 +224,32 @@ func (m *Mirror) update(ctx context.Context, collectionID uint64, at location, m
 	}
 	if entry.ambiguous {
 		// A successful swap changes the ETag that the ambiguous one depends on.
-		if _, err := m.swap(ctx, collectionID, at, entry, func(Record) error { return nil }); err != nil {
+		if _, err := m.swap(ctx, at, entry, *entry.stored.Load(), func(Record) error { return nil }); err != nil {
 			return nil, err
 		}
 	}
-	return m.swap(ctx, collectionID, at, entry, mutate)
+	return m.swap(ctx, at, entry, *entry.stored.Load(), mutate)
 }
 
-// swap requires entry.writeSlot.
-func (m *Mirror) swap(ctx context.Context, collectionID uint64, at location, entry *mirrorEntry, mutate func(Record) error) (Record, error) {
-	previous := *entry.stored.Load()
-	stored, err := m.catalog.swap(ctx, at, previous, m.epoch, mutate)
-	if errors.Is(err, ErrFenced) {
-		m.fenceOnce.Do(func() { close(m.fenced) })
+// swap continues from current, and requires entry.writeSlot.
+func (m *Mirror) swap(
+	ctx context.Context, at location, entry *mirrorEntry, current storedRecord, mutate func(Record) error,
+) (Record, error) {
+	stored, err := m.catalog.swap(ctx, at, current, m.epoch, mutate)
+	if errors.Is(m.noteFence(err), ErrFenced) {
 		return nil, err
 	}
-	entry.ambiguous = errors.Is(err, ErrOutcomeUnknown)
-	if stored.etag != previous.etag {
+	if damage, isDamage := errors.AsType[*Damage](err); isDamage && damage.at == at {
+		return nil, cmp.Or(m.reportRecordDamage(ctx, entry, stored.etag, damage), err)
+	}
+	isReplaced := stored.etag != current.etag
+	entry.ambiguous = errors.Is(err, ErrOutcomeUnknown) || entry.ambiguous && !isReplaced
+	// The ETag stays when the copy of a missing record is no longer required.
+	previous := entry.stored.Load()
+	if previous == nil || stored.etag != previous.etag || isOlder(stored.record, previous.record) {
 		entry.stored.Store(&stored)
-		m.mutex.RLock()
-		subscribers := m.subscribers
-		m.mutex.RUnlock()
-		for _, notify := range subscribers {
-			notify(collectionID)
-		}
+		m.requestShadowWrite(at)
+		m.notifySubscribers(at.collectionID)
 	}
 	return stored.record, err
 }

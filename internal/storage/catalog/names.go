@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 
@@ -33,5 +34,18 @@ func CheckNameIsFree(directory *seguepb.Directory, name string, collectionID uin
 	if _, found := directory.GetAliases()[name]; found {
 		return status.Errorf(codes.AlreadyExists, "%q is already an alias", name)
 	}
+	return nil
+}
+
+// SetCollectionName makes name the only name of a collection.
+func SetCollectionName(directory *seguepb.Directory, collectionID uint64, name string) error {
+	if err := CheckNameIsFree(directory, name, collectionID); err != nil {
+		return err
+	}
+	if directory.Collections == nil {
+		directory.Collections = map[string]uint64{}
+	}
+	maps.DeleteFunc(directory.Collections, func(_ string, id uint64) bool { return id == collectionID })
+	directory.Collections[name] = collectionID
 	return nil
 }

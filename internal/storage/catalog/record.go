@@ -110,7 +110,7 @@ func (c *Catalog) loadOrEmpty(ctx context.Context, at location) (storedRecord, e
 
 // swap applies mutate to a copy of current and stores it, reloading and repeating after a conflict.
 // A nonzero epoch is stored in the header and fences earlier epochs. It returns the latest state that
-// it knows, also with an error.
+// it knows, also with an error. It returns a *Damage if a conflict shows that current is lost.
 func (c *Catalog) swap(ctx context.Context, at location, current storedRecord, epoch uint64, mutate func(Record) error) (storedRecord, error) {
 	for {
 		header := current.record.GetHeader()
@@ -124,26 +124,42 @@ func (c *Catalog) swap(ctx context.Context, at location, current storedRecord, e
 			return current, err
 		}
 		// The revision and the nonce make the content, and so the ETag, differ from every other version.
-		nextHeader := &seguepb.RecordHeader{
-			Revision: header.GetRevision() + 1, Nonce: rand.Uint64(), Epoch: max(epoch, header.GetEpoch(), next.GetHeader().GetEpoch()),
-		}
-		message := next.ProtoReflect()
-		message.Set(message.Descriptor().Fields().ByNumber(1), protoreflect.ValueOfMessage(nextHeader.ProtoReflect()))
-		data, err := proto.MarshalOptions{}.MarshalAppend(format.NewObject(0), next)
-		if err != nil {
-			return current, fmt.Errorf("encode %s: %w", at.key, err)
-		}
-		etag, err := objstore.Write(ctx, c.store, at.key, format.Seal(at.kind, RecordVersion, data), objstore.PutOptions{IfMatch: current.etag})
+		setHeader(next, &seguepb.RecordHeader{
+			Revision: max(header.GetRevision(), next.GetHeader().GetRevision()) + 1,
+			Nonce:    rand.Uint64(),
+			Epoch:    max(epoch, header.GetEpoch(), next.GetHeader().GetEpoch()),
+		})
+		etag, err := c.write(ctx, at, next, current.etag)
 		if err == nil {
 			return storedRecord{next, etag}, nil
 		}
-		if errors.Is(err, objstore.ErrPreconditionFailed) {
-			var reloaded storedRecord
-			if reloaded, err = c.loadOrEmpty(ctx, at); err == nil {
-				current = reloaded
-				continue
-			}
+		if !errors.Is(err, objstore.ErrPreconditionFailed) {
+			return current, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}
-		return current, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		reloaded, err := c.load(ctx, at)
+		if err != nil && !IsUnreadable(err) {
+			return current, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		}
+		damage := findDamage(at, reloaded.record, err, current.record)
+		// A store may reject the creation of a record while a concurrent one is incomplete.
+		if damage != nil && (!damage.Missing || header != nil) {
+			return storedRecord{current.record, reloaded.etag}, damage
+		}
+		current = reloaded
 	}
+}
+
+func setHeader(record Record, header *seguepb.RecordHeader) {
+	message := record.ProtoReflect()
+	message.Set(message.Descriptor().Fields().ByNumber(1), protoreflect.ValueOfMessage(header.ProtoReflect()))
+}
+
+// write stores record if the object has etag, or is absent for an empty etag.
+func (c *Catalog) write(ctx context.Context, at location, record Record, etag string) (newETag string, err error) {
+	data, err := proto.MarshalOptions{}.MarshalAppend(format.NewObject(0), record)
+	if err != nil {
+		return "", fmt.Errorf("encode %s: %w", at.key, err)
+	}
+	data = format.Seal(at.kind, RecordVersion, data)
+	return objstore.Write(ctx, c.store, at.key, data, objstore.PutOptions{IfMatch: etag})
 }

@@ -12,6 +12,8 @@ import (
 // CollectionRecords is every record that can reference a file of one collection.
 type CollectionRecords struct {
 	ID uint64
+	// Name is empty if Dropped is set.
+	Name string
 	// Collection is nil if the record is absent.
 	Collection *seguepb.CollectionRecord
 	// Dropped is set if the directory has no name for the collection.
@@ -26,9 +28,14 @@ type CollectionRecords struct {
 func NewCollectionRecords(directory *seguepb.Directory, collectionID uint64) CollectionRecords {
 	records := CollectionRecords{
 		ID:        collectionID,
-		Dropped:   !slices.Contains(slices.Collect(maps.Values(directory.GetCollections())), collectionID),
+		Dropped:   true,
 		Manifests: map[uint32]*seguepb.Manifest{},
 		Snapshots: map[string]*seguepb.Snapshot{},
+	}
+	for name, id := range directory.GetCollections() {
+		if id == collectionID {
+			records.Name, records.Dropped = name, false
+		}
 	}
 	for name, snapshot := range directory.GetSnapshots() {
 		if snapshot.GetCollection().GetId() == collectionID {

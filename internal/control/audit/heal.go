@@ -1,0 +1,170 @@
+package audit
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+const uploadConcurrency = 8
+
+// auditAndHeal is auditCollection, and then applies the remedies that need no operator because they lose nothing:
+// a replica uploads its copy of a file, and derived files without a copy are rebuilt.
+func (a *Auditor) auditAndHeal(
+	ctx context.Context, collectionID uint64, isSuspect func(key string) bool,
+) ([]catalog.Damage, error) {
+	// A replica that has not reported may have a copy.
+	knowsReplicas := a.cluster.Host.HasCompletePins()
+	damages, err := a.auditCollection(ctx, collectionID, depth{isSuspect: isSuspect})
+	if err != nil || !slices.ContainsFunc(damages, isFile) {
+		return damages, err
+	}
+	a.uploadCachedFiles(ctx, collectionID, damages)
+	if damages, err = a.auditCollection(ctx, collectionID, depth{}); err != nil {
+		return nil, err
+	}
+	// An outdated manifest also names indexes that are deleted.
+	if !knowsReplicas || !slices.ContainsFunc(damages, isDerived) || a.cluster.Mirror.CheckIntact(collectionID) != nil {
+		return damages, nil
+	}
+	for _, damage := range damages {
+		if !damage.IsDerived() {
+			continue
+		}
+		a.cluster.Logger.Warn("rebuilding a derived file", "key", damage.Key, "problem", damage.Problem)
+		if err := a.removeIndexes(ctx, collectionID, damage); err != nil {
+			return nil, err
+		}
+	}
+	return a.auditCollection(ctx, collectionID, depth{})
+}
+
+func isFile(damage catalog.Damage) bool { return damage.Kind == catalog.DamageFile }
+
+// uploadCachedFiles asks the replicas to store their copies of the damaged files.
+func (a *Auditor) uploadCachedFiles(ctx context.Context, collectionID uint64, damages []catalog.Damage) {
+	holderIDs := a.listHolders(collectionID)
+	var group errgroup.Group
+	group.SetLimit(uploadConcurrency)
+	for _, damage := range damages {
+		if !isFile(damage) {
+			continue
+		}
+		group.Go(func() error {
+			for _, nodeID := range holderIDs[damage.Key] {
+				if a.runner.RestoreFile(ctx, nodeID, damage.Reference.File) == nil {
+					a.cluster.Logger.Warn("restored a file from a replica's cache",
+						"key", damage.Key, "problem", damage.Problem, "node", nodeID)
+					break
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // The next audit reports the files that remain damaged.
+}
+
+// listHolders returns, by key, the nodes whose replicas use each file of the collection.
+func (a *Auditor) listHolders(collectionID uint64) map[string][]string {
+	holderIDs, record := map[string][]string{}, a.cluster.Mirror.GetCollection(collectionID)
+	for _, shard := range record.GetShards() {
+		files := catalog.ListFiles(a.cluster.Mirror.GetManifest(collectionID, shard.GetId()).GetContents())
+		for _, codebook := range record.GetCodebooks() {
+			files = append(files, codebook.GetFile())
+		}
+		for _, replica := range a.cluster.Host.ListReplicas(collectionID, shard.GetId()) {
+			for _, file := range files {
+				if !slices.Contains(holderIDs[file.GetKey()], replica.NodeID) {
+					holderIDs[file.GetKey()] = append(holderIDs[file.GetKey()], replica.NodeID)
+				}
+			}
+		}
+	}
+	return holderIDs
+}
+
+// removeIndexes makes the records independent of a damaged index or codebook. Replicas then scan the segments
+// exactly, until the planners have trained a codebook and indexed them again.
+func (a *Auditor) removeIndexes(ctx context.Context, collectionID uint64, damage catalog.Damage) error {
+	losesCodebook := damage.Kind == catalog.DamageCodebookEntry || damage.Reference.Segment == nil
+	if losesCodebook {
+		if err := a.retireCodebook(ctx, collectionID, damage.Reference.CodebookID); err != nil {
+			return err
+		}
+	}
+	isLost := func(index *seguepb.IndexReference) bool {
+		return index.GetFile().GetKey() == damage.Key || losesCodebook && index.GetCodebookId() == damage.Reference.CodebookID
+	}
+	return a.updateContents(ctx, collectionID, func(contents *seguepb.ShardContents) (removed []*seguepb.FileReference, _ error) {
+		for _, segment := range contents.GetSegments() {
+			if !slices.ContainsFunc(segment.GetIndexes(), isLost) {
+				continue
+			}
+			// The first index gives the order of the rows, so the others cannot stay without it.
+			for _, index := range segment.GetIndexes() {
+				removed = append(removed, index.GetFile())
+			}
+			segment.Indexes = nil
+		}
+		return removed, nil
+	})
+}
+
+// retireCodebook deactivates a codebook and removes it from the snapshots. Garbage collection removes its entry
+// from the record when no task uses it.
+func (a *Auditor) retireCodebook(ctx context.Context, collectionID, codebookID uint64) error {
+	isLost := func(codebook *seguepb.CodebookReference) bool { return codebook.GetId() == codebookID }
+	_, err := a.cluster.Mirror.UpdateCollection(ctx, collectionID, func(record *seguepb.CollectionRecord) error {
+		index := slices.IndexFunc(record.GetCodebooks(), isLost)
+		if index < 0 {
+			return catalog.ErrUnchanged
+		}
+		record.Codebooks[index].Active = false
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	_, err = a.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		result := catalog.ErrUnchanged
+		for _, snapshot := range catalog.NewCollectionRecords(directory, collectionID).Snapshots {
+			if slices.ContainsFunc(snapshot.GetCollection().GetCodebooks(), isLost) {
+				snapshot.Collection.Codebooks, result = slices.DeleteFunc(snapshot.Collection.Codebooks, isLost), nil
+			}
+		}
+		return result
+	})
+	return err
+}
+
+// updateContents applies change to the contents of every manifest and of every snapshot in it, and retires the
+// files that change returns. Unlike the commit of a task, it also works on a blocked collection.
+func (a *Auditor) updateContents(
+	ctx context.Context, collectionID uint64, change func(*seguepb.ShardContents) ([]*seguepb.FileReference, error),
+) error {
+	for shardID := range a.cluster.Mirror.GetCollectionRecords(collectionID).Manifests {
+		_, err := a.cluster.Mirror.UpdateManifest(ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error {
+			result := catalog.ErrUnchanged
+			for _, contents := range catalog.ListManifestContents(manifest) {
+				removed, err := change(contents)
+				if err != nil {
+					return err
+				}
+				if len(removed) > 0 {
+					compaction.RetireFiles(manifest, removed...)
+					result = nil
+				}
+			}
+			return result
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

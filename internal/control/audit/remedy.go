@@ -1,0 +1,150 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+const manualRemedy = "none: no copy exists. Restore the object from the bucket's version history or a backup, " +
+	"or drop and purge the collection"
+
+// remedy is what a repair does about one damage.
+type remedy struct {
+	*seguepb.Damage
+	kind catalog.DamageKind
+	// order sorts the remedies of one kind.
+	order int
+	// apply is nil if nothing can be recovered.
+	apply func(context.Context) error
+}
+
+func newRemedy(damage catalog.Damage) remedy {
+	return remedy{
+		Damage: &seguepb.Damage{Key: damage.Key, Problem: damage.Problem, Blocking: damage.IsBlocking()},
+		kind:   damage.Kind,
+	}
+}
+
+// planGlobalRemedies returns the remedies for the cluster record and the directory.
+func (a *Auditor) planGlobalRemedies() (remedies []remedy) {
+	a.cluster.Mutex.Lock()
+	clusterDamage := a.clusterDamage
+	a.cluster.Mutex.Unlock()
+	if clusterDamage != nil {
+		r := newRemedy(*clusterDamage)
+		r.Remedy, r.apply = "restore the leader's copy", a.restoreClusterRecord
+		remedies = append(remedies, r)
+	}
+	for _, damage := range a.cluster.Mirror.ListDamages(0) {
+		r := a.planRestoration(damage, damage.Copy)
+		if damage.Copy == nil {
+			r = a.planRestoration(damage, &seguepb.Directory{})
+			r.Remedy = "create an empty directory. Saves every collection's rows, for seguectl collection undrop; " +
+				"loses the names of collections and snapshots, and the aliases"
+			r.LosesData = true
+		}
+		remedies = append(remedies, r)
+	}
+	return remedies
+}
+
+func (a *Auditor) restoreClusterRecord(ctx context.Context) error {
+	known := proto.CloneOf(a.cluster.Env.Gate.GetCluster())
+	// A writer may have committed an armed gate after the leader's last read.
+	gate.Commit(known.GetGate())
+	return a.cluster.Env.Catalog.RestoreCluster(ctx, known, a.cluster.Mirror.Epoch())
+}
+
+func (a *Auditor) planRestoration(damage catalog.Damage, replacement catalog.Record) remedy {
+	r := newRemedy(damage)
+	r.Remedy = "restore the record from its latest copy"
+	r.apply = func(ctx context.Context) error { return a.cluster.Mirror.RestoreRecord(ctx, damage, replacement) }
+	return r
+}
+
+// planRemedies returns the remedy of each known damage of a collection. It does no I/O.
+func (a *Auditor) planRemedies(collectionID uint64) (remedies []remedy) {
+	damages := a.cluster.Mirror.ListDamages(collectionID)
+	if len(damages) == 0 {
+		return nil
+	}
+	records := a.cluster.Mirror.GetCollectionRecords(collectionID)
+	for _, damage := range damages {
+		r := a.planRemedy(records, damage)
+		r.CollectionName = records.Name
+		remedies = append(remedies, r)
+	}
+	return remedies
+}
+
+func (a *Auditor) planRemedy(records catalog.CollectionRecords, damage catalog.Damage) remedy {
+	r := newRemedy(damage)
+	switch {
+	case damage.Copy != nil:
+		return a.planRestoration(damage, damage.Copy)
+	case damage.Kind == catalog.DamageCodebookEntry || damage.IsDerived():
+		r.Remedy = "index the affected segments again; loses nothing"
+		r.apply = func(ctx context.Context) error { return a.removeIndexes(ctx, records.ID, damage) }
+	case damage.Kind == catalog.DamageFile:
+		return a.planFileRemoval(records.ID, damage)
+	case damage.Kind == catalog.DamageSnapshotReference:
+		r.Remedy, r.LosesData = fmt.Sprintf("drop snapshot %q; loses that snapshot", damage.SnapshotName), true
+		r.apply = func(ctx context.Context) error { return a.dropSnapshot(ctx, records.Snapshots[damage.SnapshotName]) }
+	case damage.Kind == catalog.DamageUnlistedSnapshot:
+		return a.planUnlistedSnapshot(records, damage)
+	case damage.Key == catalog.FormatCollectionKey(records.ID):
+		r.Remedy = manualRemedy
+	case hasLaterShards(records) && records.IsLiveShard(damage.ShardID):
+		r.Remedy = "none: the collection's record is older than a split, and no copy exists. Restore the record " +
+			"from the bucket's version history or a backup"
+	default:
+		return a.planShardRestart(records, damage)
+	}
+	return r
+}
+
+// hasLaterShards reports whether a manifest has a higher shard ID than the record lists.
+func hasLaterShards(records catalog.CollectionRecords) bool {
+	lastID := compaction.GetLastShardID(records.Collection)
+	return slices.ContainsFunc(slices.Collect(maps.Keys(records.Manifests)), func(shardID uint32) bool { return shardID > lastID })
+}
+
+// planShardRestart is the remedy for a manifest of which no copy is recent enough.
+func (a *Auditor) planShardRestart(records catalog.CollectionRecords, damage catalog.Damage) remedy {
+	if !records.IsLiveShard(damage.ShardID) {
+		r := a.planRestoration(damage, &seguepb.Manifest{Sealed: true})
+		r.Remedy, r.LosesData = "create an empty manifest, and drop the snapshots that used it; loses those snapshots", true
+		return r
+	}
+	mirror, log := a.cluster.Mirror, schema.FindShard(records.Collection, damage.ShardID).GetLog()
+	trimPoint := mirror.GetTrimPoint(log)
+	r := a.planRestoration(damage, &seguepb.Manifest{Contents: &seguepb.ShardContents{FlushSequence: trimPoint}})
+	if damage.Kind == catalog.DamageFlushSequence {
+		r.apply = func(ctx context.Context) error {
+			_, err := mirror.UpdateManifest(ctx, records.ID, damage.ShardID, func(manifest *seguepb.Manifest) error {
+				manifest.Header, manifest.Contents.FlushSequence = catalog.NewRepairHeader(), trimPoint
+				return nil
+			})
+			return err
+		}
+	}
+	flushSequence := max(records.Manifests[damage.ShardID].GetContents().GetFlushSequence(), 1)
+	r.Remedy = fmt.Sprintf("continue shard %d at chunk %d of log %d", damage.ShardID, trimPoint, log)
+	r.LosesData = flushSequence < trimPoint
+	if r.LosesData {
+		r.Remedy += fmt.Sprintf(". Saves the later writes; loses the shard's writes and deletes in chunks [%d, %d), and "+
+			"deletes the files that hold them. To keep them, restore the manifest's last version instead",
+			flushSequence, trimPoint)
+	}
+	return r
+}

@@ -1,0 +1,51 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+// planUnlistedSnapshot lists a snapshot whose references cover the collection's shards, and releases any other.
+func (a *Auditor) planUnlistedSnapshot(records catalog.CollectionRecords, damage catalog.Damage) remedy {
+	r := newRemedy(damage)
+	snapshot := &seguepb.Snapshot{
+		Id:             damage.SnapshotID,
+		CollectionName: cmp.Or(records.Snapshots[damage.SnapshotName].GetCollectionName(), records.Name),
+		CreatedUnixMs:  cmp.Or(records.Snapshots[damage.SnapshotName].GetCreatedUnixMs(), time.Now().UnixMilli()),
+		Collection:     &seguepb.CollectionRecord{Id: records.ID},
+	}
+	if !records.CompleteSnapshot(snapshot) {
+		r.Remedy = "release its files, because it lacks a shard of the collection; loses that partial snapshot"
+		r.LosesData = true
+		r.apply = func(ctx context.Context) error { return a.dropSnapshot(ctx, snapshot) }
+		return r
+	}
+	name := cmp.Or(damage.SnapshotName, "recovered-"+damage.SnapshotID)
+	r.Remedy = fmt.Sprintf("list it as snapshot %q; loses nothing", name)
+	r.apply = func(ctx context.Context) error {
+		_, err := a.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+			// A call may have dropped or replaced the incomplete entry since the audit.
+			current := directory.GetSnapshots()[name]
+			if damage.SnapshotName != "" && current.GetId() != snapshot.GetId() {
+				return catalog.ErrUnchanged
+			}
+			catalog.SetSnapshot(directory, name, snapshot)
+			return nil
+		})
+		return err
+	}
+	return r
+}
+
+func (a *Auditor) dropSnapshot(ctx context.Context, snapshot *seguepb.Snapshot) error {
+	_, err := a.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		catalog.MarkSnapshotDropping(directory, snapshot)
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,65 @@
+package gc
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+// releaseSnapshots removes the references of the collection's snapshots that are being dropped, and then their
+// entries. It also removes the entry of an earlier term's creation that has left no reference.
+func (s *Service) releaseSnapshots(ctx context.Context, collectionID uint64) error {
+	mirror := s.cluster.Mirror
+	records := mirror.GetCollectionRecords(collectionID)
+	for _, snapshot := range records.Snapshots {
+		var holderIDs []uint32
+		for shardID, manifest := range records.Manifests {
+			if manifest.GetSnapshots()[snapshot.GetId()] != nil {
+				holderIDs = append(holderIDs, shardID)
+			}
+		}
+		isAbandoned := !snapshot.GetComplete() && !catalog.IsAttemptOfEpoch(snapshot.GetId(), mirror.Epoch())
+		if !catalog.IsSnapshotDropping(snapshot) && (!isAbandoned || len(holderIDs) > 0) {
+			continue
+		}
+		if err := s.releaseSnapshot(ctx, collectionID, snapshot.GetId(), holderIDs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) releaseSnapshot(ctx context.Context, collectionID uint64, snapshotID string, holderIDs []uint32) error {
+	for _, shardID := range holderIDs {
+		err := s.cluster.UpdateManifest(ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error {
+			retireSnapshotFiles(manifest, snapshotID)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	_, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		maps.DeleteFunc(directory.Snapshots, func(_ string, entry *seguepb.Snapshot) bool { return entry.GetId() == snapshotID })
+		return nil
+	})
+	// An audit may have reported the references.
+	s.cluster.RequestAudit(collectionID)
+	return err
+}
+
+func retireSnapshotFiles(manifest *seguepb.Manifest, snapshotID string) {
+	isCurrent := map[string]bool{}
+	for _, file := range catalog.ListFiles(manifest.GetContents()) {
+		// A sealed manifest's contents keep nothing once its readers are gone.
+		isCurrent[file.GetKey()] = !manifest.GetSealed()
+	}
+	files := catalog.ListFiles(manifest.GetSnapshots()[snapshotID])
+	files = slices.DeleteFunc(files, func(file *seguepb.FileReference) bool { return isCurrent[file.GetKey()] })
+	compaction.RetireFiles(manifest, files...)
+	delete(manifest.Snapshots, snapshotID)
+}

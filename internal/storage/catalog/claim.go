@@ -1,0 +1,123 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// To claim a record is to read it, compare it with the mirror's copy and its shadow, and store the mirror's epoch
+// in it. A damaged record is reported instead, and a later claim ends that report if the record is intact again.
+
+// LoadMirror claims the directory, and the record and listed manifests of each collection, dropped ones included.
+// A damaged record does not make it fail.
+func LoadMirror(ctx context.Context, catalog *Catalog, epoch uint64) (*Mirror, error) {
+	m := newEmptyMirror(catalog, epoch)
+	err := m.claim(ctx, directoryLocation, true, func(directory Record) error {
+		// A rollback of the cluster record can give two coordinators the same epoch.
+		if directory.GetHeader().GetEpoch() == epoch {
+			return fmt.Errorf("%s already has epoch %d: %w", DirectoryKey, epoch, ErrFenced)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(recordConcurrency)
+	for _, collectionID := range ListCollectionIDs(m.GetDirectory()) {
+		group.Go(func() error {
+			return m.claimCollection(groupContext, collectionID, CollectionRecords.ListRequiredShardIDs)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// ClaimDirectory claims the directory. It returns ErrDamaged if that is damaged.
+func (m *Mirror) ClaimDirectory(ctx context.Context) error {
+	if err := m.claim(ctx, directoryLocation, true, m.storeEpoch); err != nil {
+		return err
+	}
+	return m.CheckIntact(0)
+}
+
+// ClaimCollection claims the record of a collection and every manifest that it can have.
+func (m *Mirror) ClaimCollection(ctx context.Context, collectionID uint64) error {
+	return m.claimCollection(ctx, collectionID, CollectionRecords.ListPossibleShardIDs)
+}
+
+func (m *Mirror) claimCollection(ctx context.Context, collectionID uint64, listShardIDs func(CollectionRecords) []uint32) error {
+	isListed := !NewCollectionRecords(m.GetDirectory(), collectionID).Dropped
+	if err := m.claim(ctx, locateCollection(collectionID), isListed, m.storeEpochIfPresent); err != nil {
+		return err
+	}
+	records := m.GetCollectionRecords(collectionID)
+	requiredIDs, shardIDs := records.ListRequiredShardIDs(), listShardIDs(records)
+	for _, at := range m.listLocations(collectionID) {
+		if at != locateCollection(collectionID) && !slices.Contains(shardIDs, at.shardID) {
+			shardIDs = append(shardIDs, at.shardID)
+		}
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(recordConcurrency)
+	for _, shardID := range shardIDs {
+		group.Go(func() error {
+			isRequired := slices.Contains(requiredIDs, shardID)
+			return m.claim(groupContext, locateManifest(collectionID, shardID), isRequired, m.storeEpochIfPresent)
+		})
+	}
+	return group.Wait()
+}
+
+// ClaimManifest claims a manifest that a listing has found, unless the mirror has it.
+func (m *Mirror) ClaimManifest(ctx context.Context, collectionID uint64, shardID uint32) error {
+	if m.GetManifest(collectionID, shardID) != nil {
+		return nil
+	}
+	return m.claim(ctx, locateManifest(collectionID, shardID), false, m.storeEpochIfPresent)
+}
+
+func (m *Mirror) storeEpoch(record Record) error {
+	if record.GetHeader().GetEpoch() == m.epoch {
+		return ErrUnchanged
+	}
+	return nil
+}
+
+func (m *Mirror) storeEpochIfPresent(record Record) error {
+	if record.GetHeader() == nil {
+		return ErrUnchanged
+	}
+	return m.storeEpoch(record)
+}
+
+func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeEpoch func(Record) error) error {
+	entry, release, err := m.acquireEntry(ctx, at)
+	if err != nil {
+		return err
+	}
+	defer release()
+	known := newRecord(at.kind)
+	if previous := entry.stored.Load(); previous != nil {
+		known = previous.record
+	}
+	stored, damage, err := m.catalog.check(ctx, at, known, isRequired)
+	if err != nil {
+		return err
+	}
+	if damage != nil {
+		return m.reportRecordDamage(ctx, entry, stored.etag, damage)
+	}
+	m.setRecordDamage(at, nil)
+	if _, err := m.swap(ctx, at, entry, stored, storeEpoch); !errors.Is(err, ErrDamaged) {
+		m.requestShadowWrite(at)
+		return err
+	}
+	return nil
+}
