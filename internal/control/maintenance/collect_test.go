@@ -259,6 +259,8 @@ func TestInvalidSnapshotRequestsAreRefused(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		c.insertAndFlush(c.createCollection("c", 1, noMetric), 0, 10)
 		c.createSnapshot("backup", "c")
+		reservedName := catalog.FormatReservedName(2, "dropped")
+		c.createCollection(reservedName, 1, noMetric)
 		for _, test := range []struct {
 			call                 func(context.Context, *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error)
 			name, collectionName string
@@ -267,6 +269,7 @@ func TestInvalidSnapshotRequestsAreRefused(t *testing.T) {
 			{c.manager.CreateSnapshot, "", "c", codes.InvalidArgument},
 			{c.manager.CreateSnapshot, "backup", "c", codes.AlreadyExists},
 			{c.manager.CreateSnapshot, "other", "missing", codes.NotFound},
+			{c.manager.CreateSnapshot, "other", reservedName, codes.NotFound},
 			{c.manager.RestoreSnapshot, "backup", "a b", codes.InvalidArgument},
 			{c.manager.RestoreSnapshot, "backup", "c", codes.AlreadyExists},
 			{c.manager.RestoreSnapshot, "missing", "d", codes.NotFound},

@@ -173,6 +173,8 @@ func TestUndropMarkOverridesTheDroppedIDsOfAnOldDirectory(t *testing.T) {
 			return nil
 		})
 		require.NoError(t, err)
+		restoredID := c.restoreSnapshot("backup", "restored", c.createSnapshot("backup", "c"))
+		require.False(t, catalog.HasUndropMark(c.mirror.GetCollection(restoredID)))
 		c.failOver(func() { c.dropCollection("c") })
 		c.requireRecovered(1)
 		require.Equal(t, []catalog.DroppedCollection{{ID: 1}}, catalog.ListDroppedCollections(c.mirror.GetDirectory()))

@@ -59,6 +59,7 @@ func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 	defer creation.End(ctx)
 	record := proto.CloneOf(snapshot.GetCollection())
 	record.Id, record.CreatedUnixMs = creation.ID, time.Now().UnixMilli()
+	catalog.ClearDropAttributes(record)
 	contentsByShard := map[uint32]*seguepb.ShardContents{}
 	var files []*seguepb.FileReference
 	for _, shard := range record.GetShards() {

@@ -100,7 +100,7 @@ func (s *Service) createSnapshot(ctx context.Context, request *seguepb.SnapshotR
 	var collectionID uint64
 	_, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		collectionID = cmp.Or(directory.GetCollections()[request.GetCollectionName()], directory.GetAliases()[request.GetCollectionName()])
-		if collectionID == 0 {
+		if collectionID == 0 || catalog.IsReservedName(request.GetCollectionName()) {
 			return status.Errorf(codes.NotFound, "collection %q does not exist", request.GetCollectionName())
 		}
 		if other := directory.GetSnapshots()[name]; other != nil && other.GetId() != snapshot.GetId() {

@@ -54,6 +54,9 @@ func (w *writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (mi
 	if !coversHashSpace(request.Collection.GetCollection().GetShards()) {
 		return milvusapi.WriteResult{}, newIncompleteError(request.Collection)
 	}
+	if damage := request.Collection.GetDamage(); damage != "" {
+		return milvusapi.WriteResult{}, milvusapi.NewError(milvusapi.ErrUnavailable, "%s", damage)
+	}
 	operation := newWriteOperation(w, request)
 	run := operation.writeBlindly
 	if request.ReadRows != nil {
