@@ -38,6 +38,7 @@ func addScenarioFlags(flags *pflag.FlagSet, s *bench.Scenario) *pflag.FlagSet {
 	flags.IntVar(&s.ShardCount, "shards", s.ShardCount, "shards per collection")
 	flags.StringVar(&s.DataFile, "data-file", "", "take the vectors from this .fvecs or .npy file")
 	flags.Uint64Var(&s.Seed, "seed", 0, "seed of the data and the traffic (default: random)")
+	flags.StringVar(&s.Workload, "workload", s.Workload, "the rows and searches: "+bench.RangeWorkload+" or "+bench.ShopWorkload)
 	flags.Float64Var(&s.SearchRate, "search-rate", s.SearchRate, "searches per second")
 	flags.Float64Var(&s.WriteRate, "write-rate", s.WriteRate, "written rows per second")
 	flags.Float64Var(&s.FilteredFraction, "filtered-fraction", s.FilteredFraction, "fraction of the searches that have a filter")

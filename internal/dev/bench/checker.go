@@ -31,6 +31,8 @@ type answer struct {
 	versions []int64
 	scores   []float32
 	query    []float32
+	// products is nil unless the request asked for them.
+	products []product
 }
 
 // checker compares answers with the model.
@@ -105,7 +107,8 @@ func (c *checker) checkRows(a *answer, expectedKeys []int64) {
 	}
 }
 
-// checkScores verifies their order and, if the versions are known, that each is the exact distance.
+// checkScores verifies their order and, if the versions are known, that each is the exact distance and that each
+// product is that of its version.
 func (c *checker) checkScores(a *answer) {
 	if !slices.IsSorted(a.scores) {
 		c.addViolation(a.read.start, "%s: scores %v are not ascending", a.model.name, a.scores)
@@ -115,26 +118,39 @@ func (c *checker) checkScores(a *answer) {
 	}
 	vector := make([]float32, len(a.query))
 	for i, version := range a.versions {
-		a.model.fillVector(version, vector)
+		expectedProduct := a.model.describeVersion(a.keys[i], version, vector)
+		if a.products != nil && a.products[i] != expectedProduct {
+			c.addViolation(a.read.start, "%s: key %d at version %d has the fields %+v, expected %+v",
+				a.model.name, a.keys[i], version, a.products[i], expectedProduct)
+		}
 		if expected := simd.SquaredL2(a.query, vector); !(math.Abs(float64(a.scores[i]-expected)) <= 1e-3*float64(expected)+1e-6) {
 			c.addViolation(a.read.start, "%s: key %d at version %d has score %g, expected %g", a.model.name, a.keys[i], version, a.scores[i], expected)
 		}
 	}
 }
 
-// checkSearch verifies a search for the topK nearest rows within filter.
-func (c *checker) checkSearch(a *answer, filter rankRange) {
+// checkSearch verifies the answer of plan.
+func (c *checker) checkSearch(a *answer, plan *searchPlan) {
 	c.checkRows(a, nil)
 	c.checkScores(a)
-	for _, key := range a.keys {
-		if rank := a.model.getRank(key); !filter.contains(rank) {
-			c.addViolation(a.read.start, "%s: key %d has rank %d, outside the filter [%d, %d)", a.model.name, key, rank, filter.low, filter.high)
+	for i, key := range a.keys {
+		row := product{key: key}
+		if a.products != nil {
+			row = a.products[i]
+		}
+		rank := a.model.getRank(key)
+		if row.key != key || !plan.filter.matchesRow(rank, &row) {
+			c.addViolation(a.read.start, "%s: key %d has rank %d and the fields %+v, outside the filter %q",
+				a.model.name, key, rank, row, plan.expression)
 		}
 	}
-	// Recall covers a filter that may match fewer than topK rows.
-	manyMatches := filter.high == 0 || (filter.high-filter.low)*a.model.loadedCount/rankCount >= 10*topK
-	if len(a.keys) > topK || len(a.keys) < topK && manyMatches && hasOmittedLiveRow(a, filter) {
-		c.addViolation(a.read.start, "%s: a search with filter [%d, %d) returned %d rows, expected %d", a.model.name, filter.low, filter.high, len(a.keys), topK)
+	// Recall covers a filter that may match fewer rows than the limit.
+	ranks := plan.filter.ranks
+	hasWideRange := ranks.high == 0 || (ranks.high-ranks.low)*a.model.loadedCount/rankCount >= int64(10*plan.limit)
+	hasManyMatches := hasWideRange && plan.filter.products == productFilter{}
+	if len(a.keys) > plan.limit || len(a.keys) < plan.limit && hasManyMatches && hasOmittedLiveRow(a, ranks) {
+		c.addViolation(a.read.start, "%s: a search with the filter %q returned %d rows, expected %d",
+			a.model.name, plan.expression, len(a.keys), plan.limit)
 	}
 }
 

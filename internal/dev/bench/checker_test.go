@@ -125,7 +125,7 @@ func TestCheckerRejectsEachDefectOfASearch(t *testing.T) {
 		a := searchExactly(m, rows, filter, topK)
 		damage(a)
 		var c checker
-		if c.checkSearch(a, filter); expected == "" {
+		if c.checkSearch(a, &searchPlan{limit: topK, filter: rowFilter{ranks: filter}}); expected == "" {
 			require.Empty(t, c.messages)
 		} else {
 			require.NotEmpty(t, c.messages, expected)
@@ -175,8 +175,8 @@ func TestRecallIsAgainstTheRowsLiveAtTheTime(t *testing.T) {
 	incomplete := searchExactly(m, rows, filter, topK+3)
 	incomplete.scores = incomplete.scores[3:]
 	samples := []*recallSample{
-		{answer: early, filter: filter}, {answer: searchExactly(m, rows, filter, topK), filter: filter},
-		{answer: searchExactly(m, rows, rankRange{}, topK)}, {answer: incomplete, filter: filter},
+		{answer: early, filter: rowFilter{ranks: filter}}, {answer: searchExactly(m, rows, filter, topK), filter: rowFilter{ranks: filter}},
+		{answer: searchExactly(m, rows, rankRange{}, topK)}, {answer: incomplete, filter: rowFilter{ranks: filter}},
 	}
 	computeRecall(t.Context(), m, samples)
 	for i, expected := range []float64{1, 1, 1, 0.7} {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -123,13 +124,17 @@ func callWithRetry[Request, Response any](ctx context.Context, c *client, timeou
 	}
 }
 
-func findInt64Column(columns []*schemapb.FieldData, name string) []int64 {
+func findScalars(columns []*schemapb.FieldData, name string) *schemapb.ScalarField {
 	for _, data := range columns {
 		if data.GetFieldName() == name {
-			return data.GetScalars().GetLongData().GetData()
+			return data.GetScalars()
 		}
 	}
 	return nil
+}
+
+func findInt64Column(columns []*schemapb.FieldData, name string) []int64 {
+	return findScalars(columns, name).GetLongData().GetData()
 }
 
 func formatKeyFilter(keys []int64) string {
@@ -148,17 +153,21 @@ func buildColumns(m *model, batch writeBatch) []*schemapb.FieldData {
 	rowCount, dimension := len(batch.keys), m.source.Dimension()
 	ranks, buckets, versions := make([]int64, rowCount), make([]int64, rowCount), make([]int64, rowCount)
 	vectors := make([]float32, rowCount*dimension)
+	products := make([]product, rowCount)
 	for i, key := range batch.keys {
 		ranks[i], buckets[i], versions[i] = m.getRank(key), m.getBucket(key), batch.firstVersion+int64(i)
-		m.fillVector(versions[i], vectors[i*dimension:][:dimension])
+		vector := vectors[i*dimension:][:dimension]
+		m.fillVector(versions[i], vector)
+		products[i] = m.workload.describeProduct(key, versions[i], vector)
 	}
-	return []*schemapb.FieldData{
+	columns := []*schemapb.FieldData{
 		milvusrequest.NewInt64Column(keyField, batch.keys), milvusrequest.NewInt64Column(rankField, ranks),
 		milvusrequest.NewInt64Column(bucketField, buckets), milvusrequest.NewInt64Column(versionField, versions),
 		{FieldName: vectorField, Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
 			Dim: int64(dimension), Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
 		}}},
 	}
+	return append(columns, m.workload.buildColumns(products)...)
 }
 
 func (c *client) write(ctx context.Context, timeout time.Duration, m *model, batch writeBatch) (retried bool, err error) {
@@ -177,8 +186,9 @@ func (c *client) write(ctx context.Context, timeout time.Duration, m *model, bat
 	return retried, err
 }
 
-// search fills the keys, scores and, if withVersions is set, the versions of a.
-func (c *client) search(ctx context.Context, a *answer, filter string, limit int, withVersions bool) error {
+// search fills the keys, scores, products and, if withVersions is set, the versions of a. It converts the query
+// and the scores to the checker's form.
+func (c *client) search(ctx context.Context, a *answer, plan *searchPlan, withVersions bool) error {
 	placeholders, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
 		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{column.Cast[byte](a.query)}},
 	}})
@@ -186,12 +196,13 @@ func (c *client) search(ctx context.Context, a *answer, filter string, limit int
 		return err
 	}
 	request := &milvuspb.SearchRequest{
-		CollectionName: a.model.name, Dsl: filter, DslType: commonpb.DslType_BoolExprV1, Nq: 1,
+		CollectionName: a.model.name, Dsl: plan.expression, OutputFields: plan.outputFields,
+		DslType: commonpb.DslType_BoolExprV1, Nq: 1,
 		SearchInput:  &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: placeholders},
-		SearchParams: []*commonpb.KeyValuePair{{Key: "anns_field", Value: vectorField}, {Key: "topk", Value: strconv.Itoa(limit)}, {Key: "params", Value: cmp.Or(c.searchParameters, "{}")}},
+		SearchParams: []*commonpb.KeyValuePair{{Key: "anns_field", Value: vectorField}, {Key: "topk", Value: strconv.Itoa(plan.limit)}, {Key: "params", Value: cmp.Or(c.searchParameters, "{}")}},
 	}
 	if request.ConsistencyLevel, request.GuaranteeTimestamp = milvusrequest.GetConsistency(a.strong); withVersions {
-		request.OutputFields = []string{versionField}
+		request.OutputFields = append(slices.Clip(plan.outputFields), versionField)
 	}
 	response, _, err := callWithRetry(ctx, c, requestTimeout, milvuspb.MilvusServiceClient.Search, request)
 	if err != nil {
@@ -204,7 +215,12 @@ func (c *client) search(ctx context.Context, a *answer, filter string, limit int
 	if len(a.scores) != len(a.keys) || withVersions && len(a.versions) != len(a.keys) {
 		return fmt.Errorf("%w: %d keys, %d scores and %d versions", errMalformedResponse, len(a.keys), len(a.scores), len(a.versions))
 	}
-	return nil
+	a.model.workload.getMetric().normalizeVector(a.query)
+	a.model.workload.getMetric().convertScores(a.scores)
+	if len(plan.outputFields) > 0 {
+		a.products, err = a.model.workload.decodeProducts(results.GetFieldsData(), len(a.keys))
+	}
+	return err
 }
 
 func (c *client) query(ctx context.Context, collectionName, filter string, strong bool, outputFields ...string) ([]*schemapb.FieldData, error) {

@@ -54,7 +54,7 @@ func TestOpenLoopKeepsSendingWhileRequestsAreBlocked(t *testing.T) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		runOpenLoop(ctx, time.Now(), 10_000, 1, func(at time.Duration, _ *rand.Rand) {
+		runOpenLoop(ctx, time.Now(), arrivalProcess{10_000, getBurstFactor, 1}, func(at time.Duration, _ *rand.Rand) {
 			select {
 			case arrivals <- at:
 				<-ctx.Done()
@@ -74,7 +74,7 @@ func TestOpenLoopKeepsSendingWhileRequestsAreBlocked(t *testing.T) {
 func TestBurstsKeepTheMeanRate(t *testing.T) {
 	var sum float64
 	for at := time.Duration(0); at < burstPeriod; at += time.Second {
-		sum += getRateFactor(at)
+		sum += getBurstFactor(at)
 	}
 	require.InDelta(t, burstPeriod.Seconds(), sum, 1e-9)
 }

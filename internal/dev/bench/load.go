@@ -57,12 +57,16 @@ func (r *run) buildModels() error {
 			})
 		}
 		m.fillVector = func(version int64, vector []float32) { m.source.FillRow(offset+uint64(version), vector) }
+		if s.Workload == ShopWorkload {
+			m.workload = newShopWorkload(m.source, s.Seed+uint64(i))
+		}
 		r.models = append(r.models, m)
 	}
 	return nil
 }
 
-func (r *run) createCollection(ctx context.Context, name string) error {
+func (r *run) createCollection(ctx context.Context, m *model) error {
+	name := m.name
 	schema := &schemapb.CollectionSchema{Name: name}
 	for _, field := range []string{keyField, rankField, bucketField, versionField} {
 		schema.Fields = append(schema.Fields, &schemapb.FieldSchema{Name: field, DataType: schemapb.DataType_Int64, IsPrimaryKey: field == keyField})
@@ -71,6 +75,7 @@ func (r *run) createCollection(ctx context.Context, name string) error {
 		Name: vectorField, DataType: schemapb.DataType_FloatVector,
 		TypeParams: []*commonpb.KeyValuePair{{Key: "dim", Value: strconv.Itoa(r.scenario.Dimension)}},
 	})
+	schema.Fields = append(schema.Fields, m.workload.listFields()...)
 	encodedSchema, err := proto.Marshal(schema)
 	if err == nil {
 		_, _, err = callWithRetry(ctx, r.client, time.Minute, milvuspb.MilvusServiceClient.CreateCollection, &milvuspb.CreateCollectionRequest{
@@ -80,7 +85,9 @@ func (r *run) createCollection(ctx context.Context, name string) error {
 	if err == nil {
 		_, _, err = callWithRetry(ctx, r.client, time.Minute, milvuspb.MilvusServiceClient.CreateIndex, &milvuspb.CreateIndexRequest{
 			CollectionName: name, FieldName: vectorField,
-			ExtraParams: []*commonpb.KeyValuePair{{Key: "index_type", Value: "AUTOINDEX"}, {Key: "metric_type", Value: "L2"}},
+			ExtraParams: []*commonpb.KeyValuePair{
+				{Key: "index_type", Value: "AUTOINDEX"}, {Key: "metric_type", Value: string(m.workload.getMetric())},
+			},
 		})
 	}
 	if err == nil {
@@ -108,7 +115,7 @@ func (r *run) loadRows(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.scenario.Timeout)
 	defer cancel()
 	for _, m := range r.models {
-		if err := r.createCollection(ctx, m.name); err != nil {
+		if err := r.createCollection(ctx, m); err != nil {
 			return err
 		}
 	}

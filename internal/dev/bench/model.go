@@ -82,6 +82,7 @@ type model struct {
 	// fillVector writes the vector of a version.
 	fillVector func(version int64, vector []float32)
 	source     dataset.Source
+	workload   workload
 
 	mutex    sync.RWMutex
 	keys     pagedSlice[keyState]
@@ -92,7 +93,7 @@ type model struct {
 }
 
 func newModel(name string, loadedCount int64) *model {
-	m := &model{name: name, loadedCount: loadedCount, bucketCount: max(loadedCount/keysPerBucket, 1)}
+	m := &model{name: name, workload: rangeWorkload{}, loadedCount: loadedCount, bucketCount: max(loadedCount/keysPerBucket, 1)}
 	for key := range loadedCount {
 		m.keys.append(keyState{})
 		m.liveKeys.append(int32(key))
@@ -140,8 +141,19 @@ func (m *model) planWrite(kind writeKind, rowCount int, random *rand.Rand, now t
 }
 
 // drawZipf returns a value in [0, count) whose probability is about proportional to 1/(value+1).
-func drawZipf(random *rand.Rand, count int) int {
-	return min(int(math.Pow(float64(count+1), random.Float64())), count) - 1
+func drawZipf(random *rand.Rand, count int) int { return selectZipf(random.Float64(), count) }
+
+// selectZipf is drawZipf for a uniform fraction in [0, 1).
+func selectZipf(fraction float64, count int) int {
+	return min(int(math.Pow(float64(count+1), fraction)), count) - 1
+}
+
+// describeVersion returns the product of a put, and writes its vector in the form that the checker compares.
+func (m *model) describeVersion(key, version int64, vector []float32) product {
+	m.fillVector(version, vector)
+	row := m.workload.describeProduct(key, version, vector)
+	m.workload.getMetric().normalizeVector(vector)
+	return row
 }
 
 // selectKeyLocked returns -1 if the key that it drew cannot be written.

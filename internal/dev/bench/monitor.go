@@ -28,6 +28,9 @@ type Sample struct {
 	WriteP99Milliseconds  float64 `json:"write_p99_ms"`
 	// WindowP99Milliseconds is over the 10 s that end with this second.
 	WindowP99Milliseconds float64 `json:"window_p99_ms"`
+	// The host's noise: the p99 of an echo over loopback, and the processors that a hypervisor has withheld.
+	EchoP99Milliseconds float64 `json:"echo_p99_ms"`
+	StolenCores         float64 `json:"stolen_cores"`
 
 	// The cluster's status; that of the previous second if no coordinator answered.
 	Gate                 string            `json:"gate"`
@@ -60,6 +63,7 @@ type usageMeter struct {
 // usage holds cumulative CPU times and current memory sizes.
 type usage struct {
 	takenAt        time.Time
+	stolenTime     time.Duration
 	cpuByRole      map[string]time.Duration
 	rssBytesByRole map[string]int64
 	// The following exclude the services and the benchmark.
@@ -72,6 +76,7 @@ func (m *usageMeter) measureUsage() usage {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	result := usage{takenAt: time.Now(), cpuByRole: map[string]time.Duration{}, rssBytesByRole: map[string]int64{}}
+	result.stolenTime = readStolenTime()
 	var nodes []*localcluster.Node
 	if m.cluster != nil {
 		if state, err := m.cluster.ReadState(); err == nil {
@@ -135,6 +140,7 @@ func (t *traffic) fillSample(s *Sample) {
 	_, s.WriteRate = t.countWrittenRows(second)
 	s.SearchP50Milliseconds, s.SearchP99Milliseconds = searches.getPercentile(50), searches.getPercentile(99)
 	s.StrongP99Milliseconds, s.WriteP99Milliseconds = t.strongSearches.getHistogram(second).getPercentile(99), writes.getPercentile(99)
+	s.EchoP99Milliseconds = t.echoes.getHistogram(second).getPercentile(99)
 	s.WindowP99Milliseconds = t.searches.getHistogram(interval{second.end - windowDuration, second.end}).getPercentile(99)
 }
 
@@ -158,6 +164,7 @@ func (r *run) monitorCluster(ctx context.Context) (timeline []Sample) {
 		for role, total := range current.cpuByRole {
 			sample.CoresByRole[role] = float64(int(100*(total-previous.cpuByRole[role]).Seconds()/current.takenAt.Sub(previous.takenAt).Seconds())) / 100
 		}
+		sample.StolenCores = (current.stolenTime - previous.stolenTime).Seconds() / current.takenAt.Sub(previous.takenAt).Seconds()
 		previous = current
 		if byteCount, requestCount := r.getStoreTotals(ctx); byteCount > 0 {
 			sample.StoreBytesPerSecond, sample.StoreRequestRate = byteCount-min(previousBytes, byteCount), requestCount-min(previousRequests, requestCount)

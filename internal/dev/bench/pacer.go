@@ -7,25 +7,24 @@ import (
 	"time"
 )
 
-// The last second of every burstPeriod has burstFactor times the mean rate.
-const (
-	burstPeriod = 10 * time.Second
-	burstFactor = 1.5
-	// maxWorkerCount bounds the requests in flight of one kind. A request beyond it fails.
-	maxWorkerCount = 30_000
-)
+// maxWorkerCount bounds the requests in flight of one kind. A request beyond it fails.
+const maxWorkerCount = 30_000
 
-// getRateFactor has a mean of 1 over a burst period.
-func getRateFactor(at time.Duration) float64 {
-	if at%burstPeriod >= burstPeriod-time.Second {
-		return burstFactor
-	}
-	return (burstPeriod.Seconds() - burstFactor) / (burstPeriod.Seconds() - 1)
+// arrivalProcess describes a Poisson process.
+type arrivalProcess struct {
+	// rate is the mean number per second. getFactor scales it, and has a mean of 1.
+	rate      float64
+	getFactor func(at time.Duration) float64
+	seed      uint64
 }
 
 // runOpenLoop schedules Poisson arrivals until ctx ends, and returns when their requests have finished.
 // No request waits for another. send gets the scheduled time, and drop that of a request that was not sent.
-func runOpenLoop(ctx context.Context, origin time.Time, rate float64, seed uint64, send func(scheduledAt time.Duration, random *rand.Rand), drop func(scheduledAt time.Duration)) {
+func runOpenLoop(
+	ctx context.Context, origin time.Time, process arrivalProcess,
+	send func(scheduledAt time.Duration, random *rand.Rand), drop func(scheduledAt time.Duration),
+) {
+	rate, seed := process.rate, process.seed
 	timer := newPreciseTimer()
 	defer timer.close()
 	pool := workerPool{send: send, seed: seed}
@@ -39,7 +38,7 @@ func runOpenLoop(ctx context.Context, origin time.Time, rate float64, seed uint6
 		if !pool.tryStartRequest(next) {
 			drop(next)
 		}
-		next += time.Duration(random.ExpFloat64() / (rate * getRateFactor(next)) * float64(time.Second))
+		next += time.Duration(random.ExpFloat64() / (rate * process.getFactor(next)) * float64(time.Second))
 	}
 }
 

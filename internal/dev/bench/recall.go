@@ -15,7 +15,7 @@ const recallSamplesPerStage = 500
 // recallSample is a search whose answer has versions, and therefore verified scores.
 type recallSample struct {
 	*answer
-	filter rankRange
+	filter rowFilter
 	recall float64
 }
 
@@ -113,6 +113,7 @@ func findNearest(ctx context.Context, m *model, lifetimes []interval, samples []
 	type row struct {
 		key, version, rank int64
 		vector             []float32
+		product            product
 	}
 	dimension := len(samples[0].query)
 	nearest := make([][]float32, len(samples))
@@ -121,15 +122,15 @@ func findNearest(ctx context.Context, m *model, lifetimes []interval, samples []
 		for block = block[:0]; len(block) < blockRowCount && version < end; version++ {
 			if key, isPut := m.getKeyLocked(version); isPut {
 				vector := vectors[len(block)*dimension:][:dimension]
-				m.fillVector(version, vector)
-				block = append(block, row{key, version, m.getRank(key), vector})
+				block = append(block, row{key, version, m.getRank(key), vector, m.describeVersion(key, version, vector)})
 			}
 		}
 		for i, sample := range samples {
 			for j := range block {
 				candidate := &block[j]
 				lifetime := lifetimes[candidate.version]
-				if !sample.filter.contains(candidate.rank) || sample.read.end < lifetime.start || sample.read.end >= lifetime.end {
+				isWritten := lifetime.start <= sample.read.end && sample.read.end < lifetime.end
+				if !isWritten || !sample.filter.matchesRow(candidate.rank, &candidate.product) {
 					continue
 				}
 				distance := simd.SquaredL2(sample.query, candidate.vector)

@@ -26,6 +26,8 @@ func (r *Result) listFigures() (rows [][2]string) {
 		r.SearchRate, r.WriteRate, 100*r.AcknowledgedFraction, r.RetryCount, formatMilliseconds(r.LatenessP99Milliseconds))
 	add("search p99", "baseline %s, worst 10 s window %s (from %.0f s)",
 		formatMilliseconds(r.BaselineP99Milliseconds), formatMilliseconds(r.WorstWindowP99Milliseconds), r.WorstWindowStartSecond)
+	add("host noise", "in that window, echo p99 %s and %.2f stolen cores; worst window of the echo %s",
+		formatMilliseconds(r.WindowEchoP99Milliseconds), r.WindowStolenCores, formatMilliseconds(r.WorstEchoP99Milliseconds))
 	add("other p99", "strong searches %s, writes %s (longest stall %.1f s)", formatMilliseconds(r.StrongP99Milliseconds), formatMilliseconds(r.WriteP99Milliseconds), r.WriteStallSeconds)
 	if r.RestartSeconds > 0 {
 		add("upgrade", "restart %.1f s, conversion %.1f s (finished: %t), %d old files left", r.RestartSeconds, r.ConversionSeconds, r.Converted, r.OldFileCount)
@@ -35,6 +37,7 @@ func (r *Result) listFigures() (rows [][2]string) {
 	for _, stage := range r.Stages {
 		add("stage "+stage.Name, "%.1f s, %.0f searches/s, p50 %s, p99 %s, recall@10 %.3f (unfiltered %.3f), %.0f server CPU µs per search", stage.Seconds, stage.SearchRate,
 			formatMilliseconds(stage.SearchP50Milliseconds), formatMilliseconds(stage.SearchP99Milliseconds), stage.Recall, stage.UnfilteredRecall, stage.ServerCPUMicrosecondsPerSearch)
+		add("", "CPU µs per search by process: %s", strings.Trim(fmt.Sprint(stage.CPUMicrosecondsByRole), "map[]"))
 	}
 	for _, target := range r.Targets {
 		add(map[bool]string{true: "target met", false: "target MISSED"}[target.Met], "%s is %.4g, limit %.4g", target.Name, target.Value, target.Limit)

@@ -49,6 +49,11 @@ type Result struct {
 	LatenessP99Milliseconds            float64 `json:"generator_lateness_p99_ms"`
 	ServerCPUMicrosecondsPerSearch     float64 `json:"server_cpu_us_per_search"`
 
+	// The host's noise in the worst window of the searches, and the echo's own worst window.
+	WindowStolenCores         float64 `json:"window_stolen_cores"`
+	WindowEchoP99Milliseconds float64 `json:"window_echo_p99_ms"`
+	WorstEchoP99Milliseconds  float64 `json:"worst_echo_p99_ms"`
+
 	FailedSearches           int      `json:"failed_searches"`
 	FailedWrites             int      `json:"failed_writes"`
 	FailedChecks             int      `json:"failed_checks"`
@@ -80,9 +85,11 @@ type StageResult struct {
 	SearchP50Milliseconds          float64 `json:"search_p50_ms"`
 	SearchP99Milliseconds          float64 `json:"search_p99_ms"`
 	ServerCPUMicrosecondsPerSearch float64 `json:"server_cpu_us_per_search"`
-	Recall                         float64 `json:"recall"`
-	UnfilteredRecall               float64 `json:"unfiltered_recall"`
-	RecallSampleCount              int     `json:"recall_sample_count"`
+	// CPUMicrosecondsByRole is per search. The roles include the services and "bench".
+	CPUMicrosecondsByRole map[string]int `json:"cpu_us_per_search_by_role"`
+	Recall                float64        `json:"recall"`
+	UnfilteredRecall      float64        `json:"unfiltered_recall"`
+	RecallSampleCount     int            `json:"recall_sample_count"`
 }
 
 // Event is a fault or a step of the upgrade.
@@ -123,11 +130,18 @@ func (r *run) summarizeStage(current, next *stage) StageResult {
 		RecallSampleCount: len(current.reservoir.samples),
 	}
 	result.SearchRate, result.WriteRate = r.getRates(period)
-	result.ServerCPUMicrosecondsPerSearch = divide((next.serverCPU-current.serverCPU).Seconds()*1e6, result.SearchRate*result.Seconds)
+	divideBySearches := func(total time.Duration) float64 {
+		return divide(total.Seconds()*1e6, result.SearchRate*result.Seconds)
+	}
+	result.ServerCPUMicrosecondsPerSearch = divideBySearches(next.usage.serverCPU - current.usage.serverCPU)
+	result.CPUMicrosecondsByRole = map[string]int{}
+	for role, total := range next.usage.cpuByRole {
+		result.CPUMicrosecondsByRole[role] = int(divideBySearches(total - current.usage.cpuByRole[role]))
+	}
 	var sum, unfilteredSum float64
 	var unfilteredCount int
 	for _, sample := range current.reservoir.samples {
-		if sum += sample.recall; sample.filter == (rankRange{}) {
+		if sum += sample.recall; sample.filter == (rowFilter{}) {
 			unfilteredSum, unfilteredCount = unfilteredSum+sample.recall, unfilteredCount+1
 		}
 	}
@@ -171,6 +185,7 @@ func (r *run) summarizeResult(ctx context.Context, runErr error) {
 	var worstStart time.Duration
 	result.WorstWindowP99Milliseconds, worstStart = t.searches.findWorstWindow(windows)
 	result.WorstWindowStartSecond = worstStart.Seconds()
+	r.summarizeNoise(windows, worstStart)
 	result.BoundedWorstWindowP99Milliseconds, _ = t.boundedSearches.findWorstWindow(windows)
 	result.SearchRate, result.WriteRate = r.getRates(whole)
 	result.StrongP99Milliseconds, result.WriteP99Milliseconds = t.strongSearches.getHistogram(whole).getPercentile(99), t.writes.getHistogram(whole).getPercentile(99)

@@ -48,9 +48,10 @@ type Target struct {
 
 // stage is a period of the run.
 type stage struct {
-	name      string
-	start     time.Duration
-	serverCPU time.Duration
+	name  string
+	start time.Duration
+	// usage is that at start.
+	usage     usage
 	reservoir reservoir
 }
 
@@ -84,7 +85,7 @@ func (r *run) addEvent(description string) {
 }
 
 func (r *run) beginStage(name string) {
-	next := &stage{name: name, start: r.traffic.getTime(), serverCPU: r.meter.measureUsage().serverCPU}
+	next := &stage{name: name, start: r.traffic.getTime(), usage: r.meter.measureUsage()}
 	r.traffic.mutex.Lock()
 	r.traffic.reservoir = &next.reservoir
 	r.traffic.mutex.Unlock()
@@ -194,11 +195,14 @@ func (r *run) runTraffic(ctx context.Context, watchUpgrade bool) error {
 	generators.Go(func() { r.result.Timeline = r.monitorCluster(generatorContext) })
 	generators.Go(func() { r.traffic.runSearches(generatorContext) })
 	generators.Go(func() { r.traffic.runProbes(generatorContext) })
+	var echoError error
+	generators.Go(func() { echoError = r.traffic.runEcho(generatorContext) })
 	err := r.runStages(ctx, watchUpgrade, func() { generators.Go(func() { r.traffic.runWrites(generatorContext) }) })
 	// The last stage ends where this one begins.
 	r.beginStage(r.getStageName())
 	stopGenerators()
 	generators.Wait()
+	err = errors.Join(err, echoError)
 	for _, m := range r.models {
 		if err == nil {
 			if err = errors.Join(r.traffic.probeTotalCount(m), r.traffic.probeRetainedCount(m, true)); err != nil {

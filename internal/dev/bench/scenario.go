@@ -30,6 +30,8 @@ type Scenario struct {
 	DataFile string `json:"data_file,omitempty"`
 	Seed     uint64 `json:"seed"`
 
+	// Workload is RangeWorkload or ShopWorkload.
+	Workload string `json:"workload"`
 	// SearchRate is in searches per second and WriteRate in rows per second.
 	SearchRate       float64 `json:"search_rate"`
 	WriteRate        float64 `json:"write_rate"`
@@ -66,7 +68,18 @@ type Scenario struct {
 var scenarioChanges = map[string]func(*Scenario){
 	"headline": func(s *Scenario) {
 		s.RequireFlat = true
-		s.Limits = map[string]float64{"worst_window_p99_ms": 10, "strong_p99_ms": 20, "write_p99_ms": 400, "conversion_seconds": 300, "failed_searches": 0}
+		s.Limits = map[string]float64{
+			"worst_window_p99_ms": 10, "strong_p99_ms": 20, "write_p99_ms": 400, "conversion_seconds": 300,
+			"failed_searches": 0, "server_cpu_us_per_search": 600,
+		}
+	},
+	"double": func(s *Scenario) {
+		s.SearchRate, s.WriteRate, s.Store.MiBPerSecond = 18_000, 50_000, 600
+		s.Limits = map[string]float64{"worst_window_p99_ms": 40, "failed_searches": 0}
+	},
+	"shop": func(s *Scenario) {
+		s.Workload, s.FilteredFraction = ShopWorkload, 0.8
+		s.Limits = map[string]float64{"worst_window_p99_ms": 20, "failed_searches": 0}
 	},
 	"pangolin": func(s *Scenario) {
 		s.RowCount, s.ShardCount, s.Store.MiBPerSecond = 5_000_000, 15, 1024
@@ -114,6 +127,7 @@ func NewScenario(name string) (Scenario, error) {
 	}
 	scenario := Scenario{
 		Name:     name,
+		Workload: RangeWorkload,
 		Cluster:  localcluster.Config{Generation: localcluster.OldGeneration, ProxyCount: 4, QueryNodeCount: 12, DataNodeCount: 4, ReplicaCount: 2, Prioritized: true},
 		Store:    emulator.NewS3Conditions(300),
 		RowCount: 10_000_000, Dimension: 128, CollectionCount: 1, ShardCount: 6,
@@ -130,6 +144,8 @@ func (s *Scenario) Validate() error {
 	case min(s.Dimension, s.CollectionCount, s.ShardCount, s.ConnectionCount) < 1:
 		return fmt.Errorf("dimension, collections, shards and connections are %d, %d, %d and %d, expected at least 1",
 			s.Dimension, s.CollectionCount, s.ShardCount, s.ConnectionCount)
+	case s.Workload != RangeWorkload && s.Workload != ShopWorkload:
+		return fmt.Errorf("the workload is %q, expected %s or %s", s.Workload, RangeWorkload, ShopWorkload)
 	case s.RowCount < 1000*s.CollectionCount || s.RowCount > 1<<30:
 		return fmt.Errorf("the row count is %d, expected 1000 per collection to 2^30", s.RowCount)
 	case !(s.SearchRate > 0 && s.WriteRate >= 0):

@@ -43,7 +43,9 @@ func (r *run) runSurge(ctx context.Context) error {
 	defer cancel()
 	var generators sync.WaitGroup
 	startGenerator := func(rate float64, seed uint64, send func(time.Duration, *rand.Rand)) {
-		generators.Go(func() { runOpenLoop(surgeContext, surge.origin, rate, seed, send, func(time.Duration) {}) })
+		generators.Go(func() {
+			runOpenLoop(surgeContext, surge.origin, arrivalProcess{rate, getBurstFactor, seed}, send, func(time.Duration) {})
+		})
 	}
 	startGenerator(s.SurgeSearchRate, s.Seed+3, surge.sendSearch)
 	startGenerator(s.SurgeWriteRate/meanBatchRowCount, s.Seed+4, surge.sendWrite)

@@ -19,14 +19,10 @@ const (
 	hotRegionPeriod = 10 * time.Minute
 	// versionFraction of the searches, and all strong ones, ask for the rows' versions.
 	versionFraction = 0.1
-	// Each selectivity has filterVariantCount ranges, chosen by a Zipf distribution.
-	filterVariantCount = 100
 	// probeRate is the number of exact checks per second.
 	probeRate        = 25
 	maxErrorMessages = 10
 )
-
-var selectivities = []float64{0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.2, 0.5, 0.8}
 
 // traffic sends the requests of a run and records their outcomes.
 type traffic struct {
@@ -42,6 +38,7 @@ type traffic struct {
 	searches, strongSearches, boundedSearches, writes, lateness latencyLog
 	// searchFailures holds the time that each failed search took.
 	searchFailures latencyLog
+	echoes         latencyLog
 
 	mutex sync.Mutex
 	// reservoir receives the current stage's searches.
@@ -82,22 +79,11 @@ func (t *traffic) newSearch(random *rand.Rand, strong bool) *answer {
 	return a
 }
 
-func drawFilter(random *rand.Rand) rankRange {
-	width := int64(selectivities[random.IntN(len(selectivities))] * rankCount)
-	low := int64(dataset.Hash(uint64(width)<<8+uint64(drawZipf(random, filterVariantCount))) % uint64(retainedRank-width))
-	return rankRange{low, low + width}
-}
-
 func (t *traffic) sendSearch(scheduledAt time.Duration, random *rand.Rand) {
 	a := t.newSearch(random, random.Float64() < t.scenario.StrongFraction)
-	var filter rankRange
-	var expression string
-	if random.Float64() < t.scenario.FilteredFraction {
-		filter = drawFilter(random)
-		expression = fmt.Sprintf("%s >= %d and %[1]s < %[3]d", rankField, filter.low, filter.high)
-	}
+	plan := a.model.workload.drawSearch(random, a.query, random.Float64() < t.scenario.FilteredFraction)
 	sampled := random.Float64() < versionFraction
-	err := t.client.search(t.ctx, a, expression, topK, sampled || a.strong)
+	err := t.client.search(t.ctx, a, &plan, sampled || a.strong)
 	a.read.end = t.getTime()
 	latency := a.read.end - scheduledAt
 	if err != nil {
@@ -114,10 +100,11 @@ func (t *traffic) sendSearch(scheduledAt time.Duration, random *rand.Rand) {
 	if err != nil {
 		return
 	}
-	if t.checker.checkSearch(a, filter); sampled {
+	t.checker.checkSearch(a, &plan)
+	if sampled {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.reservoir.offerSample(&recallSample{answer: a, filter: filter})
+		t.reservoir.offerSample(&recallSample{answer: a, filter: plan.filter})
 	}
 }
 
@@ -218,7 +205,8 @@ func (t *traffic) probeBucket(random *rand.Rand, strong bool) error {
 	const margin = 50
 	keys := a.model.listBucket(bucket)
 	limit := len(keys) + margin
-	if err := t.client.search(t.ctx, a, fmt.Sprintf("%s == %d", bucketField, bucket), limit, true); err != nil {
+	plan := searchPlan{limit: limit, expression: fmt.Sprintf("%s == %d", bucketField, bucket)}
+	if err := t.client.search(t.ctx, a, &plan, true); err != nil {
 		return err
 	}
 	if a.read.end = t.getTime(); len(a.keys) == limit {
@@ -249,15 +237,17 @@ func (t *traffic) runSearches(ctx context.Context) {
 		runClosedLoop(ctx, t.origin, t.scenario.Concurrency, t.scenario.Seed, t.sendSearch)
 		return
 	}
-	runOpenLoop(ctx, t.origin, t.scenario.SearchRate, t.scenario.Seed, t.sendSearch, func(at time.Duration) { t.searches.record(at, never) })
+	process := arrivalProcess{t.scenario.SearchRate, t.models[0].workload.getRateFactor, t.scenario.Seed}
+	runOpenLoop(ctx, t.origin, process, t.sendSearch, func(at time.Duration) { t.searches.record(at, never) })
 }
 
 func (t *traffic) runWrites(ctx context.Context) {
-	runOpenLoop(ctx, t.origin, t.scenario.WriteRate/meanBatchRowCount, t.scenario.Seed+1, t.sendWrite, func(at time.Duration) { t.recordWrite(at, meanBatchRowCount, false) })
+	process := arrivalProcess{t.scenario.WriteRate / meanBatchRowCount, getBurstFactor, t.scenario.Seed + 1}
+	runOpenLoop(ctx, t.origin, process, t.sendWrite, func(at time.Duration) { t.recordWrite(at, meanBatchRowCount, false) })
 }
 
 func (t *traffic) runProbes(ctx context.Context) {
-	runOpenLoop(ctx, t.origin, probeRate, t.scenario.Seed+2, t.sendProbe, func(time.Duration) {})
+	runOpenLoop(ctx, t.origin, arrivalProcess{probeRate, getBurstFactor, t.scenario.Seed + 2}, t.sendProbe, func(time.Duration) {})
 }
 
 func (t *traffic) countFailedSearches() int {

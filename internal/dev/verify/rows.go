@@ -87,12 +87,6 @@ func (t table) buildSchema() *schemapb.CollectionSchema {
 	}}
 }
 
-func newStringColumn(name string, values []string) *schemapb.FieldData {
-	return &schemapb.FieldData{FieldName: name, Type: schemapb.DataType_VarChar, Field: &schemapb.FieldData_Scalars{
-		Scalars: &schemapb.ScalarField{Data: &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: values}}},
-	}}
-}
-
 func (t table) encodeRows(rows []history.Row) []*schemapb.FieldData {
 	var slots, versions []int64
 	var stringKeys, payloads []string
@@ -103,7 +97,7 @@ func (t table) encodeRows(rows []history.Row) []*schemapb.FieldData {
 		vectors = append(vectors, getVector(row.Version)...)
 	}
 	columns := []*schemapb.FieldData{
-		milvusrequest.NewInt64Column(slotField, slots), milvusrequest.NewInt64Column(versionField, versions), newStringColumn(payloadField, payloads),
+		milvusrequest.NewInt64Column(slotField, slots), milvusrequest.NewInt64Column(versionField, versions), milvusrequest.NewStringColumn(payloadField, payloads),
 		{FieldName: vectorField, Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
 			Dim: dimension, Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
 		}}},
@@ -112,7 +106,7 @@ func (t table) encodeRows(rows []history.Row) []*schemapb.FieldData {
 	case int64Key:
 		return append(columns, milvusrequest.NewInt64Column(keyField, slots))
 	case stringKey:
-		return append(columns, newStringColumn(keyField, stringKeys))
+		return append(columns, milvusrequest.NewStringColumn(keyField, stringKeys))
 	}
 	return columns
 }
