@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,9 +15,9 @@ import (
 
 func (c *testCluster) runSeguectl(arguments ...string) string {
 	c.t.Helper()
-	output, err := exec.CommandContext(c.ctx, filepath.Join(binDirectory, "seguectl"), append(arguments, "--dir", c.Directory())...).CombinedOutput()
-	require.NoError(c.t, err, "%s", output)
-	return string(output)
+	output, err := c.trySeguectl(arguments...)
+	require.NoError(c.t, err, output)
+	return output
 }
 
 func (c *testCluster) importRows(name, text string, hasStringKeys bool) {

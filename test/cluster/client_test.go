@@ -100,10 +100,7 @@ func (c *collection) writeRows(rowCount int) {
 		c.versions[int64(key)] = c.lastVersion
 	}
 	result, err := c.client.Upsert(c.ctx, &milvuspb.UpsertRequest{CollectionName: c.name, NumRows: uint32(rowCount), FieldsData: []*schemapb.FieldData{
-		makeInt64Field("id", keys), makeInt64Field("version", versions),
-		{FieldName: "vector", Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
-			Dim: dimension, Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
-		}}},
+		makeInt64Field("id", keys), makeInt64Field("version", versions), makeVectorField(vectors),
 	}})
 	c.requireSuccess(result.GetStatus(), err)
 
