@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -88,32 +87,17 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 func (a *attempt) readLogEntries(ctx context.Context, endSequence uint64) (groups [][]wal.Entry, err error) {
 	shard, groupBytes := a.task.GetShard(), logPartBytes
 	selector := wal.Selector{Log: shard.GetLog(), CollectionID: a.task.GetCollection().GetId(), Range: shard.GetRange()}
-	for from := a.task.GetInputs().GetFlushSequence(); ; {
-		err := a.log.ReadRange(ctx, selector, from, endSequence, func(batch wal.Batch) error {
-			for _, entry := range batch.Entries {
-				if groupBytes >= logPartBytes {
-					groups, groupBytes = append(groups, nil), 0
-				}
-				groups[len(groups)-1] = append(groups[len(groups)-1], entry)
-				groupBytes += len(entry.Data)
+	err = a.log.ReadRange(ctx, selector, a.task.GetInputs().GetFlushSequence(), endSequence, func(batch wal.Batch) error {
+		for _, entry := range batch.Entries {
+			if groupBytes >= logPartBytes {
+				groups, groupBytes = append(groups, nil), 0
 			}
-			return nil
-		})
-		trimmed, isTrimmed := errors.AsType[*wal.TrimmedError](err)
-		if !isTrimmed || len(groups) > 0 || trimmed.TrimPoint <= from {
-			return groups, err
+			groups[len(groups)-1] = append(groups[len(groups)-1], entry)
+			groupBytes += len(entry.Data)
 		}
-		// A manifest that is read after the trim point has every record of the shard below it. If that
-		// manifest still has the task's flush sequence, the trimmed chunks had none.
-		manifest, readErr := a.env.Catalog.ReadManifest(ctx, selector.CollectionID, shard.GetId())
-		if readErr != nil {
-			return nil, readErr
-		}
-		if manifest.GetSealed() || manifest.GetContents().GetFlushSequence() != a.task.GetInputs().GetFlushSequence() {
-			return nil, fmt.Errorf("the manifest has changed since the flush was planned: %w", err)
-		}
-		from = trimmed.TrimPoint
-	}
+		return nil
+	})
+	return groups, err
 }
 
 func (a *attempt) decodeEntries(entries []wal.Entry) (logPart, error) {

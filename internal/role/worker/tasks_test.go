@@ -145,27 +145,12 @@ func TestAFlushOfOnlyDeletesOrOfNothingWritesNoSegment(t *testing.T) {
 	require.EqualValues(t, 1, result.GetTombstoneFiles()[0].GetTombstoneCount())
 }
 
-func TestAFlushSkipsTrimmedChunksOnlyIfAFreshManifestHasItsFlushSequence(t *testing.T) {
+func TestAFlushNeverSkipsTrimmedChunks(t *testing.T) {
 	f := newFixture(t, 1, columnartest.NewSmallSchema(4))
 	f.log.end, f.log.trimPoint = 50, 50
 	f.appendRecord(record.Insert, 10, distinctKeyCount)
-	mirror, err := catalog.LoadMirror(t.Context(), f.worker.env.Catalog, 1)
-	require.NoError(t, err)
-	storeManifest := func(flushSequence uint64, sealed bool) {
-		_, err := mirror.UpdateManifest(t.Context(), 7, 1, func(manifest *seguepb.Manifest) error {
-			manifest.Contents, manifest.Sealed = &seguepb.ShardContents{FlushSequence: flushSequence}, sealed
-			return nil
-		})
-		require.NoError(t, err)
-	}
-	for flushSequence, sealed := range map[uint64]bool{50: false, 1: true} {
-		storeManifest(flushSequence, sealed)
-		_, err = f.worker.RunTask(t.Context(), f.newFlushTask())
-		require.ErrorIs(t, err, wal.ErrTrimmed)
-	}
-	storeManifest(1, false)
-	f.commitFlush()
-	f.requireModelRows()
+	_, err := f.worker.RunTask(t.Context(), f.newFlushTask())
+	require.ErrorIs(t, err, wal.ErrTrimmed)
 }
 
 func TestATombstoneMergeKeepsOnlyCoveringTombstonesAndReadsOnlyKeysAndPositions(t *testing.T) {
