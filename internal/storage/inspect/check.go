@@ -29,8 +29,7 @@ type Problem struct {
 
 // isDamaged reports whether err is a property of an object, and not a failure of the store.
 func isDamaged(err error) bool {
-	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) ||
-		errors.Is(err, format.ErrUnsupportedVersion)
+	return catalog.IsUnreadable(err) || errors.Is(err, format.ErrUnsupportedVersion)
 }
 
 func newProblem(key string, err error) Problem {
@@ -233,9 +232,10 @@ func (c *checker) checkCollection(
 func (c *checker) checkSnapshotEntries(records catalog.CollectionRecords) {
 	knownIDs := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(records.Snapshots)) {
-		knownIDs[records.Snapshots[name].GetId()] = true
-		if !records.Snapshots[name].GetComplete() {
-			c.addWarning(catalog.DirectoryKey, "the creation or the drop of snapshot %q is unfinished", name)
+		snapshot := records.Snapshots[name]
+		knownIDs[snapshot.GetId()] = true
+		if !snapshot.GetComplete() && !catalog.IsSnapshotDropping(snapshot) {
+			c.addWarning(catalog.DirectoryKey, "the creation of snapshot %q is unfinished", name)
 		}
 	}
 	for _, manifest := range records.Manifests {

@@ -208,9 +208,11 @@ func TestCheckBucketComparesSnapshotEntriesWithManifests(t *testing.T) {
 	}{{"snapshot", true, 0, 0}, {"snapshot", false, 0, 1}, {"other", true, 1, 1}} {
 		store, mirror := newTestBucket(t)
 		_, err := mirror.UpdateDirectory(t.Context(), func(directory *seguepb.Directory) error {
-			directory.Snapshots = map[string]*seguepb.Snapshot{
-				"daily": {Id: test.snapshotID, Collection: mirror.GetCollection(1), Complete: test.isComplete},
+			snapshot := &seguepb.Snapshot{Id: test.snapshotID, Collection: &seguepb.CollectionRecord{Id: 1}}
+			if test.isComplete {
+				snapshot.Collection, snapshot.Complete = mirror.GetCollection(1), true
 			}
+			directory.Snapshots = map[string]*seguepb.Snapshot{"daily": snapshot}
 			return nil
 		})
 		require.NoError(t, err)

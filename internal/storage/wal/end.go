@@ -2,14 +2,11 @@ package wal
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
-	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // absentProbeCount is the number of consecutive absent keys that end a log. With two, one lost chunk is not an end.
@@ -184,14 +181,9 @@ func (b bucketLog) readCollectionFlushSequence(ctx context.Context, collectionID
 	return 0, nil
 }
 
-// isDamage reports whether err is a property of an object, and not a failure of the store.
-func isDamage(err error) bool {
-	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt)
-}
-
 // ignoreDamage returns nil for a missing or corrupt object, and otherwise err.
 func ignoreDamage(err error) error {
-	if isDamage(err) {
+	if catalog.IsUnreadable(err) {
 		return nil
 	}
 	return err
