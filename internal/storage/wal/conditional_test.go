@@ -229,6 +229,8 @@ func TestResendWithTheSamePrefixGetsTheLoggedID(t *testing.T) {
 			request.ID, request.IsResendable, request.MatchesIDPrefix = chunk.RequestID{0: 7, 15: suffix}, true, matchesPrefix
 			return c.acquireToken(request)
 		}
+		// Until then both attempts would wait, and be admitted in either order.
+		<-previous.findTerm(testLog).recovered
 		first, concurrent := makeAttempt(1, true), makeAttempt(2, true)
 		result := c.startAppendIf(first)
 		time.Sleep(storeLatency / 2)
