@@ -1,0 +1,46 @@
+// Package memory reads how much memory this process may use.
+package memory
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// Unlimited is both values of a Usage on a system whose limits cannot be read.
+const Unlimited = math.MaxUint64
+
+// pollInterval is the greatest age of a Monitor's result. A container's limit can change while it runs.
+const pollInterval = time.Second
+
+// Usage compares the process with its limits: those of the machine, of the enclosing control groups of
+// version 1 or 2, and RLIMIT_DATA.
+type Usage struct {
+	// LimitBytes is the lowest limit.
+	LimitBytes uint64
+	// AvailableBytes is what the process can still allocate under every limit. Mapped files do not reduce it,
+	// because the kernel can evict them.
+	AvailableBytes uint64
+}
+
+func (u *Usage) applyLimit(limitBytes, usedBytes uint64) {
+	u.LimitBytes = min(u.LimitBytes, limitBytes)
+	u.AvailableBytes = min(u.AvailableBytes, limitBytes-min(usedBytes, limitBytes))
+}
+
+// Monitor polls the usage on demand. The zero value is ready to use, and is safe for concurrent use.
+type Monitor struct {
+	mutex    sync.Mutex
+	usage    Usage
+	readTime time.Time
+}
+
+// GetUsage returns a usage that is at most one second old.
+func (m *Monitor) GetUsage() Usage {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if time.Since(m.readTime) >= pollInterval {
+		m.usage, m.readTime = readUsage(), time.Now()
+	}
+	return m.usage
+}

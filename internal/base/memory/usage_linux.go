@@ -1,0 +1,45 @@
+package memory
+
+import (
+	"runtime/metrics"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// readUsage ignores a limit that cannot be read.
+func readUsage() Usage {
+	usage := Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited}
+	var status procfs.ProcStatus
+	if process, err := procfs.Self(); err == nil {
+		status, _ = process.NewStatus()
+	}
+	if machine := readMachineMemory(); machine.MemTotalBytes != nil && machine.MemAvailableBytes != nil {
+		usage.applyLimit(*machine.MemTotalBytes, *machine.MemTotalBytes-*machine.MemAvailableBytes)
+	}
+	if limitBytes, err := memlimit.FromCgroup(); err == nil {
+		usage.applyLimit(limitBytes, status.RssAnon)
+	}
+	var dataLimit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_DATA, &dataLimit) == nil {
+		// The runtime never unmaps its heap, so VmData includes the pages that it can use again.
+		usage.applyLimit(dataLimit.Cur, status.VmData-min(readReusableHeapBytes(), status.VmData))
+	}
+	return usage
+}
+
+func readMachineMemory() (machine procfs.Meminfo) {
+	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
+		machine, _ = fileSystem.Meminfo()
+	}
+	return machine
+}
+
+func readReusableHeapBytes() uint64 {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() + samples[1].Value.Uint64()
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package memory
+
+func readUsage() Usage { return Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited} }
