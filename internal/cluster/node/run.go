@@ -266,6 +266,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	if err := p.joinCluster(ctx, background); err != nil {
 		return err
 	}
+	background.Go(func() { p.env.Cache.WatchFiles(ctx) })
 	components, err := p.config.NewComponents(p.env)
 	if err != nil {
 		return err

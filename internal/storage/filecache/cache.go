@@ -1,6 +1,7 @@
 // Package filecache keeps verified copies of immutable objects on local disk and maps them into memory.
 // The disk is only a cache: a missing or damaged file is downloaded again, and a file that the disk
-// cannot hold is kept in anonymous memory.
+// cannot hold is kept in anonymous memory. WatchFiles keeps verifying the open files, and a Group
+// tells their users of damage.
 package filecache
 
 import (
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -34,7 +36,7 @@ type Cache struct {
 	// downloadBytes bounds the bytes of the parts that are being downloaded.
 	downloadBytes atomic.Pointer[semaphore.Weighted]
 
-	memoryLimitBytes uint64
+	getMemoryUsage func() memory.Usage
 	// storedBytes is the last measured size of the directory, and openBytes that of the entries.
 	storedBytes, openBytes atomic.Int64
 
@@ -43,21 +45,11 @@ type Cache struct {
 	entries map[string]*entry
 }
 
-type entry struct {
-	// loadSlot serializes loading, and guards data until it is set.
-	loadSlot chan struct{}
-	data     []byte
-	// sizeBytes is the entry's part of Cache.openBytes.
-	sizeBytes int64
-	// referenceCount and removeOnClose are guarded by Cache.mutex.
-	referenceCount int
-	removeOnClose  bool
-}
-
 // File is an open, verified object.
 type File struct {
 	// Data is read-only, and valid until Close.
 	Data    []byte
+	entry   *entry
 	release func()
 }
 
@@ -69,7 +61,10 @@ func New(directory string, store objstore.Store, logger *slog.Logger) (*Cache, e
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create the cache directory: %w", err)
 	}
-	c := &Cache{directory: directory, store: store, logger: logger, created: time.Now(), memoryLimitBytes: readMemoryLimit(), entries: map[string]*entry{}}
+	c := &Cache{
+		directory: directory, store: store, logger: logger, created: time.Now(),
+		getMemoryUsage: new(memory.Monitor).GetUsage, entries: map[string]*entry{},
+	}
 	c.LimitDownloads(math.MaxInt32)
 	c.measureStoredBytes()
 	return c, nil
@@ -93,14 +88,18 @@ func (c *Cache) Open(ctx context.Context, reference *seguepb.FileReference, pace
 	c.mutex.Lock()
 	opened := c.entries[path]
 	if opened == nil {
-		opened = &entry{loadSlot: make(chan struct{}, 1), sizeBytes: int64(min(reference.GetSizeBytes(), maxFileBytes))}
+		opened = &entry{
+			cache: c, key: reference.GetKey(), path: path, sizeBytes: int64(min(reference.GetSizeBytes(), maxFileBytes)),
+			loadSlot: make(chan struct{}, 1), derived: map[uint32][]byte{},
+		}
+		opened.intact, opened.endIntact = context.WithCancelCause(context.Background())
 		c.entries[path] = opened
 		c.openBytes.Add(opened.sizeBytes)
 	}
 	opened.referenceCount++
 	opened.removeOnClose = false
 	c.mutex.Unlock()
-	release := sync.OnceFunc(func() { c.release(path, opened) })
+	release := sync.OnceFunc(opened.release)
 
 	select {
 	case opened.loadSlot <- struct{}{}:
@@ -110,14 +109,15 @@ func (c *Cache) Open(ctx context.Context, reference *seguepb.FileReference, pace
 		return nil, ctx.Err()
 	}
 	if opened.data == nil {
-		data, err := c.load(ctx, path, reference, pacer)
+		mapped, err := c.load(ctx, path, reference, pacer)
 		if err != nil {
 			release()
 			return nil, fmt.Errorf("open %s: %w", reference.GetKey(), err)
 		}
-		opened.data = data
+		opened.data = mapped.data
+		opened.addMapping(mapped)
 	}
-	return &File{Data: opened.data, release: release}, nil
+	return &File{Data: opened.data, entry: opened, release: release}, nil
 }
 
 // Fetch puts the object on disk, where it stays until Remove or RemoveUnused.
@@ -140,27 +140,6 @@ func (c *Cache) Remove(reference *seguepb.FileReference) {
 	c.mutex.Unlock()
 	if opened == nil {
 		_ = os.Remove(path) // The file may be absent.
-	}
-}
-
-func (c *Cache) release(path string, opened *entry) {
-	c.mutex.Lock()
-	opened.referenceCount--
-	isLast := opened.referenceCount == 0
-	if isLast {
-		delete(c.entries, path)
-		c.openBytes.Add(-opened.sizeBytes)
-	}
-	c.mutex.Unlock()
-	if !isLast || opened.data == nil {
-		return
-	}
-	unmapPages(opened.data)
-	// Errors are ignored: the file is absent if it was held in anonymous memory.
-	if opened.removeOnClose {
-		_ = os.Remove(path)
-	} else {
-		_ = os.Chtimes(path, time.Time{}, time.Now())
 	}
 }
 

@@ -23,20 +23,20 @@ const (
 )
 
 // load returns a verified mapping of the object.
-func (c *Cache) load(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
+func (c *Cache) load(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) (*mapping, error) {
 	if size := reference.GetSizeBytes(); size == 0 || size > maxFileBytes {
 		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "the reference states %d bytes", size)
 	}
-	data, err := c.mapFile(path, reference)
+	mapped, err := c.mapFile(path, reference)
 	if err == nil {
-		return data, nil
+		return mapped, nil
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		c.logger.Warn("replacing a damaged cache file", "key", reference.GetKey(), "error", err)
 	}
-	data, err = c.downloadToDisk(ctx, path, reference, pacer)
+	mapped, err = c.downloadToDisk(ctx, path, reference, pacer)
 	if _, isDiskError := errors.AsType[*fs.PathError](err); !isDiskError {
-		return data, err
+		return mapped, err
 	}
 	c.logger.Warn("the cache disk cannot hold a file; keeping it in memory", "key", reference.GetKey(), "error", err)
 	return c.downloadToMemory(ctx, reference, pacer)
@@ -49,12 +49,20 @@ func getMappingArguments(file *os.File) (descriptor, protection, flags int) {
 	return int(file.Fd()), unix.PROT_READ, unix.MAP_SHARED
 }
 
-func (c *Cache) mapFile(path string, reference *seguepb.FileReference) ([]byte, error) {
+func (c *Cache) mapFile(path string, reference *seguepb.FileReference) (_ *mapping, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
+	mapped := &mapping{file: file, checksum: reference.GetChecksum()}
+	defer func() {
+		if err != nil {
+			mapped.close()
+		}
+	}()
+	if mapped.hasLease, err = acquireLease(file); err != nil {
+		return nil, err
+	}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -62,28 +70,30 @@ func (c *Cache) mapFile(path string, reference *seguepb.FileReference) ([]byte, 
 	if uint64(info.Size()) != reference.GetSizeBytes() {
 		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "size is %d, expected %d", info.Size(), reference.GetSizeBytes())
 	}
-	data, err := mapPages(file, int(info.Size()))
-	if err != nil {
+	if mapped.data, err = mapPages(file, int(info.Size())); err != nil {
 		return nil, err
 	}
-	if data, err = verifyMapping(data, reference); err == nil && c.shouldEvictAfterCheck(reference) {
-		evictPages(file, data)
+	if err := verifyMapping(mapped, reference); err != nil {
+		return nil, err
 	}
-	return data, err
+	if c.shouldEvictAfterCheck(reference) {
+		evictPages(file, mapped.data)
+	}
+	return mapped, nil
 }
 
-// verifyMapping unmaps data if its checksum is wrong. Reading it also fills the page tables, so that
-// the first searches take no page faults.
-func verifyMapping(data []byte, reference *seguepb.FileReference) ([]byte, error) {
-	if checksum := format.Checksum(data); checksum != reference.GetChecksum() {
-		unmapPages(data)
-		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "checksum is %08x, expected %08x", checksum, reference.GetChecksum())
+// verifyMapping reads through the mapping, which fills the page tables, so that the first searches take no
+// page faults.
+func verifyMapping(mapped *mapping, reference *seguepb.FileReference) error {
+	err := mapped.verifyParts(func(offset, end int) ([]byte, error) { return mapped.data[offset:end], nil })
+	if err != nil {
+		return format.NewCorruptError(format.Kind(reference.GetKind()), "%v", err)
 	}
-	return data, nil
+	return nil
 }
 
 // downloadToDisk needs no fsync, because every load verifies the checksum.
-func (c *Cache) downloadToDisk(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
+func (c *Cache) downloadToDisk(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) (*mapping, error) {
 	file, err := os.OpenFile(path+".partial", os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
@@ -96,14 +106,14 @@ func (c *Cache) downloadToDisk(ctx context.Context, path string, reference *segu
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	data, err := c.mapFile(file.Name(), reference)
+	mapped, err := c.mapFile(file.Name(), reference)
 	if err == nil {
 		_ = os.Rename(file.Name(), path) // If this fails, the mapping outlives the removed file.
 	}
-	return data, err
+	return mapped, err
 }
 
-func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) ([]byte, error) {
+func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) (*mapping, error) {
 	data, err := mapPages(nil, int(reference.GetSizeBytes()))
 	if err != nil {
 		return nil, err
@@ -112,11 +122,15 @@ func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileRef
 		copy(data[offset:], part)
 		return nil
 	})
+	mapped := &mapping{data: data, checksum: reference.GetChecksum()}
+	if err == nil {
+		err = verifyMapping(mapped, reference)
+	}
 	if err != nil {
-		unmapPages(data)
+		mapped.close()
 		return nil, err
 	}
-	return verifyMapping(data, reference)
+	return mapped, nil
 }
 
 // download passes the object to write in concurrent parts.

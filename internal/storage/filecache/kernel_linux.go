@@ -1,47 +1,14 @@
 package filecache
 
 import (
+	"errors"
+	"io"
 	"io/fs"
-	"math"
 	"os"
-	"path"
-	"strconv"
-	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// readMemoryLimit returns the least of the machine's memory and the limits of the process's control groups.
-func readMemoryLimit() uint64 {
-	limit := readControlGroupLimit(os.DirFS("/"))
-	var info unix.Sysinfo_t
-	if unix.Sysinfo(&info) == nil {
-		limit = min(limit, uint64(info.Totalram)*uint64(info.Unit)) //nolint:unconvert // The type depends on the architecture.
-	}
-	return limit
-}
-
-func readControlGroupLimit(root fs.FS) uint64 {
-	// In a container, the root of either version of the hierarchy is the container's group.
-	paths := []string{"sys/fs/cgroup/memory.max", "sys/fs/cgroup/memory/memory.limit_in_bytes"}
-	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
-	for line := range strings.Lines(string(groups)) {
-		if group, isUnified := strings.CutPrefix(strings.TrimSpace(line), "0::"); isUnified {
-			for group = path.Join("/", group); group != "/"; group = path.Dir(group) {
-				paths = append(paths, path.Join("sys/fs/cgroup", group, "memory.max"))
-			}
-		}
-	}
-	limit := uint64(math.MaxUint64)
-	for _, limitPath := range paths {
-		// A group without a limit has no file, or one that says "max".
-		text, _ := fs.ReadFile(root, limitPath)
-		if value, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			limit = min(limit, value)
-		}
-	}
-	return limit
-}
 
 // evictPages removes data, which maps all of file, from the page cache. A failure costs only speed.
 func evictPages(file *os.File, data []byte) {
@@ -49,4 +16,47 @@ func evictPages(file *os.File, data []byte) {
 	_ = unix.Fdatasync(int(file.Fd()))
 	_ = unix.Madvise(data, unix.MADV_DONTNEED)
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+}
+
+// acquireLease makes whoever writes or truncates file wait until it is closed and unmapped, for at most
+// fs.lease-break-time, and makes the kernel send SIGIO. It fails if the file is already open for writing,
+// and returns false if the file system has no leases.
+func acquireLease(file *os.File) (bool, error) {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if errors.Is(err, unix.EAGAIN) {
+		return false, &fs.PathError{Op: "lease", Path: file.Name(), Err: errOpenForWriting}
+	}
+	return err == nil, nil
+}
+
+func isLeaseBroken(file *os.File) bool {
+	lease, err := unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)
+	return err == nil && lease == unix.F_UNLCK
+}
+
+// readPart returns what an access to m.data[offset:end] would, and adds nothing to the page cache: it takes
+// the resident pages from the mapping, and the others from the disk. offset and buffer are page-aligned.
+func (m *mapping) readPart(buffer []byte, offset, end int) ([]byte, error) {
+	part, pageBytes := m.data[offset:end], os.Getpagesize()
+	states := make([]byte, (len(part)+pageBytes-1)/pageBytes)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE,
+		uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&states[0])))
+	residentCount := 0
+	for _, state := range states {
+		residentCount += int(state & 1)
+	}
+	if m.file == nil || errno != 0 || residentCount == len(states) {
+		return part, nil
+	}
+	_, _ = unix.FcntlInt(m.file.Fd(), unix.F_SETFL, unix.O_DIRECT) // A failure leaves the read buffered.
+	// The request ends on a page boundary, so the last one exceeds the file.
+	if byteCount, err := m.file.ReadAt(buffer[:len(states)*pageBytes], int64(offset)); byteCount < len(part) {
+		return nil, errors.Join(io.ErrUnexpectedEOF, err)
+	}
+	for page, state := range states {
+		if state&1 != 0 {
+			copy(buffer[page*pageBytes:][:pageBytes], part[page*pageBytes:])
+		}
+	}
+	return buffer[:len(part)], nil
 }

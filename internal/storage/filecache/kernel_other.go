@@ -2,11 +2,12 @@
 
 package filecache
 
-import (
-	"math"
-	"os"
-)
-
-func readMemoryLimit() uint64 { return math.MaxUint64 }
+import "os"
 
 func evictPages(*os.File, []byte) {}
+
+func acquireLease(*os.File) (bool, error) { return false, nil }
+
+func isLeaseBroken(*os.File) bool { return false }
+
+func (m *mapping) readPart(_ []byte, offset, end int) ([]byte, error) { return m.data[offset:end], nil }

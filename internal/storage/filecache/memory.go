@@ -3,6 +3,8 @@ package filecache
 import (
 	"os"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 )
@@ -11,7 +13,7 @@ import (
 // verified. They would otherwise displace the indexes, which every search reads.
 func (c *Cache) shouldEvictAfterCheck(reference *seguepb.FileReference) bool {
 	isRarelyRead := format.Kind(reference.GetKind()) == format.KindSegment && format.HasRerankRows(reference.GetVersion())
-	return isRarelyRead && uint64(max(c.storedBytes.Load(), c.openBytes.Load())) > c.memoryLimitBytes/4*3
+	return isRarelyRead && uint64(max(c.storedBytes.Load(), c.openBytes.Load())) > c.getMemoryUsage().LimitBytes/4*3
 }
 
 // measureStoredBytes sets storedBytes, which tells a restarted node that its files exceed its memory
@@ -25,4 +27,11 @@ func (c *Cache) measureStoredBytes() {
 		}
 	}
 	c.storedBytes.Store(totalBytes)
+}
+
+// ReadFreeBytes returns the space that is left on the cache's file system.
+func (c *Cache) ReadFreeBytes() (uint64, error) {
+	var fileSystem unix.Statfs_t
+	err := unix.Statfs(c.directory, &fileSystem)
+	return fileSystem.Bavail * uint64(fileSystem.Bsize), err
 }

@@ -1,16 +1,15 @@
 package filecache
 
 import (
-	"math"
 	"os"
 	"slices"
 	"testing"
-	"testing/fstest"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/format"
 )
 
@@ -38,7 +37,8 @@ func TestOnlyRarelyReadFilesAreEvictedAndOnlyIfMemoryIsShort(t *testing.T) {
 		if require.NoError(t, unix.Statfs(cache.directory, &fileSystem)); fileSystem.Type == unix.TMPFS_MAGIC {
 			t.Skip("tmpfs cannot evict pages")
 		}
-		reference.Kind, reference.Version, cache.memoryLimitBytes = uint32(test.kind), test.version, test.memoryLimitBytes
+		reference.Kind, reference.Version = uint32(test.kind), test.version
+		limitMemory(cache, test.memoryLimitBytes)
 		for _, source := range []string{"download", "cached copy"} {
 			file, err := cache.Open(t.Context(), reference, nil)
 			require.NoError(t, err)
@@ -55,16 +55,11 @@ func TestRestartedCacheKnowsItsSizeBeforeItOpensAFile(t *testing.T) {
 	requireContents(t, cache, reference, data)
 	restarted, err := New(cache.directory, cache.store, cache.logger)
 	require.NoError(t, err)
-	reference.Version, restarted.memoryLimitBytes = 2, partBytes
+	reference.Version = 2
+	limitMemory(restarted, partBytes)
 	require.True(t, restarted.shouldEvictAfterCheck(reference))
 }
 
-func TestMemoryLimitIsTheLowestOfTheEnclosingGroups(t *testing.T) {
-	require.EqualValues(t, uint64(math.MaxUint64), readControlGroupLimit(fstest.MapFS{}))
-	require.EqualValues(t, 500, readControlGroupLimit(fstest.MapFS{
-		"proc/self/cgroup":               {Data: []byte("0::/a/b/c\n")},
-		"sys/fs/cgroup/a/memory.max":     {Data: []byte("900\n")},
-		"sys/fs/cgroup/a/b/memory.max":   {Data: []byte("500\n")},
-		"sys/fs/cgroup/a/b/c/memory.max": {Data: []byte("max\n")},
-	}))
+func limitMemory(cache *Cache, limitBytes uint64) {
+	cache.getMemoryUsage = func() memory.Usage { return memory.Usage{LimitBytes: limitBytes} }
 }

@@ -1,0 +1,71 @@
+package filecache
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"unsafe"
+
+	"github.com/segue-db/segue/internal/format"
+)
+
+// verifiedPartBytes is the size of one read of a verification.
+const verifiedPartBytes = 1 << 20
+
+var errOpenForWriting = errors.New("the file is open for writing")
+
+// mapping is mapped memory with a known checksum.
+type mapping struct {
+	data     []byte
+	checksum uint32
+	// file is nil for anonymous memory. It stays open, because its name can be removed.
+	file     *os.File
+	hasLease bool
+}
+
+// memoryFault is the panic value of an access to an unreadable page under debug.SetPanicOnFault.
+type memoryFault interface{ Addr() uintptr }
+
+func (m *mapping) close() {
+	unmapPages(m.data)
+	if m.file != nil {
+		_ = m.file.Close()
+	}
+}
+
+func (m *mapping) containsAddress(address uintptr) bool {
+	return address-uintptr(unsafe.Pointer(unsafe.SliceData(m.data))) < uintptr(len(m.data))
+}
+
+func (m *mapping) checkLease() error {
+	if m.hasLease && isLeaseBroken(m.file) {
+		return errOpenForWriting
+	}
+	return nil
+}
+
+// verifyParts compares the checksum of the parts that readPart returns.
+func (m *mapping) verifyParts(readPart func(offset, end int) ([]byte, error)) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		cause := recover()
+		if fault, isFault := cause.(memoryFault); isFault {
+			err = fmt.Errorf("the page at address %#x is unreadable", fault.Addr())
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	var checksum uint32
+	for offset := 0; offset < len(m.data); offset += verifiedPartBytes {
+		part, err := readPart(offset, min(offset+verifiedPartBytes, len(m.data)))
+		if err != nil {
+			return err
+		}
+		checksum = format.UpdateChecksum(checksum, part)
+	}
+	if checksum != m.checksum {
+		return fmt.Errorf("checksum is %08x, expected %08x", checksum, m.checksum)
+	}
+	return nil
+}
