@@ -40,6 +40,8 @@ type Reader interface {
 	RowCount() int
 	// ReadColumn returns a scalar column or the position column, after verifying its checksum.
 	ReadColumn(fieldID uint32) (column.Column, error)
+	// ReadColumnInto is ReadColumn without heap memory per row: the column aliases the file and scratch.
+	ReadColumnInto(scratch Scratch, fieldID uint32) (column.Column, error)
 	// ReadVectors returns a vector column without copying it.
 	ReadVectors(fieldID uint32) (column.Vectors, error)
 	// ReadVectorRange returns the vectors of rows [firstRow, endRow), and reads no other row.
@@ -47,6 +49,10 @@ type Reader interface {
 	// Verify checks every byte of the segment against the checksums that the segment holds.
 	Verify() error
 }
+
+// Scratch stores what a column needs beside the bytes of its file. It returns the sizeBytes bytes that generate
+// emits, and may call generate any number of times.
+type Scratch func(fieldID uint32, sizeBytes int, generate func(emit func([]byte))) []byte
 
 // NewBatch returns the empty columns of a segment: those of schema.NewBatch, then the position column.
 func NewBatch(collectionSchema *seguepb.Schema) column.Batch {

@@ -23,6 +23,10 @@ import (
 // Column holds one field's values. Its slices may alias a mapped file or a network buffer.
 type Column struct {
 	FieldID uint32
+	// PrefixBytes is the number of bytes between each offset and its value, unless the row is null. It lets a
+	// column of variable width alias a file that stores a length before each value. Such a column is read-only,
+	// and must be copied by Select or AppendRow before it is encoded.
+	PrefixBytes uint32
 	// Width is the bytes per row, or 0 for variable width.
 	Width int
 	// Data holds zero bytes for a null of fixed width and nothing for a null of variable width.
@@ -50,7 +54,20 @@ func (c *Column) Bytes(row int) []byte {
 	if c.Width > 0 {
 		return c.Data[row*c.Width : (row+1)*c.Width]
 	}
-	return c.Data[c.Offsets[row]:c.Offsets[row+1]]
+	end := c.Offsets[row+1]
+	return c.Data[min(c.Offsets[row]+c.PrefixBytes, end):end]
+}
+
+// CountValueBytes returns the size of Data without the prefixes.
+func (c *Column) CountValueBytes() int {
+	if c.PrefixBytes == 0 {
+		return len(c.Data)
+	}
+	valueCount := c.Len()
+	if len(c.Nulls) > 0 {
+		valueCount = bytes.Count(c.Nulls, []byte{0})
+	}
+	return len(c.Data) - int(c.PrefixBytes)*valueCount
 }
 
 // Int64 returns row of an integer column.

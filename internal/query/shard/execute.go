@@ -14,6 +14,7 @@ import (
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/search/keyindex"
+	"github.com/segue-db/segue/internal/storage/filecache"
 )
 
 // MaxResponseBytes bounds the values in one response.
@@ -31,11 +32,24 @@ func newInvalidError(format string, arguments ...any) error {
 // Execute answers request from views, which are acquired views of different shards of one
 // collection. It ignores the request's shard IDs, consistency and timeout, which are the caller's.
 // A failure is reported in the response. The response does not alias the views' files.
-func Execute(ctx context.Context, views []*View, request *seguepb.ReadRequest) *seguepb.ReadResponse {
-	if request.GetIteration() != nil {
-		return executeIteration(ctx, views, request)
+func Execute(ctx context.Context, views []*View, request *seguepb.ReadRequest) (response *seguepb.ReadResponse) {
+	// The capacity keeps the slice on the stack for the usual shard counts.
+	files := make([]*filecache.Group, 0, 32)
+	for _, view := range views {
+		files = append(files, view.replica.files)
 	}
-	return executeOnViews(ctx, views, request)
+	err := filecache.RunGuarded(func() error {
+		if request.GetIteration() != nil {
+			response = executeIteration(ctx, views, request)
+		} else {
+			response = executeOnViews(ctx, views, request)
+		}
+		return nil
+	}, files...)
+	if err != nil {
+		return newErrorResponse(request, err)
+	}
+	return response
 }
 
 func executeOnViews(ctx context.Context, views []*View, request *seguepb.ReadRequest) *seguepb.ReadResponse {

@@ -16,7 +16,6 @@ import (
 
 // blockedOpener reports each call, and blocks it until its context ends.
 type blockedOpener struct {
-	FileOpener
 	calls chan struct{}
 }
 

@@ -103,6 +103,12 @@ type testCluster struct {
 	beforeOpen func() error
 }
 
+func newTestCache(t testing.TB, store objstore.Store) *filecache.Cache {
+	cache, err := filecache.New(t.TempDir(), store, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return cache
+}
+
 func newTestCluster(t testing.TB, keyType seguepb.DataType) *testCluster {
 	c := &testCluster{
 		t: t, store: objstore.NewMemory(), version: 1, chunks: make([]wal.Batch, 1), writes: make([][]storedRow, 1),
@@ -114,14 +120,12 @@ func newTestCluster(t testing.TB, keyType seguepb.DataType) *testCluster {
 			{Id: vectorFieldID, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: testDimension},
 		}},
 	}
-	var err error
-	c.cache, err = filecache.New(t.TempDir(), c.store, slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
+	c.cache = newTestCache(t, c.store)
 	c.history = []records{{&seguepb.CollectionRecord{Schema: c.schema}, &seguepb.Manifest{Contents: &seguepb.ShardContents{FlushSequence: 1}}}}
 	return c
 }
 
-// Open implements FileOpener.
+// Open implements filecache.Opener.
 func (c *testCluster) Open(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) (*filecache.File, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -147,10 +147,17 @@ func (x *indexer) scheduleBuild(view *View) {
 	}
 	go func() {
 		if current, isLoaded := x.replica.AcquireView(); isLoaded {
-			for table := range current.listTables {
-				x.buildIndexes(table)
-			}
+			err := x.replica.runGuarded(func() error {
+				for table := range current.listTables {
+					x.buildIndexes(table)
+				}
+				return nil
+			})
 			current.Release()
+			if err != nil {
+				// isBuilding stays set, because a damaged replica needs no more indexes.
+				return
+			}
 		}
 		x.isBuilding.Store(false)
 		x.scheduleBuild(x.replica.view.Load())

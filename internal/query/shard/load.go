@@ -50,11 +50,11 @@ func (r *Replica) LoadManifest(ctx context.Context, collection *seguepb.Collecti
 			l.next.manifest = l.start.manifest
 		}
 	}
-	err := l.load(ctx)
+	err := r.runGuarded(func() error { return l.load(ctx) })
 	if err == nil {
 		if l.previous == nil {
 			// A restarted replica takes its full share of the searches as soon as it serves.
-			r.MergeIndexes()
+			r.mergeIndexesGuarded()
 		}
 		return nil
 	}
@@ -109,7 +109,7 @@ func (l *loader) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if l.next.files, err = openFileSet(ctx, l.config.Files, references, previousFiles, 2*l.getConcurrency()); err != nil {
+	if l.next.files, err = openFileSet(ctx, l.files, references, previousFiles, 2*l.getConcurrency()); err != nil {
 		return err
 	}
 	if err := l.decodeCodebooks(codebooks); err != nil {
@@ -243,7 +243,11 @@ func (l *loader) loadSegments(ctx context.Context) error {
 			if appliedSequences[index] >= tombstoneEnd {
 				source = nil
 			}
-			if segments[index], err = l.loadSegment(metadata, segments[index], source); err != nil {
+			err = l.runGuarded(func() (err error) {
+				segments[index], err = l.loadSegment(metadata, segments[index], source)
+				return err
+			})
+			if err != nil {
 				return fmt.Errorf("segment %s: %w", metadata.GetId(), err)
 			}
 			return nil
@@ -300,7 +304,7 @@ func (l *loader) loadSegment(metadata *seguepb.Segment, loaded liveSegment, getT
 // mergeTombstones indexes the tombstone files that end above appliedSequence.
 func (l *loader) mergeTombstones(appliedSequence uint64) (*keyindex.Tombstones, error) {
 	keyWidth := schema.NewColumn(schema.FindPrimaryKey(l.config.Schema)).Width
-	var sets []tombstone.Set
+	var streams []tombstone.Stream
 	for _, file := range l.next.manifest.GetContents().GetTombstoneFiles() {
 		if file.GetEndSequence() <= appliedSequence {
 			continue
@@ -309,16 +313,17 @@ func (l *loader) mergeTombstones(appliedSequence uint64) (*keyindex.Tombstones, 
 		if err != nil {
 			return nil, err
 		}
-		set, err := tombstoneCodec.Decode(l.next.files.getData(file.GetFile()))
-		if count := len(set.Positions); err == nil && (uint64(count) != file.GetTombstoneCount() || count > 0 && set.Keys.Width != keyWidth) {
-			err = format.NewCorruptError(format.KindTombstone, "%d keys of width %d, expected %d of width %d", count, set.Keys.Width, file.GetTombstoneCount(), keyWidth)
+		stream, err := tombstoneCodec.Open(l.next.files.getData(file.GetFile()))
+		count, width := stream.Count, stream.Layout.Width
+		if err == nil && (uint64(count) != file.GetTombstoneCount() || count > 0 && width != keyWidth) {
+			err = format.NewCorruptError(format.KindTombstone, "%d keys of width %d, expected %d of width %d", count, width, file.GetTombstoneCount(), keyWidth)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("file %s: %w", file.GetFile().GetKey(), err)
 		}
-		sets = append(sets, set)
+		streams = append(streams, stream)
 	}
-	return keyindex.MergeTombstones(sets...), nil
+	return keyindex.MergeStreams(streams), nil
 }
 
 // prepareTail shares the current tail if the load changes nothing in it, and otherwise starts a new one.

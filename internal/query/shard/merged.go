@@ -74,7 +74,7 @@ func (m *mergedIndex) copyColumns(parts []*part, columns filter.ColumnSet) *merg
 		var byteCount, rowCount int
 		for _, part := range parts {
 			values := &part.table.Columns[columnIndex]
-			sources, byteCount, rowCount = append(sources, values), byteCount+len(values.Data), rowCount+values.Len()
+			sources, byteCount, rowCount = append(sources, values), byteCount+values.CountValueBytes(), rowCount+values.Len()
 		}
 		if rowCount == 0 || byteCount > min(maxCopiedRowBytes*rowCount, math.MaxInt32) {
 			result.copiedColumns &^= set

@@ -99,7 +99,7 @@ func (m *merger) runMerge() {
 	m.mutex.Lock()
 	m.timer, m.isRequested, m.isUrgent, m.isRunning = nil, false, false, true
 	m.mutex.Unlock()
-	byteCount := m.replica.MergeIndexes()
+	byteCount := m.replica.mergeIndexesGuarded()
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -19,24 +19,21 @@ import (
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/storage/filecache"
-	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // ErrNotLoaded reports that a replica is closed, or has not loaded a manifest yet.
 var ErrNotLoaded = errors.New("replica is not loaded")
 
-// FileOpener maps verified files. *filecache.Cache implements it.
-type FileOpener interface {
-	Open(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) (*filecache.File, error)
-}
-
 // Config describes a replica.
 type Config struct {
 	Schema *seguepb.Schema
 	Shard  *seguepb.Shard
 	Codecs codec.Set
-	Files  FileOpener
+	Files  filecache.Opener
+	// OnDamage, which may be nil, runs once if a file changes while the replica has it open. The replica then
+	// answers no read, and must be replaced.
+	OnDamage func(error)
 	// Codebooks is shared by the replicas of a node, so that each codebook is decoded once and a
 	// search ranks it once.
 	Codebooks *CodebookCache
@@ -45,6 +42,7 @@ type Config struct {
 // Replica is one shard's rows. Its methods are safe for concurrent use.
 type Replica struct {
 	config  Config
+	files   *filecache.Group
 	indexer *indexer
 	merger  *merger
 	// view is nil before the first load and after Close.
@@ -75,15 +73,19 @@ func NewReplica(config Config) (*Replica, error) {
 	case len(config.Codecs.Segments) == 0 || len(config.Codecs.Records) == 0 || len(config.Codecs.Indexes) == 0 || len(config.Codecs.Tombstones) == 0:
 		return nil, errors.New("replica config: Codecs must have a codec of each kind")
 	}
-	r := &Replica{config: config}
+	r := &Replica{config: config, files: filecache.NewGroup(config.Files, config.OnDamage)}
 	r.indexer, r.merger = newIndexer(r), newMerger(r)
 	return r, nil
 }
 
 // Apply makes a batch of log records visible, all at once. It skips the records below
 // GetEndSequence, which a manifest or an earlier batch has supplied. The caller must leave no gap
-// between that sequence and the batch. After an error the replica is unchanged.
+// between that sequence and the batch. After an error the replica is unchanged, or damaged.
 func (r *Replica) Apply(batch wal.Batch) error {
+	return r.runGuarded(func() error { return r.applyBatch(batch) })
+}
+
+func (r *Replica) applyBatch(batch wal.Batch) error {
 	mutations := make([]record.Mutation, len(batch.Entries))
 	for index, entry := range batch.Entries {
 		if entry.Position.Sequence() < r.GetEndSequence() {

@@ -23,6 +23,7 @@ type openSegment struct {
 	rowSet
 	metadata *seguepb.Segment
 	reader   segment.Reader
+	scratch  segment.Scratch
 }
 
 // hasSameFiles reports whether the segment was opened from the files of metadata.
@@ -53,6 +54,7 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 	}
 	columns := schema.NewBatch(l.config.Schema)
 	result := &openSegment{metadata: metadata, reader: reader}
+	result.scratch = l.next.files.byKey[metadata.GetFiles()[0].GetKey()].Derive
 	result.table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}}
 	result.vectors = make([]ivf.Source, len(columns))
 	for index, layout := range columns {
@@ -75,7 +77,7 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 
 // readColumn returns the stored column that has the field ID and the width of layout.
 func (s *openSegment) readColumn(layout column.Column) (column.Column, error) {
-	values, err := s.reader.ReadColumn(layout.FieldID)
+	values, err := s.reader.ReadColumnInto(s.scratch, layout.FieldID)
 	if err == nil && (values.Width != layout.Width || values.Len() != s.reader.RowCount()) {
 		err = format.NewCorruptError(format.KindSegment, "field %d has %d rows of width %d, expected %d rows of width %d",
 			layout.FieldID, values.Len(), values.Width, s.reader.RowCount(), layout.Width)

@@ -67,14 +67,20 @@ func startReplica(
 		return nil, err
 	}
 	description := schema.FindShard(collection, assignment.GetShardId())
+	var r *replica
 	rows, err := shard.NewReplica(shard.Config{
 		Schema: collection.GetSchema(), Shard: description, Codecs: env.Codecs, Files: env.Cache, Codebooks: codebooks,
+		OnDamage: func(err error) {
+			r.logger.Warn("loading the replica again", "error", err)
+			reload(r)
+			env.NotifyChange()
+		},
 	})
 	if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(ctx)
-	r := &replica{
+	r = &replica{
 		env: env, logger: env.Logger.With("collection", collection.GetId(), "shard", description.GetId()),
 		shardID:  description.GetId(),
 		selector: wal.Selector{Log: description.GetLog(), CollectionID: collection.GetId(), Range: description.GetRange()},

@@ -1,7 +1,9 @@
 package worker
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -29,6 +31,7 @@ type attempt struct {
 	task    *seguepb.Task
 	schema  *seguepb.Schema
 	threads *threadPool
+	files   *filecache.Group
 	// pacer is nil for a flush.
 	pacer objstore.Pacer
 
@@ -102,16 +105,26 @@ func (a *attempt) isInShard(key []byte) bool {
 	return schema.ContainsHash(a.task.GetShard().GetRange(), schema.HashKey(key))
 }
 
-// mapInput returns the verified content of an input file, which is valid until releaseInputs.
-func (a *attempt) mapInput(ctx context.Context, reference *seguepb.FileReference) ([]byte, error) {
-	file, err := a.env.Cache.Open(ctx, reference, a.pacer)
+// mapInput returns a verified input file, which is valid until releaseInputs.
+func (a *attempt) mapInput(ctx context.Context, reference *seguepb.FileReference) (*filecache.File, error) {
+	file, err := a.files.Open(ctx, reference, a.pacer)
 	if err != nil {
 		return nil, err
 	}
 	a.inputMutex.Lock()
 	defer a.inputMutex.Unlock()
 	a.openInputs = append(a.openInputs, openInput{reference, file})
-	return file.Data, nil
+	return file, nil
+}
+
+// verifyInputs returns taskError, unless an input has changed in the cache since it was opened. The outputs would
+// have valid checksums for the wrong bytes, and a decoder's error would blame the bucket.
+func (a *attempt) verifyInputs(ctx context.Context, taskError error) error {
+	if taskError != nil && !errors.Is(taskError, format.ErrCorrupt) {
+		return cmp.Or(a.files.GetDamage(), taskError)
+	}
+	err := a.threads.runWithoutSlot(func() error { return a.files.VerifyFiles(ctx) })
+	return cmp.Or(err, taskError)
 }
 
 // releaseInputs unmaps the inputs and removes them from the cache.
@@ -127,7 +140,7 @@ func (a *attempt) releaseInputs() {
 // must not wait for the budget.
 func (a *attempt) loadCodebook(ctx context.Context, reference *seguepb.CodebookReference) (decoded *ivf.Codebook, err error) {
 	var downloadedBytes atomic.Int64
-	file, err := a.env.Cache.Open(ctx, reference.GetFile(), func(_ context.Context, byteCount int) error {
+	file, err := a.files.Open(ctx, reference.GetFile(), func(_ context.Context, byteCount int) error {
 		downloadedBytes.Add(int64(byteCount))
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
@@ -30,6 +31,7 @@ var statusCodes = []struct {
 	code codes.Code
 }{
 	{ErrDraining, codes.Unavailable},
+	{filecache.ErrDamaged, codes.Unavailable},
 	{ErrBusy, codes.ResourceExhausted},
 	{ErrInvalidTask, codes.InvalidArgument},
 	{ErrMissingCapability, codes.FailedPrecondition},

@@ -9,6 +9,7 @@ import (
 	"github.com/segue-db/segue/internal/format/segment"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -45,7 +46,7 @@ func (a *attempt) openRemoteSegment(ctx context.Context, input *seguepb.Segment)
 
 // openMappedSegment downloads and verifies the segment's data files.
 func (a *attempt) openMappedSegment(ctx context.Context, input *seguepb.Segment) (segment.Reader, error) {
-	files := make([][]byte, len(input.GetFiles()))
+	files := make([]*filecache.File, len(input.GetFiles()))
 	err := runConcurrently(ctx, len(files), transferConcurrency, func(ctx context.Context, index int) (err error) {
 		files[index], err = a.mapInput(ctx, input.GetFiles()[index])
 		return err
@@ -53,7 +54,29 @@ func (a *attempt) openMappedSegment(ctx context.Context, input *seguepb.Segment)
 	if err != nil {
 		return nil, err
 	}
-	return a.openSegment(input, segment.NewMemoryObjects(files))
+	var contents [][]byte
+	for _, file := range files {
+		contents = append(contents, file.Data)
+	}
+	var reader segment.Reader
+	err = a.threads.runJob(ctx, func() (err error) {
+		reader, err = a.openSegment(input, segment.NewMemoryObjects(contents))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return mappedReader{reader, files[0].Derive}, nil
+}
+
+// mappedReader keeps the columns off the heap.
+type mappedReader struct {
+	segment.Reader
+	scratch segment.Scratch
+}
+
+func (r mappedReader) ReadColumn(fieldID uint32) (column.Column, error) {
+	return r.ReadColumnInto(r.scratch, fieldID)
 }
 
 func (a *attempt) openSegment(input *seguepb.Segment, objects []segment.Object) (segment.Reader, error) {

@@ -47,19 +47,19 @@ func (a *attempt) loadSegmentSource(ctx context.Context, input *seguepb.Segment,
 		rowCount: reader.RowCount(), rowBytes: sizeBytes / max(reader.RowCount(), 1), readColumn: reader.ReadColumn,
 		vectors: make([]column.Vectors, len(layout)), lists: make([][]uint32, len(fields)),
 	}
-	for index := range layout {
-		if columnar.IsVectorField(a.schema, layout[index].FieldID) {
-			if source.vectors[index], err = reader.ReadVectors(layout[index].FieldID); err != nil {
-				return nil, err
-			}
-		}
-	}
 	for index, field := range fields {
 		if source.lists[index], err = a.readStoredLists(ctx, input, field); err != nil {
 			return nil, err
 		}
 	}
 	return source, a.threads.runJob(ctx, func() error {
+		for index := range layout {
+			if columnar.IsVectorField(a.schema, layout[index].FieldID) {
+				if source.vectors[index], err = reader.ReadVectors(layout[index].FieldID); err != nil {
+					return err
+				}
+			}
+		}
 		keys, positions, err := a.readKeys(reader)
 		source.liveRows = make([]uint32, 0, len(positions))
 		for row, position := range positions {
@@ -84,12 +84,12 @@ func (a *attempt) readStoredLists(ctx context.Context, input *seguepb.Segment, f
 	if err != nil {
 		return nil, err
 	}
-	data, err := a.mapInput(ctx, file)
+	mapped, err := a.mapInput(ctx, file)
 	if err != nil {
 		return nil, err
 	}
 	err = a.threads.runJob(ctx, func() error {
-		index, err := codec.Open(data, field.codebook.Codebook)
+		index, err := codec.Open(mapped.Data, field.codebook.Codebook)
 		if err != nil {
 			return fmt.Errorf("%s: %w", file.GetKey(), err)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/internal/storage/filecache"
 )
 
 // threadPool runs CPU work on a bounded number of operating system threads of lowered priority.
@@ -11,10 +13,17 @@ import (
 type threadPool struct {
 	slots         chan struct{}
 	niceIncrement int
+	// files are those that the jobs may read.
+	files []*filecache.Group
 }
 
 func newThreadPool(threadCount, niceIncrement int) *threadPool {
-	return &threadPool{make(chan struct{}, threadCount), niceIncrement}
+	return &threadPool{slots: make(chan struct{}, threadCount), niceIncrement: niceIncrement}
+}
+
+// guardFiles returns a pool with the same threads, whose jobs fail if one of files is damaged.
+func (p *threadPool) guardFiles(files *filecache.Group) *threadPool {
+	return &threadPool{p.slots, p.niceIncrement, []*filecache.Group{files}}
 }
 
 // runJob returns job's error. Once job has started, runJob waits for it even if ctx ends, because job
@@ -34,7 +43,7 @@ func (p *threadPool) runJob(ctx context.Context, job func() error) error {
 // runWithoutSlot runs job at the pool's priority. Unlike other jobs, it may wait for the pool.
 func (p *threadPool) runWithoutSlot(job func() error) error {
 	result := make(chan error, 1)
-	go runAtLowerPriority(p.niceIncrement, func() { result <- job() })
+	go runAtLowerPriority(p.niceIncrement, func() { result <- filecache.RunGuarded(job, p.files...) })
 	return <-result
 }
 

@@ -24,14 +24,14 @@ func (a *attempt) loadTombstones(ctx context.Context) (merged *keyindex.Tombston
 	files := slices.DeleteFunc(slices.Clone(inputs.GetTombstoneFiles()), func(file *seguepb.TombstoneFile) bool {
 		return !keepAll && !slices.ContainsFunc(inputs.GetSegments(), func(input *seguepb.Segment) bool { return needsTombstones(input, file.GetEndSequence()) })
 	})
-	sets := make([]tombstone.Set, len(files))
+	streams := make([]tombstone.Stream, len(files))
 	err = runConcurrently(ctx, len(files), 2*transferConcurrency, func(ctx context.Context, index int) error {
-		data, err := a.mapInput(ctx, files[index].GetFile())
+		file, err := a.mapInput(ctx, files[index].GetFile())
 		if err != nil {
 			return err
 		}
 		return a.threads.runJob(ctx, func() (err error) {
-			if sets[index], err = a.decodeTombstones(files[index], data); err != nil {
+			if streams[index], err = a.openTombstones(files[index], file.Data); err != nil {
 				return fmt.Errorf("%s: %w", files[index].GetFile().GetKey(), err)
 			}
 			return nil
@@ -41,27 +41,27 @@ func (a *attempt) loadTombstones(ctx context.Context) (merged *keyindex.Tombston
 		return nil, err
 	}
 	err = a.threads.runJob(ctx, func() error {
-		merged = keyindex.MergeTombstones(sets...)
+		merged = keyindex.MergeStreams(streams)
 		return nil
 	})
 	return merged, err
 }
 
-func (a *attempt) decodeTombstones(file *seguepb.TombstoneFile, data []byte) (tombstone.Set, error) {
+func (a *attempt) openTombstones(file *seguepb.TombstoneFile, data []byte) (tombstone.Stream, error) {
 	codec, err := a.env.Codecs.Tombstones.Find(file.GetFile().GetVersion())
 	if err != nil {
-		return tombstone.Set{}, err
+		return tombstone.Stream{}, err
 	}
-	set, err := codec.Decode(data)
+	stream, err := codec.Open(data)
 	if err != nil {
-		return set, err
+		return stream, err
 	}
 	keyWidth := schema.NewColumn(schema.FindPrimaryKey(a.schema)).Width
-	if uint64(len(set.Positions)) != file.GetTombstoneCount() || set.Keys.Width != keyWidth {
-		return set, format.NewCorruptError(format.KindTombstone, "file has %d keys of width %d, expected %d of width %d",
-			len(set.Positions), set.Keys.Width, file.GetTombstoneCount(), keyWidth)
+	if uint64(stream.Count) != file.GetTombstoneCount() || stream.Layout.Width != keyWidth {
+		return stream, format.NewCorruptError(format.KindTombstone, "file has %d keys of width %d, expected %d of width %d",
+			stream.Count, stream.Layout.Width, file.GetTombstoneCount(), keyWidth)
 	}
-	return set, nil
+	return stream, nil
 }
 
 // writeTombstones stores set as one file, or as none if it is empty.

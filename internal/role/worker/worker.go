@@ -18,6 +18,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
@@ -184,12 +185,17 @@ func (w *worker) runOperation(ctx context.Context, operation operation, task *se
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(w.lifetime, cancel)()
-	current := &attempt{worker: w, task: task, schema: task.GetCollection().GetSchema(), threads: class.threads, pacer: pacer}
+	files := filecache.NewGroup(w.env.Cache, func(error) { cancel() })
+	current := &attempt{
+		worker: w, task: task, schema: task.GetCollection().GetSchema(), pacer: pacer,
+		threads: class.threads.guardFiles(files), files: files,
+	}
 	defer current.releaseInputs()
 	var result *seguepb.TaskResult
 	err := current.prepareTask(ctx)
 	if err == nil {
 		result, err = operation.run(current, ctx)
+		err = current.verifyInputs(ctx, err)
 	}
 	if err != nil && w.lifetime.Err() != nil {
 		err = fmt.Errorf("%w: %w", ErrDraining, err)

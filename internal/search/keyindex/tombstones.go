@@ -2,7 +2,6 @@ package keyindex
 
 import (
 	"github.com/segue-db/segue/internal/format/tombstone"
-	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
@@ -15,30 +14,38 @@ type Tombstones struct {
 // MergeTombstones indexes sets, whose key columns must have one layout. The result aliases none of
 // them, and does not depend on their order.
 func MergeTombstones(sets ...tombstone.Set) *Tombstones {
+	streams := make([]tombstone.Stream, len(sets))
+	for index, set := range sets {
+		streams[index] = tombstone.NewStream(set)
+	}
+	return MergeStreams(streams)
+}
+
+// MergeStreams is MergeTombstones for sets that are not in memory.
+func MergeStreams(streams []tombstone.Stream) *Tombstones {
 	t := &Tombstones{}
 	count, size := 0, 0
-	for _, set := range sets {
+	for _, stream := range streams {
 		if count == 0 {
-			t.merged.Keys = column.Column{FieldID: set.Keys.FieldID, Width: set.Keys.Width}
+			t.merged.Keys = stream.Layout
 		}
-		count += len(set.Positions)
-		size += len(set.Keys.Data)
+		count += stream.Count
+		size += stream.KeyBytes
 	}
 	t.index = New(count)
 	t.merged.Keys.Data = make([]byte, 0, size)
 	t.merged.Positions = make([]schema.Position, 0, count)
-	for _, set := range sets {
-		for row, position := range set.Positions {
-			key := set.Keys.Bytes(row)
+	for _, stream := range streams {
+		stream.Visit(func(key []byte, position schema.Position) {
 			hash := HashKey(key)
 			if existing := t.index.Find(&t.merged.Keys, key, hash); existing >= 0 {
 				t.merged.Positions[existing] = max(t.merged.Positions[existing], position)
-				continue
+				return
 			}
 			t.merged.Keys.Append(key)
 			t.index.Insert(&t.merged.Keys, len(t.merged.Positions), hash)
 			t.merged.Positions = append(t.merged.Positions, position)
-		}
+		})
 	}
 	return t
 }

@@ -88,6 +88,10 @@ func (r *reader) ReadColumn(fieldID uint32) (column.Column, error) {
 	return r.readVerifiedColumn(index)
 }
 
+func (r *reader) ReadColumnInto(_ segment.Scratch, fieldID uint32) (column.Column, error) {
+	return r.ReadColumn(fieldID)
+}
+
 func (r *reader) ReadVectors(fieldID uint32) (column.Vectors, error) {
 	values, err := r.ReadVectorRange(fieldID, 0, r.rowCount)
 	if err != nil {

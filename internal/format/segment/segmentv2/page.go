@@ -3,8 +3,8 @@ package segmentv2
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
+	"github.com/segue-db/segue/internal/format/columnar"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
@@ -40,13 +40,33 @@ func encodeDefinitionPrefix(rowCount int) []byte {
 	return append(binary.LittleEndian.AppendUint32(nil, uint32(len(runHeader)+getBitmapSize(rowCount))), runHeader...)
 }
 
-// encodeScalarPage returns the body of a scalar column's page, which may alias the column.
-func encodeScalarPage(values *column.Column, optional bool) []byte {
+// getScalarPageSize returns the number of bytes that appendScalarPage appends.
+func getScalarPageSize(values *column.Column, optional bool) (size int) {
+	if optional {
+		size = len(encodeDefinitionPrefix(values.Len())) + getBitmapSize(values.Len())
+	}
+	valueCount := 0
+	for row := range values.Len() {
+		if !values.IsNull(row) {
+			valueCount++
+			size += len(values.Bytes(row))
+		}
+	}
+	switch values.Width {
+	case 0:
+		return size + lengthBytes*valueCount
+	case 1:
+		return size - valueCount + getBitmapSize(valueCount)
+	}
+	return size
+}
+
+// appendScalarPage appends the body of a scalar column's page.
+func appendScalarPage(body []byte, values *column.Column, optional bool) []byte {
 	if values.Width > 1 && !optional {
-		return values.Data
+		return columnar.AppendInParts(body, values.Data)
 	}
 	rowCount := values.Len()
-	body := make([]byte, 0, getScalarPageLimit(values))
 	if optional {
 		body = append(body, encodeDefinitionPrefix(rowCount)...)
 		start := len(body)
@@ -76,74 +96,7 @@ func encodeScalarPage(values *column.Column, optional bool) []byte {
 	return body
 }
 
-// getScalarPageLimit returns an upper bound of the length of encodeScalarPage's result.
+// getScalarPageLimit returns an upper bound of getScalarPageSize in constant time.
 func getScalarPageLimit(values *column.Column) int {
 	return 16 + getBitmapSize(values.Len()) + len(values.Data) + 4*len(values.Offsets)
-}
-
-// decodeScalarPage is the inverse of encodeScalarPage. The column may alias body.
-func decodeScalarPage(body []byte, entry *columnEntry, rowCount int) (column.Column, error) {
-	values := column.Column{FieldID: entry.fieldID, Width: entry.width}
-	valueCount := rowCount
-	if entry.optional {
-		remainder, found := bytes.CutPrefix(body, encodeDefinitionPrefix(rowCount))
-		if !found || len(remainder) < getBitmapSize(rowCount) {
-			return values, fmt.Errorf("definition levels are not one packed run of %d rows", rowCount)
-		}
-		values.Nulls, body = make([]byte, rowCount), remainder[getBitmapSize(rowCount):]
-		for row := range values.Nulls {
-			values.Nulls[row] = 1 - getBit(remainder, row)
-			valueCount -= int(values.Nulls[row])
-		}
-		if valueCount == rowCount {
-			values.Nulls = nil
-		}
-	}
-	if values.Width == 0 {
-		err := decodeByteArrays(&values, body, rowCount)
-		return values, err
-	}
-	expectedLength := valueCount * values.Width
-	if values.Width == 1 {
-		expectedLength = getBitmapSize(valueCount)
-	}
-	if len(body) != expectedLength {
-		return values, fmt.Errorf("%d values have %d bytes, expected %d", valueCount, len(body), expectedLength)
-	}
-	if values.Width > 1 && valueCount == rowCount {
-		values.Data = body
-		return values, nil
-	}
-	values.Data = make([]byte, rowCount*values.Width)
-	valueIndex := 0
-	for row := range rowCount {
-		if values.IsNull(row) {
-			continue
-		}
-		if values.Width == 1 {
-			values.Data[row] = getBit(body, valueIndex)
-		} else {
-			copy(values.Bytes(row), body[valueIndex*values.Width:])
-		}
-		valueIndex++
-	}
-	return values, nil
-}
-
-func decodeByteArrays(values *column.Column, body []byte, rowCount int) error {
-	values.Data, values.Offsets = make([]byte, 0, max(len(body)-4*rowCount, 0)), make([]uint32, rowCount+1)
-	for row := range rowCount {
-		if !values.IsNull(row) {
-			if len(body) < 4 || int(binary.LittleEndian.Uint32(body)) > len(body)-4 {
-				return fmt.Errorf("row %d exceeds the %d remaining bytes", row, len(body))
-			}
-			end := 4 + int(binary.LittleEndian.Uint32(body))
-			values.Data, body = append(values.Data, body[4:end]...), body[end:]
-		}
-		values.Offsets[row+1] = uint32(len(values.Data))
-	}
-	if len(body) > 0 {
-		return fmt.Errorf("page has %d trailing bytes", len(body))
-	}
-	return nil
 }

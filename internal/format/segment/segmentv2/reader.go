@@ -70,6 +70,16 @@ func (r *reader) findEntry(fieldID uint32, isVector bool) (*columnEntry, error) 
 }
 
 func (r *reader) ReadColumn(fieldID uint32) (column.Column, error) {
+	return r.ReadColumnInto(storeOnHeap, fieldID)
+}
+
+func storeOnHeap(_ uint32, sizeBytes int, generate func(emit func([]byte))) []byte {
+	data := make([]byte, 0, sizeBytes)
+	generate(func(part []byte) { data = append(data, part...) })
+	return data
+}
+
+func (r *reader) ReadColumnInto(scratch segment.Scratch, fieldID uint32) (column.Column, error) {
 	entry, err := r.findEntry(fieldID, false)
 	if err != nil {
 		return column.Column{}, err
@@ -81,11 +91,11 @@ func (r *reader) ReadColumn(fieldID uint32) (column.Column, error) {
 	if checksum := format.Checksum(body); checksum != entry.checksum {
 		return column.Column{}, newCorruptError("field %d: page checksum is %08x, expected %08x", fieldID, checksum, entry.checksum)
 	}
-	values, err := decodeScalarPage(body, entry, r.RowCount())
+	page, err := parseScalarPage(body, entry, r.RowCount())
 	if err != nil {
 		return column.Column{}, newCorruptError("field %d: %v", fieldID, err)
 	}
-	return values, nil
+	return page.decodeColumn(scratch), nil
 }
 
 func (r *reader) ReadVectors(fieldID uint32) (column.Vectors, error) {

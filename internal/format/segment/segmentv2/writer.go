@@ -136,9 +136,12 @@ func buildSchemaElements(field *seguepb.Field, optional bool) []parquetformat.Sc
 }
 
 func (w *writer) writeScalarPage(entry *columnEntry, values *column.Column) error {
-	body := encodeScalarPage(values, entry.optional)
-	entry.checksum = format.Checksum(body)
-	return w.writePage(entry, values.Len(), nil, body)
+	if err := w.startPage(entry, values.Len(), nil, getScalarPageSize(values, entry.optional)); err != nil {
+		return err
+	}
+	w.data = appendScalarPage(w.data, values, entry.optional)
+	entry.checksum = format.Checksum(w.data[entry.pages[0].offset:])
+	return nil
 }
 
 func (w *writer) writeVectorPages(entry *columnEntry, values *column.Column, vectorPageBytes int) error {
@@ -150,17 +153,19 @@ func (w *writer) writeVectorPages(entry *columnEntry, values *column.Column, vec
 		if levels == nil || rowCount < pageRowCount {
 			levels = encodeVectorLevels(rowCount, dimension)
 		}
-		if err := w.writePage(entry, rowCount*dimension, levels, values.Data[firstRow*values.Width:][:rowCount*values.Width]); err != nil {
+		body := values.Data[firstRow*values.Width:][:rowCount*values.Width]
+		if err := w.startPage(entry, rowCount*dimension, levels, len(body)); err != nil {
 			return err
 		}
+		w.data = columnar.AppendInParts(w.data, body)
 	}
 	return nil
 }
 
-// writePage writes a data page of levels and body, pads its header so that body is aligned, and adds
-// the extent of body to entry.
-func (w *writer) writePage(entry *columnEntry, valueCount int, levels, body []byte) error {
-	size := len(levels) + len(body)
+// startPage writes a data page up to its body, which the caller appends. It pads the header so that the
+// body is aligned, and adds the body's extent to entry.
+func (w *writer) startPage(entry *columnEntry, valueCount int, levels []byte, bodySize int) error {
+	size := len(levels) + bodySize
 	if size > math.MaxInt32 {
 		return fmt.Errorf("page size %d exceeds the limit %d", size, math.MaxInt32)
 	}
@@ -180,8 +185,7 @@ func (w *writer) writePage(entry *columnEntry, valueCount int, levels, body []by
 	paddingLength := -(len(w.data) + 2 + len(levels)) & (pageAlignment - 1)
 	w.data = append(append(w.data, byte(paddingLength)), make([]byte, paddingLength+1)...)
 	w.data = append(w.data, levels...)
-	entry.pages = append(entry.pages, extent{len(w.data), len(body)})
-	w.data = columnar.AppendInParts(w.data, body)
+	entry.pages = append(entry.pages, extent{len(w.data), bodySize})
 	w.checksum, w.checksumEnd = format.UpdateChecksum(w.checksum, w.data[w.checksumEnd:]), len(w.data)
 	return nil
 }

@@ -48,3 +48,9 @@ func (Codec) Decode(data []byte) (tombstone.Set, error) {
 	}
 	return tombstone.Set{Keys: keys, Positions: column.Cast[schema.Position](positions)}, nil
 }
+
+// Open implements tombstone.Codec.
+func (c Codec) Open(data []byte) (tombstone.Stream, error) {
+	set, err := c.Decode(data)
+	return tombstone.NewStream(set), err
+}

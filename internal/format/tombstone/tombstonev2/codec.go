@@ -95,41 +95,64 @@ func (Codec) Encode(set tombstone.Set) []byte {
 }
 
 // Decode implements tombstone.Codec. The set is sorted by key.
-func (Codec) Decode(data []byte) (tombstone.Set, error) {
-	payload, err := format.Open(format.KindTombstone, version, data)
+func (c Codec) Decode(data []byte) (tombstone.Set, error) {
+	stream, err := c.Open(data)
 	if err != nil {
 		return tombstone.Set{}, err
 	}
-	input := columnar.VarintReader{Data: payload}
-	keys := column.Column{FieldID: uint32(input.ReadUint64(math.MaxUint32)), Width: input.ReadInt(8)}
-	if keys.Width != 0 && keys.Width != 8 {
-		return tombstone.Set{}, format.NewCorruptError(format.KindTombstone, "key width is %d, expected 0 or 8", keys.Width)
+	set := tombstone.Set{Keys: stream.Layout, Positions: make([]schema.Position, 0, stream.Count)}
+	set.Keys.Data = make([]byte, 0, stream.KeyBytes)
+	stream.Visit(func(key []byte, position schema.Position) {
+		set.Keys.Append(key)
+		set.Positions = append(set.Positions, position)
+	})
+	return set, nil
+}
+
+// Open implements tombstone.Codec.
+func (Codec) Open(data []byte) (stream tombstone.Stream, err error) {
+	payload, err := format.Open(format.KindTombstone, version, data)
+	if err != nil {
+		return stream, err
 	}
-	positions := make([]schema.Position, input.ReadInt(len(payload)/minTombstoneSize))
+	input := columnar.VarintReader{Data: payload}
+	layout := column.Column{FieldID: uint32(input.ReadUint64(math.MaxUint32)), Width: input.ReadInt(8)}
+	if layout.Width != 0 && layout.Width != 8 {
+		return stream, format.NewCorruptError(format.KindTombstone, "key width is %d, expected 0 or 8", layout.Width)
+	}
+	count, keyBytes := input.ReadInt(len(payload)/minTombstoneSize), 0
+	err = readTombstones(input, layout.Width, count, func(key []byte, _ schema.Position) { keyBytes += len(key) })
+	if err != nil {
+		return stream, err
+	}
+	visitAll := func(visit func([]byte, schema.Position)) {
+		_ = readTombstones(input, layout.Width, count, visit) // The same input has passed above.
+	}
+	return tombstone.Stream{Layout: layout, Count: count, KeyBytes: keyBytes, Visit: visitAll}, nil
+}
+
+// readTombstones decodes what follows the tombstone count.
+func readTombstones(input columnar.VarintReader, keyWidth, count int, visit func([]byte, schema.Position)) error {
 	lowestSequence := input.ReadUint64(maxSequence)
-	keys.Data = make([]byte, 0, len(positions)*keys.Width)
-	var integerKey int64
-	var stringKey []byte
-	for index := 0; index < len(positions) && input.Err == nil; index++ {
-		if keys.Width > 0 {
-			integerKey += int64(input.ReadUint64(math.MaxUint64))
-			keys.AppendInt64(integerKey)
+	key := make([]byte, keyWidth)
+	for index := 0; index < count && input.Err == nil; index++ {
+		if keyWidth > 0 {
+			binary.LittleEndian.PutUint64(key, binary.LittleEndian.Uint64(key)+input.ReadUint64(math.MaxUint64))
 		} else {
 			if index%restartInterval == 0 {
-				stringKey = stringKey[:0]
+				key = key[:0]
 			}
-			prefixLength := input.ReadInt(len(stringKey))
-			stringKey = append(stringKey[:prefixLength], input.ReadBytes()...)
-			keys.Append(stringKey)
+			prefixLength := input.ReadInt(len(key))
+			key = append(key[:prefixLength], input.ReadBytes()...)
 		}
 		sequence := lowestSequence + input.ReadUint64(maxSequence-lowestSequence)
-		positions[index] = schema.MakePosition(sequence, input.ReadInt(schema.MaxChunkRows-1))
+		visit(key, schema.MakePosition(sequence, input.ReadInt(schema.MaxChunkRows-1)))
 	}
 	if input.Err != nil {
-		return tombstone.Set{}, format.NewCorruptError(format.KindTombstone, "%v", input.Err)
+		return format.NewCorruptError(format.KindTombstone, "%v", input.Err)
 	}
 	if len(input.Data) > 0 {
-		return tombstone.Set{}, format.NewCorruptError(format.KindTombstone, "payload has %d trailing bytes", len(input.Data))
+		return format.NewCorruptError(format.KindTombstone, "payload has %d trailing bytes", len(input.Data))
 	}
-	return tombstone.Set{Keys: keys, Positions: positions}, nil
+	return nil
 }
