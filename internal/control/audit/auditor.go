@@ -106,7 +106,6 @@ func (a *Auditor) startAuditLocked(collection *collectionState) {
 	}
 	collection.running = true
 	a.auditCount++
-	var damages []catalog.Damage
 	a.runner.StartJob(func() error {
 		ctx, cancel := context.WithTimeout(a.cluster.Context, auditTimeout)
 		defer cancel()
@@ -115,21 +114,20 @@ func (a *Auditor) startAuditLocked(collection *collectionState) {
 			return err
 		}
 		defer release()
-		damages, err = a.auditAndHeal(ctx, collection.ID, isSuspect)
-		return err
+		return a.auditAndHeal(ctx, collection.ID, isSuspect)
 	}, func(err error) {
 		collection.running = false
 		a.auditCount--
 		if err != nil {
 			collection.RequestAuditLocked(reportedErrors...)
 		}
-		a.finishAuditLocked(collection, damages, err)
+		a.finishAuditLocked(collection, err)
 	})
 }
 
 // finishAuditLocked repeats an audit soon while the collection is blocked or a file awaits its reconstruction.
 // So an object that an operator has restored ends the damage.
-func (a *Auditor) finishAuditLocked(collection *collectionState, damages []catalog.Damage, err error) {
+func (a *Auditor) finishAuditLocked(collection *collectionState, err error) {
 	collection.endTime = time.Now()
 	collection.dueTime = collection.endTime.Add(auditInterval/2 + rand.N(auditInterval))
 	if err == nil {
@@ -139,6 +137,7 @@ func (a *Auditor) finishAuditLocked(collection *collectionState, damages []catal
 		}
 		collection.hasPassed = err == nil
 	}
+	damages := a.cluster.Mirror.ListDamages(collection.ID)
 	if index := slices.IndexFunc(damages, isDerived); err == nil && index >= 0 {
 		err = &damages[index]
 	}

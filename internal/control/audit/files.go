@@ -26,6 +26,7 @@ func (a *Auditor) planFileRemoval(collectionID uint64, damage catalog.Damage) re
 	r.Remedy = fmt.Sprintf("compute the tombstones of %s from the segments. Saves every row, in its latest version; "+
 		"loses the file's deletes, so deleted rows can reappear", users)
 	r.apply = func(ctx context.Context) error { return a.replaceTombstoneFile(ctx, collectionID, damage.Key) }
+	// The task reads the segments, so the lost ones are removed first.
 	r.order = 1
 	return r
 }

@@ -15,22 +15,21 @@ const uploadConcurrency = 8
 
 // auditAndHeal is auditCollection, and then applies the remedies that need no operator because they lose nothing:
 // a replica uploads its copy of a file, and derived files without a copy are rebuilt.
-func (a *Auditor) auditAndHeal(
-	ctx context.Context, collectionID uint64, isSuspect func(key string) bool,
-) ([]catalog.Damage, error) {
+func (a *Auditor) auditAndHeal(ctx context.Context, collectionID uint64, isSuspect func(key string) bool) error {
 	// A replica that has not reported may have a copy.
-	knowsReplicas := a.cluster.Host.HasCompletePins()
-	damages, err := a.auditCollection(ctx, collectionID, depth{isSuspect: isSuspect})
-	if err != nil || !slices.ContainsFunc(damages, isFile) {
-		return damages, err
+	mirror, knowsReplicas := a.cluster.Mirror, a.cluster.Host.HasCompletePins()
+	err := a.auditCollection(ctx, collectionID, depth{isSuspect: isSuspect})
+	if err != nil || !slices.ContainsFunc(mirror.ListDamages(collectionID), isFile) {
+		return err
 	}
-	a.uploadCachedFiles(ctx, collectionID, damages)
-	if damages, err = a.auditCollection(ctx, collectionID, depth{}); err != nil {
-		return nil, err
+	a.uploadCachedFiles(ctx, collectionID)
+	if err := a.auditCollection(ctx, collectionID, depth{}); err != nil {
+		return err
 	}
 	// An outdated manifest also names indexes that are deleted.
-	if !knowsReplicas || !slices.ContainsFunc(damages, isDerived) || a.cluster.Mirror.CheckIntact(collectionID) != nil {
-		return damages, nil
+	damages := mirror.ListDamages(collectionID)
+	if !knowsReplicas || !slices.ContainsFunc(damages, isDerived) || mirror.CheckIntact(collectionID) != nil {
+		return nil
 	}
 	for _, damage := range damages {
 		if !damage.IsDerived() {
@@ -38,7 +37,7 @@ func (a *Auditor) auditAndHeal(
 		}
 		a.cluster.Logger.Warn("rebuilding a derived file", "key", damage.Key, "problem", damage.Problem)
 		if err := a.removeIndexes(ctx, collectionID, damage); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	return a.auditCollection(ctx, collectionID, depth{})
@@ -47,11 +46,11 @@ func (a *Auditor) auditAndHeal(
 func isFile(damage catalog.Damage) bool { return damage.Kind == catalog.DamageFile }
 
 // uploadCachedFiles asks the replicas to store their copies of the damaged files.
-func (a *Auditor) uploadCachedFiles(ctx context.Context, collectionID uint64, damages []catalog.Damage) {
+func (a *Auditor) uploadCachedFiles(ctx context.Context, collectionID uint64) {
 	holderIDs := a.listHolders(collectionID)
 	var group errgroup.Group
 	group.SetLimit(uploadConcurrency)
-	for _, damage := range damages {
+	for _, damage := range a.cluster.Mirror.ListDamages(collectionID) {
 		if !isFile(damage) {
 			continue
 		}

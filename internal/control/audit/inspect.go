@@ -19,7 +19,7 @@ import (
 const (
 	probeConcurrency = 64
 	// Each verification has a buffer of catalog.VerifyBufferBytes.
-	verifyConcurrency = 8
+	verifyConcurrency = 4
 )
 
 // depth selects how an audit examines the files.
@@ -33,36 +33,36 @@ type depth struct {
 // ConfirmCollection audits a collection without trust in the listing, and returns its blocking damage. The caller
 // holds the collection's operation slot.
 func (a *Auditor) ConfirmCollection(ctx context.Context, collectionID uint64) error {
-	if _, err := a.auditCollection(ctx, collectionID, depth{distrustsListing: true}); err != nil {
+	if err := a.auditCollection(ctx, collectionID, depth{distrustsListing: true}); err != nil {
 		return err
 	}
 	return a.cluster.Mirror.CheckIntact(collectionID)
 }
 
-// auditCollection records the collection's damage in the mirror, and returns it. It requires the collection's
-// operation slot, so that no file is deleted and no snapshot changes meanwhile.
-func (a *Auditor) auditCollection(ctx context.Context, collectionID uint64, depth depth) ([]catalog.Damage, error) {
+// auditCollection records the collection's damage in the mirror. It requires the collection's operation slot,
+// so that no file is deleted and no snapshot changes meanwhile.
+func (a *Auditor) auditCollection(ctx context.Context, collectionID uint64, depth depth) error {
 	mirror := a.cluster.Mirror
 	// After these claims, no earlier coordinator can commit or trim.
 	if err := mirror.ClaimCollection(ctx, collectionID); err != nil {
-		return nil, err
+		return err
 	}
 	trimPoints, err := mirror.ClaimTrimPoints(ctx, mirror.GetCollection(collectionID).GetShards())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	objects, err := objstore.List(ctx, a.cluster.Env.Store, catalog.FormatDataPrefix(collectionID), "", 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	records := mirror.GetCollectionRecords(collectionID)
 	fileDamages, err := a.auditFiles(ctx, records, objects, depth)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	mirror.SetFindings(collectionID, slices.Concat(
 		catalog.AuditRecords(records, trimPoints), findUnlistedSnapshots(records, mirror.Epoch()), fileDamages))
-	return mirror.ListDamages(collectionID), nil
+	return nil
 }
 
 // auditFiles returns the damaged files that queries or snapshots need. A listing only selects the files to read.
@@ -88,22 +88,33 @@ func (a *Auditor) auditFiles(
 			probed = append(probed, reference)
 		}
 	}
-	missing, err := a.selectDamaged(ctx, probed, probeConcurrency, probeFile)
+	missing, err := a.selectDamaged(ctx, probed, probeConcurrency, a.probeFile)
 	if err != nil {
 		return nil, err
 	}
-	corrupt, err := a.selectDamaged(ctx, verified, verifyConcurrency, catalog.VerifyFile)
+	corrupt, err := a.selectDamaged(ctx, verified, verifyConcurrency, a.verifyFile)
 	return append(missing, corrupt...), err
 }
 
-func probeFile(ctx context.Context, store objstore.Store, file *seguepb.FileReference) error {
-	_, err := objstore.ReadRange(ctx, store, file.GetKey(), 0, make([]byte, 1))
+func (a *Auditor) probeFile(ctx context.Context, file *seguepb.FileReference) error {
+	_, err := objstore.ReadRange(ctx, a.cluster.Env.Store, file.GetKey(), 0, make([]byte, 1))
 	return err
+}
+
+// verifyFile reads a whole file under the background budget, unless it is missing.
+func (a *Auditor) verifyFile(ctx context.Context, file *seguepb.FileReference) error {
+	if err := a.probeFile(ctx, file); err != nil {
+		return err
+	}
+	if _, err := a.runner.Budget.AcquireBudget(ctx, &seguepb.BudgetRequest{Bytes: file.GetSizeBytes()}); err != nil {
+		return err
+	}
+	return catalog.VerifyFile(ctx, a.cluster.Env.Store, file)
 }
 
 func (a *Auditor) selectDamaged(
 	ctx context.Context, references []catalog.Reference, concurrency int,
-	checkFile func(context.Context, objstore.Store, *seguepb.FileReference) error,
+	checkFile func(context.Context, *seguepb.FileReference) error,
 ) (damages []catalog.Damage, _ error) {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -111,7 +122,7 @@ func (a *Auditor) selectDamaged(
 	for _, reference := range references {
 		group.Go(func() error {
 			damage := catalog.Damage{Kind: catalog.DamageFile, Key: reference.File.GetKey(), Reference: reference}
-			switch err := checkFile(ctx, a.cluster.Env.Store, reference.File); {
+			switch err := checkFile(ctx, reference.File); {
 			case errors.Is(err, objstore.ErrNotFound):
 				damage.Problem = fmt.Sprintf("the %s file is missing", format.Kind(reference.File.GetKind()))
 				damage.Missing = true

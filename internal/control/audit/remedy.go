@@ -67,7 +67,7 @@ func (a *Auditor) restoreClusterRecord(ctx context.Context) error {
 
 func (a *Auditor) planRestoration(damage catalog.Damage, replacement catalog.Record) remedy {
 	r := newRemedy(damage)
-	r.Remedy = "restore the record from its latest copy"
+	r.Remedy = "restore the record from its latest copy; saves every row"
 	r.apply = func(ctx context.Context) error { return a.cluster.Mirror.RestoreRecord(ctx, damage, replacement) }
 	return r
 }
@@ -132,8 +132,8 @@ func (a *Auditor) planShardRestart(records catalog.CollectionRecords, damage cat
 	if damage.Kind == catalog.DamageFlushSequence {
 		r.apply = func(ctx context.Context) error {
 			_, err := mirror.UpdateManifest(ctx, records.ID, damage.ShardID, func(manifest *seguepb.Manifest) error {
-				manifest.Header, manifest.Contents.FlushSequence = catalog.NewRepairHeader(), trimPoint
-				return nil
+				manifest.Contents.FlushSequence = trimPoint
+				return catalog.SupersedeLostVersions(manifest)
 			})
 			return err
 		}

@@ -136,12 +136,9 @@ func TestAuditFindsDamageWithoutShadowsAndARestoredObjectEndsIt(t *testing.T) {
 				c.failOverWithoutShadows(key, data)
 				c.requireFrozen(1)
 				require.NotEmpty(t, c.listDamagedKeys())
-				if data == nil {
-					c.replaceObject(key, intactData)
-				} else {
-					// The leader has stored its epoch in the old version, and so in its shadow.
-					c.failOverWithoutShadows(key, intactData)
-				}
+				c.failOver(func() {})
+				time.Sleep(time.Second)
+				c.replaceObject(key, intactData)
 				c.requireRecovered(1)
 			})
 		})
@@ -288,7 +285,7 @@ func runRandomDamage(t *testing.T, c *testCluster, seed uint64) {
 		c.failOverWithoutShadows(key, data)
 		time.Sleep(settleDelay)
 		if len(c.listDamagedKeys()) > 0 {
-			c.failOverWithoutShadows(key, intactData)
+			c.replaceObject(key, intactData)
 		}
 	}
 	c.requireRecovered(collectionID)

@@ -145,6 +145,15 @@ func TestWriteIsRetryableOnlyIfNoLogCanHaveAcceptedAnyPart(t *testing.T) {
 	}
 }
 
+func TestWriteToADamagedCollectionIsRefusedBeforeItIsLogged(t *testing.T) {
+	logs, collection := &memoryLogs{}, makeCollection(nil)
+	collection.Damage = "collections/1/record is damaged"
+	err := writeMutation(t, newTestWriter(t, logs, 1), copyWithNames(collection, collection.GetName(), "alias"))
+	assert.ErrorIs(t, err, milvusapi.ErrUnavailable)
+	assert.ErrorContains(t, err, collection.GetDamage())
+	assert.Empty(t, logs.records[0])
+}
+
 func TestWriteAboveTheByteLimitIsRefusedBeforeItIsLogged(t *testing.T) {
 	logs := &memoryLogs{}
 	w := newTestWriter(t, logs, 1)

@@ -75,6 +75,7 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 			Segments: format.Codecs[segment.Codec]{segmentv1.Codec{}}, Records: format.Codecs[record.Codec]{recordv1.Codec{}},
 			Indexes: format.Codecs[index.Codec]{indexv1.Codec{}}, Tombstones: format.Codecs[tombstone.Codec]{tombstonev1.Codec{}},
 		}}
+		env.Store = f.nodeStore
 		env.Cache, err = filecache.New(t.TempDir(), f.nodeStore, env.Logger)
 		require.NoError(t, err)
 		env.Log = wal.NewClient(wal.ClientConfig{

@@ -235,7 +235,10 @@ func (r *replica) loadPastTrimPoint(ctx context.Context, trimPoint uint64) error
 		key := catalog.FormatManifestKey(r.selector.CollectionID, r.shardID)
 		return fmt.Errorf("%s has the lower flush sequence %d", key, flushSequence)
 	}
-	return r.loadTarget(ctx)
+	if err := r.loadTarget(ctx); err != nil || r.shard.GetEndSequence() >= trimPoint {
+		return err
+	}
+	return fmt.Errorf("the stored manifest revision %d is below the assigned one", manifest.GetHeader().GetRevision())
 }
 
 // discardLostChunk reloads the replica if it has applied the chunk at sequence from the log. After a

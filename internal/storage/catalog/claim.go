@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ func LoadMirror(ctx context.Context, catalog *Catalog, epoch uint64) (*Mirror, e
 	if err != nil {
 		return nil, err
 	}
+	m.requestShadowWrite(directoryLocation)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(recordConcurrency)
 	for _, collectionID := range ListCollectionIDs(m.GetDirectory()) {
@@ -44,6 +46,7 @@ func (m *Mirror) ClaimDirectory(ctx context.Context) error {
 	if err := m.claim(ctx, directoryLocation, true, m.storeEpoch); err != nil {
 		return err
 	}
+	m.requestShadowWrite(directoryLocation)
 	return m.CheckIntact(0)
 }
 
@@ -103,11 +106,12 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 		return err
 	}
 	defer release()
-	known := newRecord(at.kind)
-	if previous := entry.stored.Load(); previous != nil {
-		known = previous.record
+	previous := m.getRecord(at)
+	stored, damage, err := m.catalog.check(ctx, at, cmp.Or(previous, newRecord(at.kind)), isRequired)
+	if damage != nil && stored.record.GetHeader() != nil && m.hasOtherBlockingDamage(at) {
+		// The mirror's version may have caused that damage, and must not outrank one that an operator has restored.
+		stored, damage, err = m.catalog.check(ctx, at, newRecord(at.kind), isRequired)
 	}
-	stored, damage, err := m.catalog.check(ctx, at, known, isRequired)
 	if err != nil {
 		return err
 	}
@@ -115,8 +119,10 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 		return m.reportRecordDamage(ctx, entry, stored.etag, damage)
 	}
 	m.setRecordDamage(at, nil)
+	if previous != nil && stored.record.GetHeader() != nil && isOlder(stored.record, previous) {
+		storeEpoch = SupersedeLostVersions
+	}
 	if _, err := m.swap(ctx, at, entry, stored, storeEpoch); !errors.Is(err, ErrDamaged) {
-		m.requestShadowWrite(at)
 		return err
 	}
 	return nil

@@ -46,11 +46,6 @@ func (c *Catalog) RestoreCluster(ctx context.Context, known *seguepb.ClusterReco
 	if err != nil || damage == nil {
 		return err
 	}
-	_, err = c.swap(ctx, clusterLocation, stored, epoch, func(next Record) error {
-		proto.Reset(next)
-		proto.Merge(next, known)
-		setHeader(next, NewRepairHeader())
-		return nil
-	})
+	_, err = c.swap(ctx, clusterLocation, stored, epoch, replaceContent(known))
 	return err
 }

@@ -105,6 +105,7 @@ func (m *Mirror) CheckIntact(collectionID uint64) error {
 }
 
 // SetFindings replaces the damage that the last audit of a collection has found beside that of single records.
+// Records that have passed the audit replace their shadows.
 func (m *Mirror) SetFindings(collectionID uint64, findings []Damage) {
 	m.mutex.Lock()
 	isChanged := len(m.findings[collectionID])+len(findings) > 0
@@ -115,6 +116,18 @@ func (m *Mirror) SetFindings(collectionID uint64, findings []Damage) {
 	if isChanged {
 		m.notifySubscribers(collectionID)
 	}
+	if m.CheckIntact(collectionID) == nil {
+		for _, at := range m.listLocations(collectionID) {
+			m.requestShadowWrite(at)
+		}
+	}
+}
+
+// hasOtherBlockingDamage reports whether more than the damage of the record at blocks its collection.
+func (m *Mirror) hasOtherBlockingDamage(at location) bool {
+	return slices.ContainsFunc(m.ListDamages(at.collectionID), func(damage Damage) bool {
+		return damage.IsBlocking() && damage.at != at
+	})
 }
 
 func (m *Mirror) getRecordDamage(at location) *Damage {
@@ -152,10 +165,20 @@ func (m *Mirror) reportRecordDamage(ctx context.Context, entry *mirrorEntry, eta
 	return nil
 }
 
-// NewRepairHeader returns the header with which a mutation function makes a record supersede versions that are
-// lost, and that nodes may still hold. Its revision is the time, which exceeds any count of swaps.
-func NewRepairHeader() *seguepb.RecordHeader {
-	return &seguepb.RecordHeader{Revision: uint64(time.Now().UnixMilli())}
+// SupersedeLostVersions is a mutation function that gives a record a revision above those of its lost versions,
+// which nodes may still hold. That revision is the time, which exceeds any count of swaps.
+func SupersedeLostVersions(record Record) error {
+	setHeader(record, &seguepb.RecordHeader{Revision: uint64(time.Now().UnixMilli())})
+	return nil
+}
+
+// replaceContent returns a mutation function that makes a record a copy of replacement.
+func replaceContent(replacement Record) func(Record) error {
+	return func(record Record) error {
+		proto.Reset(record)
+		proto.Merge(record, replacement)
+		return SupersedeLostVersions(record)
+	}
 }
 
 // RestoreRecord replaces a record that a claim has found damaged with replacement, unless it is intact by now.
@@ -171,14 +194,10 @@ func (m *Mirror) RestoreRecord(ctx context.Context, damage Damage, replacement R
 	if err := m.VerifyEpoch(ctx); err != nil {
 		return err
 	}
-	_, err = m.swap(ctx, damage.at, entry, *entry.stored.Load(), func(next Record) error {
-		proto.Reset(next)
-		proto.Merge(next, replacement)
-		setHeader(next, NewRepairHeader())
-		return nil
-	})
+	_, err = m.swap(ctx, damage.at, entry, *entry.stored.Load(), replaceContent(replacement))
 	if err == nil {
 		m.setRecordDamage(damage.at, nil)
+		m.requestShadowWrite(damage.at)
 	}
 	return err
 }

@@ -222,6 +222,11 @@ func (m *Mirror) update(ctx context.Context, at location, mutate func(Record) er
 		}
 		entry.stored.Store(&stored)
 	}
+	defer func(previous *storedRecord) {
+		if entry.stored.Load() != previous {
+			m.requestShadowWrite(at)
+		}
+	}(entry.stored.Load())
 	if entry.ambiguous {
 		// A successful swap changes the ETag that the ambiguous one depends on.
 		if _, err := m.swap(ctx, at, entry, *entry.stored.Load(), func(Record) error { return nil }); err != nil {
@@ -248,7 +253,6 @@ func (m *Mirror) swap(
 	previous := entry.stored.Load()
 	if previous == nil || stored.etag != previous.etag || isOlder(stored.record, previous.record) {
 		entry.stored.Store(&stored)
-		m.requestShadowWrite(at)
 		m.notifySubscribers(at.collectionID)
 	}
 	return stored.record, err
