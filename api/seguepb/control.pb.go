@@ -225,9 +225,14 @@ type NodeReport struct {
 	// The node decodes directives that refer to the previous one.
 	AcceptsDeltas bool `protobuf:"varint,14,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
 	// The CPU time of the process per second, as a moving average.
-	UsedCores     float32 `protobuf:"fixed32,30,opt,name=used_cores,json=usedCores,proto3" json:"used_cores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsedCores float32 `protobuf:"fixed32,30,opt,name=used_cores,json=usedCores,proto3" json:"used_cores,omitempty"`
+	// Nodes that query or compact: the lowest memory limit of the process, what it can still allocate, and the
+	// free space of its cache's file system.
+	MemoryLimitBytes     uint64  `protobuf:"varint,31,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	MemoryAvailableBytes uint64  `protobuf:"varint,32,opt,name=memory_available_bytes,json=memoryAvailableBytes,proto3" json:"memory_available_bytes,omitempty"`
+	CacheFreeBytes       *uint64 `protobuf:"varint,33,opt,name=cache_free_bytes,json=cacheFreeBytes,proto3,oneof" json:"cache_free_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -354,6 +359,27 @@ func (x *NodeReport) GetAcceptsDeltas() bool {
 func (x *NodeReport) GetUsedCores() float32 {
 	if x != nil {
 		return x.UsedCores
+	}
+	return 0
+}
+
+func (x *NodeReport) GetMemoryLimitBytes() uint64 {
+	if x != nil {
+		return x.MemoryLimitBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetMemoryAvailableBytes() uint64 {
+	if x != nil {
+		return x.MemoryAvailableBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetCacheFreeBytes() uint64 {
+	if x != nil && x.CacheFreeBytes != nil {
+		return *x.CacheFreeBytes
 	}
 	return 0
 }
@@ -1716,7 +1742,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xde\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\x86\x06\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -1734,7 +1760,11 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0fdrain_permitted\x18\r \x01(\bR\x0edrainPermitted\x12%\n" +
 	"\x0eaccepts_deltas\x18\x0e \x01(\bR\racceptsDeltas\x12\x1d\n" +
 	"\n" +
-	"used_cores\x18\x1e \x01(\x02R\tusedCoresJ\x04\b\f\x10\r\"\xdd\x03\n" +
+	"used_cores\x18\x1e \x01(\x02R\tusedCores\x12,\n" +
+	"\x12memory_limit_bytes\x18\x1f \x01(\x04R\x10memoryLimitBytes\x124\n" +
+	"\x16memory_available_bytes\x18  \x01(\x04R\x14memoryAvailableBytes\x12-\n" +
+	"\x10cache_free_bytes\x18! \x01(\x04H\x00R\x0ecacheFreeBytes\x88\x01\x01B\x13\n" +
+	"\x11_cache_free_bytesJ\x04\b\f\x10\r\"\xdd\x03\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -1999,6 +2029,7 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_schema_proto_init()
 	file_seguepb_catalog_proto_init()
 	file_seguepb_log_proto_init()
+	file_seguepb_control_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
@@ -36,6 +38,7 @@ type session struct {
 
 	lastWarning time.Time
 	cpuMeter    cpuMeter
+	memory      memory.Monitor
 
 	// The values at the previous report.
 	requestCount, errorCount uint64
@@ -180,10 +183,23 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 		UsedCores:         float32(s.cpuMeter.addSample(ReadCPUTime(), time.Now())),
 	}
 	s.requestCount, s.errorCount, s.reportTime = requestCount, errorCount, time.Now()
+	s.fillHeadroom(report)
 	for _, component := range s.components {
 		component.FillReport(report)
 	}
 	return report
+}
+
+// fillHeadroom reports what the coordinator needs to admit a conversion.
+func (s *session) fillHeadroom(report *seguepb.NodeReport) {
+	if !slices.ContainsFunc([]string{CapabilityQuery, CapabilityCompact, CapabilityIndex}, s.env.HasCapability) {
+		return
+	}
+	usage := s.memory.GetUsage()
+	report.MemoryLimitBytes, report.MemoryAvailableBytes = usage.LimitBytes, usage.AvailableBytes
+	if freeBytes, err := s.env.Cache.ReadFreeBytes(); err == nil {
+		report.CacheFreeBytes = &freeBytes
+	}
 }
 
 func areReady(components []Component) bool {

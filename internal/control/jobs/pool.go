@@ -119,6 +119,8 @@ type WorkerRequest struct {
 	// Inputs must be readable by the node. It may be nil.
 	Inputs                    *seguepb.ShardContents
 	PreferredID, LastResortID string
+	// Accepts, if set, can exclude a node that would otherwise fit.
+	Accepts func(nodeID string) bool
 }
 
 // SelectWorker returns the least loaded node with a free slot that fits request, or nil.
@@ -131,6 +133,9 @@ func (p *Pool) SelectWorker(request WorkerRequest) (selected *seguepb.NodeRegist
 		nodeID := worker.Registration.GetId()
 		cost := float64(p.usedSlots[slotKey{nodeID, isFlush}]) / float64(countSlots(worker, isFlush))
 		if _, refused := p.refusedAt[nodeID]; refused || cost >= 1 || !worker.HasCapability(request.Capability) {
+			continue
+		}
+		if request.Accepts != nil && !request.Accepts(nodeID) {
 			continue
 		}
 		switch {

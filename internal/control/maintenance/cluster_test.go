@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
@@ -73,6 +74,8 @@ type testNode struct {
 	pausedAt        time.Time
 	draining        bool
 	writeGeneration uint32
+	// resources, if set, has the other fields of the node's report.
+	resources *seguepb.NodeReport
 }
 
 // testCluster runs the real manager, catalog and gate in a synctest bubble, with one simulated log
@@ -222,8 +225,10 @@ func (c *testCluster) ListNodes() (nodes []state.Node) {
 		if !member.pausedAt.IsZero() {
 			reportTime = member.pausedAt
 		}
+		report := &seguepb.NodeReport{WriteGeneration: member.writeGeneration}
+		proto.Merge(report, member.resources)
 		nodes = append(nodes, state.Node{
-			Registration: member.registration, Report: &seguepb.NodeReport{WriteGeneration: member.writeGeneration},
+			Registration: member.registration, Report: report,
 			ReportTime: reportTime, Draining: member.draining,
 		})
 	}

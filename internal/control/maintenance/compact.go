@@ -57,6 +57,7 @@ func (r runningSizes) admitsTask(task *compaction.Task, bytesPerSecond float64, 
 
 func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 	slotCount, freeCount := m.runner.Pool.CountBackgroundSlots()
+	m.headroom.startStep(m.runner.Pool.Nodes)
 	var candidates []candidate
 	running := runningSizes{}
 	for _, collection := range m.collections {
@@ -92,7 +93,13 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 			continue
 		}
 		request := jobs.WorkerRequest{Capability: getCapability(candidate.task), Inputs: candidate.task.Inputs, LastResortID: candidate.shard.FailedNodeID}
-		if worker := m.runner.Pool.SelectWorker(request); worker != nil {
+		var worker *seguepb.NodeRegistration
+		if candidate.task.Trigger == compaction.TriggerConversion {
+			worker = m.headroom.selectWorker(&m.runner.Pool, request, candidate)
+		} else {
+			worker = m.runner.Pool.SelectWorker(request)
+		}
+		if worker != nil {
 			m.startCompactionLocked(candidate.shard, worker, candidate.task)
 			running.addTask(candidate.task)
 			freeCount, m.compactionStartTime = freeCount-1, now
@@ -130,6 +137,7 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 		})
 	}, func(err error) {
 		shard.running, shard.isStale = slices.DeleteFunc(shard.running, isPlanned), true
+		m.headroom.releaseTask(planned)
 		if err == nil {
 			shard.manual = shard.manual && planned.Trigger != compaction.TriggerManual
 			m.cluster.Logger.Info("compaction committed", "collection", shard.collection.ID, "shard", task.GetShard().GetId(), "trigger", planned.Trigger.String(),

@@ -40,6 +40,7 @@ type Manager struct {
 	// The cluster's mutex guards the following fields.
 	collections map[uint64]*collectionState
 	conversion  conversionState
+	headroom    headroom
 	// nextFlushTime is the earliest start of the next deferrable flush.
 	nextFlushTime time.Time
 	// compactionStartTime is when the last compaction task started.

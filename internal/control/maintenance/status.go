@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -110,6 +111,7 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 	if nodeID := m.findOldProxyLocked(); nodeID != "" && !gate.IsConverted(m.cluster.Record) {
 		blockers = append(blockers, fmt.Sprintf("proxy %s has not reported write generation %d", nodeID, m.conversion.generation))
 	}
+	blockers = slices.AppendSeq(blockers, maps.Values(m.headroom.blockers))
 	blockers = m.conversion.backoff.AppendBlocker(blockers, "the completion of conversion")
 	required := map[string]bool{}
 	for _, collection := range m.collections {
