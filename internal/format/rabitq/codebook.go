@@ -20,8 +20,11 @@ type Codebook struct {
 	Parameters Parameters
 	// CodeDimension is GetCodeDimension(Parameters.Dimension).
 	CodeDimension int
-	fingerprint   uint32
-	rotation      rotation
+	// CosineNormTerm is normTerm under the cosine: 1 in every stored code. An index that is never stored can use 0,
+	// which keeps the precision of small distances.
+	CosineNormTerm float32
+	fingerprint    uint32
+	rotation       rotation
 }
 
 // NewCodebook validates parameters and retains their slices.
@@ -44,7 +47,7 @@ func NewCodebook(parameters Parameters) (*Codebook, error) {
 func NewTransform(parameters Parameters) *Codebook {
 	codeDimension := GetCodeDimension(parameters.Dimension)
 	rotation := newRotation(codeDimension, parameters.RotationSeed)
-	return &Codebook{Parameters: parameters, CodeDimension: codeDimension, rotation: rotation}
+	return &Codebook{Parameters: parameters, CodeDimension: codeDimension, CosineNormTerm: 1, rotation: rotation}
 }
 
 // Dimension returns the length of a row or a query.
@@ -97,7 +100,7 @@ func (c *Codebook) TransformRow(row, output []float32) (normTerm float32) {
 		normTerm = simd.Dot(row, row)
 	case seguepb.Metric_METRIC_COSINE:
 		if scale = simd.ComputeInverseNorm(row); scale != 0 {
-			normTerm = 1
+			normTerm = c.CosineNormTerm
 		}
 	}
 	c.TransformVector(row, scale, output)

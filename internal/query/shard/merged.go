@@ -54,7 +54,10 @@ func (v *View) selectMembers(columnIndex int) (partIndexes []int32, inputs []ivf
 		part := &v.parts[partIndex]
 		if index := part.vectors[columnIndex].Index; index != nil && index.Codebook() == largest {
 			partIndexes = append(partIndexes, int32(partIndex))
-			inputs = append(inputs, ivf.MergeInput{Index: index, IsDeleted: part.deletes.isDeleted, LiveRowCount: part.countLiveRows()})
+			inputs = append(inputs, ivf.MergeInput{
+				Index: index, Vectors: part.vectors[columnIndex].Vectors,
+				IsDeleted: part.deletes.isDeleted, LiveRowCount: part.countLiveRows(),
+			})
 		}
 	}
 	count := ivf.CountMergeable(inputs)

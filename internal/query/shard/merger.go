@@ -21,6 +21,8 @@ const (
 	pausePerByte = 80 * time.Nanosecond
 	// columnRowBytes is about the size of a row's value and scalar index entry.
 	columnRowBytes = 14
+	// Indexing a row of a region takes about as long as copying this multiple of its code.
+	regionCodeFactor = 100
 	// A merged index is rebuilt if it lacks, or has as dead rows, more than 1/staleRowRatio of the rows.
 	staleRowRatio = 10
 	// It is also rebuilt if more segments than this are outside it.
@@ -131,7 +133,8 @@ func (r *Replica) MergeIndexes() (byteCount int) {
 			merged.table.VisitIndexMemory(paging.RequestHugePages)
 		}
 		r.installIndex(merged)
-		byteCount += rabitq.GetCodesSize(rowCount, merged.index.Codebook().Dimension()) + rowCount*columnRowBytes*bits.OnesCount64(uint64(merged.copiedColumns))
+		codeCount := rowCount + regionCodeFactor*merged.index.CountRegionRows()
+		byteCount += rabitq.GetCodesSize(codeCount, merged.index.Codebook().Dimension()) + rowCount*columnRowBytes*bits.OnesCount64(uint64(merged.copiedColumns))
 	}
 	return byteCount
 }
@@ -147,7 +150,7 @@ func (v *View) mergeColumn(columnIndex int, columns filter.ColumnSet) *mergedInd
 		if !slices.Contains(current.partIndexes, -1) {
 			return current.copyColumns(v.getParts(current.partIndexes), columns)
 		}
-	} else if current == nil && len(inputs) < 2 {
+	} else if current == nil && len(inputs) == 1 && inputs[0].Index.CountRegionRows() == 0 {
 		return nil
 	}
 	if len(inputs) == 0 {

@@ -98,7 +98,8 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 	if index.RowCount() != target.reader.RowCount() {
 		return format.NewCorruptError(format.KindIndex, "the file has %d rows, its segment has %d", index.RowCount(), target.reader.RowCount())
 	}
-	target.vectors[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())].Index = ivf.NewIndex(codebook, index)
+	source := &target.vectors[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())]
+	source.Index = ivf.NewIndex(codebook, index, source.Vectors)
 	return nil
 }
 

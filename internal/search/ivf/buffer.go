@@ -20,10 +20,13 @@ type Buffer struct {
 	lists    []atomic.Pointer[bufferList]
 	// rowLists holds the list of each row.
 	rowLists atomic.Pointer[[]uint32]
+	// largeRows is the only region of a buffer.
+	largeRows atomic.Pointer[[]uint32]
 
 	// Only the writer uses these.
 	arena   listArena
 	encoder *rabitq.RowEncoder
+	finder  largeRowFinder
 }
 
 // bufferList is the header of one list, which its rows and then its codes follow in memory. The first
@@ -81,6 +84,7 @@ const (
 func NewBuffer(codebook *Codebook) *Buffer {
 	b := &Buffer{codebook: codebook, lists: make([]atomic.Pointer[bufferList], codebook.ListCount()), encoder: rabitq.NewRowEncoder(codebook.Codebook)}
 	b.rowLists.Store(new([]uint32))
+	b.largeRows.Store(new([]uint32))
 	return b
 }
 
@@ -120,6 +124,7 @@ func (b *Buffer) Append(vectors column.Vectors, rowCount int) {
 			b.encodeRows(rabitq.NewRowEncoder(b.codebook.Codebook), vectors, firstRow, added, worker, workerCount)
 		})
 	}
+	b.largeRows.Store(new(b.finder.appendLargeRows(*b.largeRows.Load(), b.codebook, vectors, rowCount)))
 	b.rowLists.Store(&rowLists)
 }
 

@@ -2,6 +2,7 @@ package ivf
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
@@ -18,11 +19,14 @@ type Codebook struct {
 	ranking scoreBiases
 	// A list's score is its squared centroid distance, plus its rank offset, less the squared query norm.
 	rankOffsets []float32
+	// getUnresolvedClusters caches findUnresolvedClusters.
+	getUnresolvedClusters func() [][]uint32
 }
 
 // NewCodebook derives the ranking tables of stored.
 func NewCodebook(stored *rabitq.Codebook) *Codebook {
 	c := &Codebook{Codebook: stored}
+	c.getUnresolvedClusters = sync.OnceValue(c.findUnresolvedClusters)
 	c.resetGroups()
 	for group := range stored.Parameters.GroupSizes {
 		c.buildGroup(group)
@@ -53,4 +57,10 @@ func (c *Codebook) prefetchCentroid(list uint32) {
 	simd.Prefetch(column.Cast[byte](c.GetCentroidCodes(list)))
 	simd.PrefetchValue(&c.squaredNorms[list])
 	simd.PrefetchValue(&c.Parameters.CentroidScales[list])
+}
+
+// computeCentroidDistance returns the squared distance of the centroid of list from a vector of the estimate space.
+func (c *Codebook) computeCentroidDistance(vector []float32, squaredNorm float32, list uint32) float32 {
+	dot := simd.DotInt8(vector, c.GetCentroidCodes(list))
+	return max(squaredNorm+c.squaredNorms[list]-2*c.Parameters.CentroidScales[list]*dot, 0)
 }

@@ -9,6 +9,16 @@ const exactRowsPerBatch = 4096
 func (s *Searcher) scanExactSources() {
 	for _, sourceIndex := range s.exactSources {
 		source := &s.sources[sourceIndex]
+		if source.scansRegionRows() {
+			s.rows = s.rows[:0]
+			for _, row := range source.regionRows {
+				if int(row) < source.RowCount && (source.Filter == nil || source.Filter.Matches(row)) {
+					s.rows = append(s.rows, row)
+				}
+			}
+			s.queueRows(sourceIndex)
+			continue
+		}
 		if source.Filter != nil {
 			s.rows = source.Filter.AppendRows(s.rows[:0])
 			s.queueRows(sourceIndex)

@@ -77,7 +77,7 @@ func buildIndexSource(t testing.TB, codec index.Codec, codebook *ivf.Codebook, r
 	require.NoError(t, err)
 	opened, err := codec.Open(data, codebook.Codebook)
 	require.NoError(t, err)
-	return ivf.Source{Index: ivf.NewIndex(codebook, opened), Vectors: vectors, RowCount: len(lists)}
+	return ivf.Source{Index: ivf.NewIndex(codebook, opened, vectors), Vectors: vectors, RowCount: len(lists)}
 }
 
 // buildRun sorts rows by list, and cuts them into segmentCount segments.

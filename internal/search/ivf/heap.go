@@ -63,11 +63,11 @@ func (h *hitHeap) offerEntry(entry hitEntry) {
 	h.entries[index] = entry
 }
 
+// appendSorted appends the entries to hits, and sorts all of them.
 func (h *hitHeap) appendSorted(hits []Hit) []Hit {
-	start := len(hits)
 	for _, entry := range h.entries {
 		hits = append(hits, entry.Hit)
 	}
-	slices.SortFunc(hits[start:], h.compareHits)
+	slices.SortFunc(hits, h.compareHits)
 	return hits
 }

@@ -19,6 +19,7 @@ type Index struct {
 	// groups and filledLists map a position to its list. filledLists has the lists that hold a row.
 	groups      []positionGroup
 	filledLists []uint32
+	regionSet
 }
 
 // positionGroup describes 32 positions.
@@ -30,9 +31,17 @@ type positionGroup struct {
 }
 
 // NewIndex prepares stored, which was opened with codebook, for searches. It retains the slices of stored.
-func NewIndex(codebook *Codebook, stored *rabitq.Index) *Index {
-	layout := stored.Layout
-	x := &Index{codebook: codebook, layout: layout, refiner: stored.Refiner, groups: make([]positionGroup, layout.RowCount()/32+1)}
+// vectors holds its rows.
+func NewIndex(codebook *Codebook, stored *rabitq.Index, vectors column.Vectors) *Index {
+	x := newIndex(codebook, stored.Layout, stored.Refiner)
+	builder := regionBuilder{source: Source{Index: x, Vectors: vectors}}
+	builder.buildRegions(x)
+	builder.buildLargeRegions(new(largeRowFinder).appendLargeRows(nil, codebook, vectors, x.RowCount()))
+	return x
+}
+
+func newIndex(codebook *Codebook, layout rabitq.Layout, refiner rabitq.Refiner) *Index {
+	x := &Index{codebook: codebook, layout: layout, refiner: refiner, groups: make([]positionGroup, layout.RowCount()/32+1)}
 	for index, end := range layout.Offsets[1:] {
 		if start := layout.Offsets[index]; start < end {
 			x.groups[start/32].starts |= 1 << (start % 32)

@@ -31,7 +31,8 @@ func (x *Index) Origins() *Origins { return &x.origins }
 
 // MergeInput is one member of a merged index.
 type MergeInput struct {
-	Index *Index
+	Index   *Index
+	Vectors column.Vectors
 	// IsDeleted is false for exactly LiveRowCount rows.
 	IsDeleted    func(row uint32) bool
 	LiveRowCount int
@@ -76,9 +77,29 @@ func MergeIndexes(inputs []MergeInput) *Index {
 		}
 		layout.Offsets[list+1] = uint32(len(origins.entries))
 	}
-	merged := NewIndex(codebook, &rabitq.Index{Layout: layout})
+	merged := newIndex(codebook, layout, nil)
 	merged.origins = origins
+	if slices.ContainsFunc(inputs, func(input MergeInput) bool { return input.Index.CountRegionRows() > 0 }) {
+		merged.mergeRegions(inputs)
+	}
 	return merged
+}
+
+// mergeRegions builds the regions of a merged index. It reads only the vectors of their rows.
+func (x *Index) mergeRegions(inputs []MergeInput) {
+	builder := regionBuilder{source: Source{Index: x}, trainsLists: true}
+	for _, input := range inputs {
+		builder.source.Members = append(builder.source.Members, Member{vectors: input.Vectors})
+	}
+	builder.buildRegions(x)
+	var largeRows []uint32
+	for row := range uint32(x.RowCount()) {
+		member, memberRow := x.origins.Locate(row)
+		if bitmap := inputs[member].Index.largeRows; bitmap != nil && testBit(bitmap, memberRow) {
+			largeRows = append(largeRows, row)
+		}
+	}
+	builder.buildLargeRegions(largeRows)
 }
 
 // Member is what a search reads of the source that a merged index has copied.
@@ -127,6 +148,8 @@ func (s *Source) getVector(row uint32) []float32 {
 // findRefiner returns the refiner of a position, which may be nil, and the position in it.
 func (s *Source) findRefiner(position uint32) (rabitq.Refiner, uint32) {
 	switch {
+	case s.regionRows != nil:
+		return nil, 0
 	case s.Members != nil:
 		member, memberRow := s.Index.origins.Locate(position)
 		return s.Members[member].refiner, memberRow
@@ -139,6 +162,9 @@ func (s *Source) findRefiner(position uint32) (rabitq.Refiner, uint32) {
 
 // isRefinable reports whether findRefiner can be called with a row, and finds a refiner for some.
 func (s *Source) isRefinable() bool {
+	if s.regionRows != nil {
+		return false
+	}
 	if s.Members != nil {
 		return slices.ContainsFunc(s.Members, func(member Member) bool { return member.refiner != nil })
 	}

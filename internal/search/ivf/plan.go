@@ -1,8 +1,6 @@
 package ivf
 
 import (
-	"slices"
-
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/format/rabitq"
 )
@@ -10,29 +8,9 @@ import (
 const (
 	// A search of at most this many matching rows is exact.
 	alwaysExactRows = 256
-	// wideningTolerance is the factor by which the observed neighbor depth may exceed the planned
-	// one. The calibration's margin covers it.
-	wideningTolerance = 1.5
-	// boundaryDepthFactor corrects for results that all lie at the far end of the observed depth,
-	// whereas the calibration averages over all neighbors up to a depth.
-	boundaryDepthFactor = 2
-	// maxWideningFactor limits the growth of the probe count in one round.
-	maxWideningFactor = 4
 	// rankingTolerance is the factor by which the received probes may fall short before the node
 	// ranks the centroids itself.
 	rankingTolerance = 1.15
-	// A search is widened if the worse half of its lists has given this share of the candidates, plus
-	// lateDeviations times the square root of their count.
-	maxLateShare   = 0.35
-	lateDeviations = 0.6
-	// From this difficulty on, the calibration is less reliable and the share is lower.
-	highDifficulty        = 3
-	maxDifficultLateShare = 0.23
-	// Lists that hold staleGrowth times their rows at training time may have taken in clusters that training has
-	// not seen, whose rows spread over many lists. From staleDifficulty on, the share is then lower still.
-	staleGrowth       = 1.5
-	staleDifficulty   = 2
-	maxStaleLateShare = 0.18
 	// candidatesPerResult is about how many matching rows pass the bound for each result.
 	candidatesPerResult = 12
 )
@@ -71,6 +49,8 @@ type plan struct {
 	tableVariance, deviations float32
 	// candidateShare is the share of the rows that a sparse search sees, and otherwise 1.
 	candidateShare float32
+	// hasFewCandidates is set if the filter selects at most smallTenantRows of the collection.
+	hasFewCandidates bool
 	// testsSketches is set if the scan of whole slices applies the filters' sketches.
 	testsSketches bool
 	// accepted holds the matching candidates that were reranked.
@@ -104,6 +84,7 @@ type probedSource struct {
 	firstList, listCount uint32
 	layout               *rabitq.Layout
 	buffer               *Buffer
+	replacedLists        []uint64
 	rowCount, matchCount float32
 	// exactCost prices the matching rows, and appendCost the search for them.
 	exactCost, appendCost float32
@@ -130,10 +111,10 @@ func (s *Source) getCodebook() *Codebook {
 
 // findPlan returns the plan of the codebook that source can use, or nil.
 func (s *Searcher) findPlan(source *Source) *plan {
-	codebook := source.getCodebook()
-	if codebook == nil || s.query.Exact || codebook.Metric() != s.query.Metric {
+	if !source.canProbe(&s.query) {
 		return nil
 	}
+	codebook := source.getCodebook()
 	for index := range s.plans {
 		// Two decoded copies of one codebook share a plan.
 		if other := s.plans[index].codebook; other == codebook || other.Fingerprint() == codebook.Fingerprint() && other.ListCount() == codebook.ListCount() {
@@ -158,11 +139,17 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 	if source.Filter != nil {
 		probed.matchCount = float32(min(max(source.Filter.EstimateCount(), 0), source.RowCount))
 	}
-	if filter, isScanning := source.Filter.(ScanningFilter); isScanning {
-		probed.appendCost = filterCallCost * float32(filter.EstimateScannedRows())
+	probed.appendCost = filterCallCost * float32(source.estimateScannedRows())
+	exactRowCount := probed.matchCount
+	if source.regionRows != nil {
+		probed.matchCount *= float32(len(source.regionRows)) / probed.rowCount
+		probed.rowCount = float32(len(source.regionRows))
+	}
+	if source.scansRegionRows() {
+		exactRowCount, probed.appendCost = probed.matchCount, filterCallCost*probed.rowCount
 	}
 	if source.Index != nil {
-		probed.layout = &source.Index.layout
+		probed.layout, probed.replacedLists = &source.Index.layout, source.Index.replacedLists
 		probed.firstList, probed.listCount = probed.layout.FirstList, uint32(len(probed.layout.Offsets)-1)
 	}
 	probed.candidateCount, s.states[sourceIndex] = probed.rowCount, sourceState{isObserved: true}
@@ -176,7 +163,7 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 			probed.filter, probed.candidateCount = filter, float32(filter.EstimateCandidateCount())
 		}
 	}
-	probed.exactCost = probed.matchCount * (exactRowCost + exactDimensionCost*dimension)
+	probed.exactCost = exactRowCount * (exactRowCost + exactDimensionCost*dimension)
 	if source.isRefinable() {
 		probed.exactCost = probed.matchCount * min(refinedRowCost+refinedDimensionCost*dimension, exactRowCost+exactDimensionCost*dimension)
 	}
@@ -205,6 +192,9 @@ func (s *Searcher) planSearch() (isProbing bool) {
 		p := s.findPlan(source)
 		if p == nil {
 			s.exactSources = append(s.exactSources, uint32(index))
+			continue
+		}
+		if source.Index != nil && source.Index.replacedRowCount == source.Index.RowCount() {
 			continue
 		}
 		probed := s.describeSource(index, p.codebook)
@@ -272,6 +262,7 @@ func (s *Searcher) selectMethods(p *plan, totalRowCount float32, allowsSparse bo
 	if p.candidateShare, p.testsSketches = 1, !isSparse && indexedCount > 0; isSparse {
 		p.candidateShare = max(candidateCount, 1) / indexedCount
 	}
+	p.hasFewCandidates = candidateCount <= smallTenantRows*s.query.HashFraction
 	probeCount, remaining := s.getProbeCount(p), 0
 	for index := range p.sources {
 		probed := &p.sources[index]
@@ -300,7 +291,7 @@ func (p *plan) selectSparseMethod(probed *probedSource, probeCount, slicesCost f
 		rowCost = exactRowCost + exactDimensionCost*float32(p.codebook.CodeDimension)
 	}
 	method, cost = scanListed, probed.candidateCount*(listedRowCost+listShare*rowCost)
-	if probed.layout != nil && len(probed.sketch.Values) > 0 {
+	if probed.layout != nil && len(probed.sketch.Values) > 0 && !p.hasFewCandidates {
 		if sketchCost := listShare * (float32(probed.listCount)*sliceCost + probed.rowCount*(sketchRowCost+probed.sketch.getShare()*rowCost)); sketchCost < cost {
 			method, cost = scanSketch, sketchCost
 		}
@@ -314,7 +305,12 @@ func (p *plan) selectSparseMethod(probed *probedSource, probeCount, slicesCost f
 // startSparse lists the candidates. For a correlated filter, it selects the methods that measure the
 // depth of the results, or probes every list if that costs about as much.
 func (s *Searcher) startSparse(p *plan, totalRowCount float32) {
-	if s.listCandidates(p); !s.isCorrelated(p) {
+	s.listCandidates(p)
+	if p.hasFewCandidates && s.areCandidatesClustered(p) {
+		s.moveToExact(p)
+		return
+	}
+	if !s.isCorrelated(p) {
 		return
 	}
 	p.widenBound()
@@ -354,147 +350,4 @@ func (s *Searcher) estimateProbeCost(p *plan, probed *probedSource, probeCount, 
 	testedRows := min(scannedRows, candidatesPerResult*p.depth*s.query.HashFraction*probed.rowCount/totalRowCount)
 	return scannedRows*(codeRowCost+codeDimensionCost*float32(p.codebook.CodeDimension)) + listShare*float32(probed.listCount)*sliceCost +
 		testedRows*(filterCallCost+probed.exactCost/probed.rowCount)
-}
-
-// observeDepth returns how many unfiltered neighbors are as near as the results. It measures the
-// selectivity near the query, so it also holds for a filter that is correlated with the vectors.
-func (s *Searcher) observeDepth() float32 {
-	k, pruneCount := float32(s.query.K), s.upperBounds.capacity
-	if len(s.rejectedBounds) == 0 {
-		return k
-	}
-	s.acceptedBounds, s.rejectedBounds = keepAtMost(s.acceptedBounds, s.threshold), keepAtMost(s.rejectedBounds, s.threshold)
-	depth := k * (1 + float32(len(s.rejectedBounds))/float32(max(len(s.acceptedBounds), pruneCount)))
-	if len(s.acceptedBounds) <= pruneCount || len(s.rejectedBounds) < len(s.acceptedBounds)/4 {
-		return depth
-	}
-	// A correlated filter rejects the nearest rows in particular, so count those that rank before
-	// the results. That count is noisy: use it only if it clearly exceeds the average.
-	slices.Sort(s.acceptedBounds)
-	nearerCount := 0
-	for _, bound := range s.rejectedBounds {
-		if bound < s.acceptedBounds[pruneCount-1] {
-			nearerCount++
-		}
-	}
-	if nearDepth := k * (1 + float32(nearerCount)/float32(pruneCount)); nearDepth > wideningTolerance*depth {
-		return boundaryDepthFactor * nearDepth
-	}
-	return depth
-}
-
-func keepAtMost(values []float32, limit float32) []float32 {
-	count := 0
-	for _, value := range values {
-		if values[count] = value; value <= limit {
-			count++
-		}
-	}
-	return values[:count]
-}
-
-type acceptedRow struct {
-	bound float32
-	list  uint32
-}
-
-// getLateShare returns the share of late candidates from which a search is widened.
-func (s *Searcher) getLateShare(p *plan) float32 {
-	trainedListSize := s.query.HashFraction * float32(p.codebook.Parameters.Calibration.RowCount) / float32(p.codebook.ListCount())
-	// K / depth is the share of the scanned rows that are live and match.
-	listSize := float32(s.query.K) / p.depth * float32(s.statistics.ScannedCodes) / float32(s.statistics.ProbedLists)
-	switch {
-	case p.difficulty >= staleDifficulty && listSize >= staleGrowth*trainedListSize:
-		return maxStaleLateShare
-	case p.difficulty >= highDifficulty:
-		return maxDifficultLateShare
-	default:
-		return maxLateShare
-	}
-}
-
-// hasLateCandidates reports whether the worse half of the probed lists has given so many candidates
-// that the next lists probably hold results. It detects the queries that the calibration misjudges.
-func (p *plan) hasLateCandidates(threshold, share float32) bool {
-	if earlyCount := (p.probedCount + 1) / 2; earlyCount <= p.sortedCount {
-		p.masks = resetBitmap(p.masks, p.codebook.ListCount())
-		for _, probe := range p.probes[:earlyCount] {
-			setBit(p.masks, probe.list)
-		}
-	} else {
-		p.findLevel(earlyCount)
-	}
-	var count, lateCount float32
-	for _, row := range p.accepted {
-		if row.bound <= threshold {
-			if count++; !testBit(p.masks, row.list) {
-				lateCount++
-			}
-		}
-	}
-	return lateCount > share*count+lateDeviations*computeSqrt(count)
-}
-
-// widenPlans raises the target counts that the results so far show to be too low, and reports
-// whether it raised any.
-func (s *Searcher) widenPlans() (isWidened bool) {
-	// With too few results, the other lists hold more unless MaxDistance has excluded a row.
-	isShort := s.foundCount < s.query.K && !s.isRangeExceeded
-	// The results also lie behind the rows that MinDistance has excluded.
-	depth := s.observeDepth() * (1 + boundaryDepthFactor*float32(s.belowRangeCount)/(s.query.HashFraction*float32(s.query.K)))
-	for index := range s.plans {
-		p := &s.plans[index]
-		if len(p.sources) == 0 {
-			continue
-		}
-		if !isShort && depth/p.candidateShare <= wideningTolerance*p.depth {
-			if s.query.ProbeCount <= 0 && p.probedCount < p.codebook.ListCount() && p.hasLateCandidates(s.threshold, s.getLateShare(p)) {
-				p.targetCount, isWidened = p.limitCount(2*float32(p.probedCount)), true
-			}
-			continue
-		}
-		p.widenBound()
-		count := float32(maxWideningFactor * p.probedCount)
-		if !isShort {
-			previousDepth := p.depth
-			p.depth = depth / p.candidateShare
-			if required := s.getProbeCount(p); required <= count {
-				count = required
-			} else {
-				p.depth = previousDepth
-			}
-		}
-		if p.targetCount = p.limitCount(count); p.targetCount > p.probedCount {
-			isWidened = true
-		}
-	}
-	return isWidened
-}
-
-// abandonProbing moves every source to exactSources if that costs less than the next round.
-func (s *Searcher) abandonProbing() bool {
-	var exactCost, probeCost float32
-	// The next round tests about the same share of its rows as the earlier rounds did.
-	testedShare := float32(len(s.rejectedBounds)) / float32(max(s.statistics.ScannedCodes, 1))
-	for index := range s.plans {
-		p := &s.plans[index]
-		listShare := float32(p.targetCount) / float32(p.codebook.ListCount())
-		for _, probed := range p.sources {
-			exactCost += probed.exactCost + probed.appendCost
-			if probed.method != scanSlices {
-				_, cost := p.selectSparseMethod(&probed, float32(p.targetCount), infinity)
-				probeCost += cost
-				continue
-			}
-			probeCost += listShare * (float32(probed.listCount)*sliceCost +
-				probed.rowCount*(codeRowCost+codeDimensionCost*float32(p.codebook.CodeDimension)+testedShare*filterCallCost))
-		}
-	}
-	if exactCost > probeCost {
-		return false
-	}
-	for index := range s.plans {
-		s.moveToExact(&s.plans[index])
-	}
-	return true
 }

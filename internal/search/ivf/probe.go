@@ -135,6 +135,9 @@ func (p *plan) startSlice(slice *listSlice, list uint32, distance float32) {
 // locateSlice sets the positions of slice to those of its list in the source.
 func (r *probedSource) locateSlice(slice *listSlice) {
 	slice.source, slice.start, slice.end = r.source, 0, 0
+	if r.replacedLists != nil && testBit(r.replacedLists, slice.list) {
+		return
+	}
 	if r.buffer == nil {
 		slice.codes = r.layout.Codes
 		slice.start, slice.end = r.layout.GetListRange(slice.list)

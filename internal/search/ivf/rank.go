@@ -62,6 +62,8 @@ func (r *ranker) setQuery(c *Codebook, query []float32) {
 		}
 		if c.Metric() == seguepb.Metric_METRIC_INNER_PRODUCT {
 			r.slope = float32(2 * scale)
+		} else {
+			r.intercept += 1 - c.CosineNormTerm
 		}
 	}
 	c.TransformVector(query, scale, r.query)
@@ -69,8 +71,7 @@ func (r *ranker) setQuery(c *Codebook, query []float32) {
 }
 
 func (r *ranker) computeListDistance(list uint32) float32 {
-	c := r.codebook
-	return max(r.squaredNorm+c.squaredNorms[list]-2*c.Parameters.CentroidScales[list]*simd.DotInt8(r.query, c.GetCentroidCodes(list)), 0)
+	return r.codebook.computeCentroidDistance(r.query, r.squaredNorm, list)
 }
 
 // scoreLists covers groupCount groups, and more if they do not hold clearly more than listCount lists.

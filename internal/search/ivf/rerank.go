@@ -13,6 +13,8 @@ const (
 	// refinedDeviations gives the bounds of a refined estimate. Each fails once in 30,000 rows, and
 	// that matters only for a row that close to the k-th distance.
 	refinedDeviations = 4
+	// No element of an 8-bit residual exceeds this multiple of the refiner's deviation: 127 steps of sqrt(3).
+	maxElementDeviations = 220
 	// The hardware prefetcher loads the rest of a longer vector.
 	maxPrefetchElements = 256
 )
@@ -42,7 +44,7 @@ type collector struct {
 }
 
 // resetCollector prepares for query.K hits. Once it has that many, it prunes at the pruneCount-th.
-func (c *collector) resetCollector(query *Query, pruneCount int) {
+func (c *collector) resetCollector(query *Query, pruneCount int, threshold float32) {
 	c.hits.reset(query.K, query.CompareTies)
 	c.upperBounds.reset(pruneCount, nil)
 	c.finalists, c.foundCount, c.isRangeExceeded, c.duplicateBound = c.finalists[:0], 0, false, noCodeBound
@@ -53,7 +55,7 @@ func (c *collector) resetCollector(query *Query, pruneCount int) {
 	if c.hasMaxDistance {
 		c.maxDistance = *query.MaxDistance
 	}
-	c.threshold, c.belowRangeCount = c.maxDistance, 0
+	c.threshold, c.belowRangeCount = threshold, 0
 }
 
 func (c *collector) addUpperBound(distance float32) {
@@ -121,7 +123,10 @@ func (s *Searcher) rerankRow(p *plan, row *pendingRow) {
 	term, deviation := row.refiner.EstimateDistance(p.query, row.position)
 	listDistance := p.getListDistance(row.list)
 	estimate := (listDistance + term - p.intercept) / p.slope
-	margin := (refinedDeviations*deviation*computeSqrt(listDistance) + p.roundingError + 4e-6*(listDistance+simd.Abs(term))) / p.slope
+	// Under the inner product, the stored bias is the float32 difference of two squared norms of this size.
+	squaredNormBound := float32(len(p.query)) * maxElementDeviations * maxElementDeviations * deviation * deviation
+	roundingError := p.roundingError + 4e-6*(listDistance+simd.Abs(term)+squaredNormBound)
+	margin := (refinedDeviations*deviation*computeSqrt(listDistance) + roundingError) / p.slope
 	switch lower, upper := estimate-margin, estimate+margin; {
 	case !simd.IsFinite(upper - lower):
 		s.scoreRow(row.hitEntry)

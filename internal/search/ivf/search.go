@@ -2,6 +2,7 @@ package ivf
 
 import (
 	"math"
+	"slices"
 	"sync"
 )
 
@@ -12,7 +13,8 @@ type Searcher struct {
 	sources []Source
 	scorer  exactScorer
 	collector
-	statistics Statistics
+	// statistics counts the work of the current searchSources, and total that of the whole search.
+	statistics, total Statistics
 
 	// plans has one entry per codebook of the sources.
 	plans []plan
@@ -23,6 +25,7 @@ type Searcher struct {
 	// ranker serves Codebook.Rank.
 	ranker ranker
 
+	regionScratch
 	blockBatch
 	// keptCount is the number of candidates that the last rerank has left.
 	keptCount  int
@@ -42,6 +45,13 @@ type Statistics struct {
 	ProbedLists, ScannedCodes, RefinedRows, ExactRows int
 }
 
+func (s *Statistics) add(other Statistics) {
+	s.ProbedLists += other.ProbedLists
+	s.ScannedCodes += other.ScannedCodes
+	s.RefinedRows += other.RefinedRows
+	s.ExactRows += other.ExactRows
+}
+
 var searcherPool = sync.Pool{New: func() any { return new(Searcher) }}
 
 // AcquireSearcher returns a pooled Searcher.
@@ -51,17 +61,42 @@ func AcquireSearcher() *Searcher { return searcherPool.Get().(*Searcher) }
 func (s *Searcher) Release() { searcherPool.Put(s) }
 
 // GetStatistics describes the last search.
-func (s *Searcher) GetStatistics() Statistics { return s.statistics }
+func (s *Searcher) GetStatistics() Statistics { return s.total }
 
 // Search returns min(query.K, matching rows) hits with exact distances, sorted by distance and then
 // by tie order. With MaxDistance, an approximate search may return fewer. The hits are valid until
 // the next call or Release.
 func (s *Searcher) Search(query *Query, sources []Source) []Hit {
-	s.statistics, s.results = Statistics{}, s.results[:0]
+	s.total, s.results = Statistics{}, s.results[:0]
 	if query.K <= 0 {
 		return s.results
 	}
-	s.query, s.sources, s.scorer = *query, sources, newExactScorer(query.Vector, query.Metric)
+	s.scorer = newExactScorer(query.Vector, query.Metric)
+	s.listRegions(query, sources)
+	if len(s.visits) > 0 {
+		s.searchWithRegions(query, sources)
+	} else {
+		s.searchSources(query, sources)
+	}
+	s.scorer = exactScorer{}
+	return s.results
+}
+
+// getResultLimit returns the distance beyond which no row can improve results.
+func (s *Searcher) getResultLimit(query *Query) float32 {
+	switch {
+	case len(s.results) == query.K:
+		return s.results[query.K-1].Distance
+	case query.MaxDistance != nil:
+		return *query.MaxDistance
+	default:
+		return infinity
+	}
+}
+
+// searchSources adds the best rows of the sources' lists to results.
+func (s *Searcher) searchSources(query *Query, sources []Source) {
+	s.query, s.sources, s.statistics = *query, sources, Statistics{}
 	if !(query.HashFraction > 0 && query.HashFraction < 1) {
 		s.query.HashFraction = 1
 	}
@@ -71,18 +106,20 @@ func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 	if s.planSearch() {
 		pruneCount = getPruneCount(query.K, s.query.HashFraction)
 	}
-	s.resetCollector(&s.query, pruneCount)
+	s.resetCollector(&s.query, pruneCount, s.getResultLimit(query))
 	s.scanExactSources()
 	for s.probeLists() && s.widenPlans() {
 		if s.abandonProbing() {
-			s.resetCollector(&s.query, query.K)
+			s.resetCollector(&s.query, query.K, s.getResultLimit(query))
 			s.scanExactSources()
 		}
 	}
 	s.scoreFinalists()
-	s.results = s.hits.appendSorted(s.results)
+	// Regions overlap, so a row can be found twice.
+	s.results = slices.Compact(s.hits.appendSorted(s.results))
+	s.results = s.results[:min(len(s.results), query.K)]
+	s.total.add(s.statistics)
 	s.dropReferences()
-	return s.results
 }
 
 // getPruneCount returns how many of the k global results a share of a hash-sharded collection can
@@ -94,7 +131,7 @@ func getPruneCount(k int, hashFraction float32) int {
 
 // dropReferences keeps a pooled searcher from retaining the caller's memory.
 func (s *Searcher) dropReferences() {
-	s.query, s.sources, s.scorer, s.hits.compareTies = Query{}, nil, exactScorer{}, nil
+	s.query, s.sources, s.hits.compareTies = Query{}, nil, nil
 	clear(s.states)
 	for index := range s.plans {
 		s.plans[index].releaseRanker()

@@ -61,6 +61,8 @@ type Source struct {
 	RowCount int
 	// Filter is nil if every row matches.
 	Filter Filter
+	// regionRows is set while a search visits one region of the source.
+	regionRows []uint32
 }
 
 // Hit is one search result.

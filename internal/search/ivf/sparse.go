@@ -1,6 +1,7 @@
 package ivf
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/segue-db/segue/internal/base/simd"
@@ -28,6 +29,8 @@ const (
 	minNearLists        = 12
 	// It fails below this share of that number, by chance once in 3,000 searches.
 	minNearShare = 0.65
+	// Up to this many candidates in the collection are scanned exactly if they are clustered.
+	smallTenantRows = 2048
 )
 
 // maskRows returns a bit for each of rows [first, end) that may match. Those are 1 to 64 rows.
@@ -103,6 +106,26 @@ func (s *Searcher) listCandidates(p *plan) {
 			s.sources[probed.source].Index.convertToLists(lists)
 		}
 	}
+}
+
+// areCandidatesClustered reports whether the listed candidates occupy clearly fewer lists than random rows would.
+// The candidates of the nearest lists then say nothing about those of the next.
+func (s *Searcher) areCandidatesClustered(p *plan) bool {
+	p.masks = resetBitmap(p.masks, p.codebook.ListCount())
+	var rowCount, occupiedCount float64
+	for index := range p.sources {
+		if probed := &p.sources[index]; probed.method == scanListed {
+			for _, list := range s.listedLists[probed.listedStart:probed.listedEnd] {
+				setBit(p.masks, list)
+			}
+			rowCount += float64(probed.listedEnd - probed.listedStart)
+		}
+	}
+	for _, mask := range p.masks {
+		occupiedCount += float64(bits.OnesCount64(mask))
+	}
+	listCount := float64(p.codebook.ListCount())
+	return occupiedCount < minNearShare*listCount*(1-math.Exp(-rowCount/listCount))
 }
 
 // isCorrelated reports whether the best lists hold clearly fewer candidates than their share. The

@@ -1,6 +1,7 @@
 package ivf
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -103,7 +104,7 @@ func NewTrainer(config TrainConfig, rowCount int, pilot [][]float32) (*Trainer, 
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), codes: make([]int8, rowCount*rabitq.GetCodeDimension(config.Dimension)),
 		rows: make([]sampleRow, rowCount),
 	}
-	t.codebook = &Codebook{Codebook: rabitq.NewTransform(t.measureRows(rows))}
+	t.codebook = &Codebook{Codebook: rabitq.NewTransform(t.measureRows(t.dropPilotOutliers(rows)))}
 	return t, nil
 }
 
@@ -144,6 +145,7 @@ func Train(ctx context.Context, sample []float32, config TrainConfig) (*Codebook
 
 // Train returns a calibrated codebook. Every sample row must be set, and it can be called once.
 func (t *Trainer) Train(ctx context.Context) (*Codebook, error) {
+	t.dropOutliers()
 	t.shuffleRows()
 	t.lists = make([]uint32, len(t.rows)-min(calibrationQueryCount, len(t.rows)/4))
 	listCount := min(getListCount(max(t.config.CollectionRowCount, len(t.lists)), t.config.ShardCount), max(len(t.lists)/minSampleRowsPerList, 1))
@@ -161,6 +163,43 @@ func (t *Trainer) Train(ctx context.Context) (*Codebook, error) {
 		return nil, err
 	}
 	return NewCodebook(stored), nil
+}
+
+// findOutlierLimit returns the squared norm above which a row is an outlier: far outside all other rows, and
+// one of too few to fill a cluster of lists. It sorts squaredNorms.
+func findOutlierLimit(squaredNorms []float32) float32 {
+	slices.Sort(squaredNorms)
+	maxOutlierCount := min(minClusterLists*sampleRowsPerList, len(squaredNorms)/minRowsPerList)
+	return cmp.Or(maxOffsetRatio*maxOffsetRatio*squaredNorms[len(squaredNorms)-1-maxOutlierCount], infinity)
+}
+
+// dropPilotOutliers keeps outliers from moving the mean, relative to which every stored value is rounded.
+func (t *Trainer) dropPilotOutliers(rows [][]float32) [][]float32 {
+	if t.config.Metric == seguepb.Metric_METRIC_COSINE {
+		return rows
+	}
+	squaredNorms := make([]float32, len(rows))
+	for index, row := range rows {
+		squaredNorms[index] = simd.Dot(row, row)
+	}
+	limit := findOutlierLimit(squaredNorms)
+	return slices.DeleteFunc(rows, func(row []float32) bool { return simd.Dot(row, row) > limit })
+}
+
+// dropOutliers keeps outliers from moving the centers of the groups.
+func (t *Trainer) dropOutliers() {
+	squaredNorms := make([]float32, len(t.rows))
+	for index, row := range t.rows {
+		squaredNorms[index] = row.squaredNorm
+	}
+	limit, keptCount := findOutlierLimit(squaredNorms), 0
+	for row := range t.rows {
+		if t.rows[row].squaredNorm <= limit {
+			t.swapRows(row, keptCount)
+			keptCount++
+		}
+	}
+	t.rows = t.rows[:keptCount]
 }
 
 // shuffleRows drops repeated vectors, whose copies would become identical centroids that fill the best ranks.
