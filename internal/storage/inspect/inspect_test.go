@@ -163,7 +163,8 @@ func TestCheckBucketFindsObjectsThatContradictEachOther(t *testing.T) {
 			require.NoError(t, err)
 		}, problemKey: catalog.FormatChunkKey(0, 4)},
 		"chunk with another nonce": {inject: func(t *testing.T, store *objstore.Memory, _ *catalog.Mirror) {
-			replaceObject(t, store, catalog.FormatChunkKey(0, 4), chunk.EncodeRelease(chunk.Identity{Sequence: 4, OwnerNonce: 1}))
+			data := chunk.EncodeRelease(chunk.Identity{Sequence: 4, OwnerNonce: 1})
+			replaceObject(t, store, catalog.FormatChunkKey(0, 4), data)
 		}, problemKey: catalog.FormatChunkKey(0, 3)},
 		"flushed chunk is corrupt": {inject: func(t *testing.T, store *objstore.Memory, mirror *catalog.Mirror) {
 			setFlushSequence(t, mirror, 3)
@@ -185,7 +186,9 @@ func TestCheckBucketFindsObjectsThatContradictEachOther(t *testing.T) {
 				return nil
 			})
 			require.NoError(t, err)
-			updateTestManifest(t, mirror, func(manifest *seguepb.Manifest) { manifest.Contents.Segments[0].Files[0].Version = 2 })
+			updateTestManifest(t, mirror, func(manifest *seguepb.Manifest) {
+				manifest.Contents.Segments[0].Files[0].Version = 2
+			})
 		}, problemKey: catalog.ClusterKey},
 	} {
 		t.Run(name, func(t *testing.T) {

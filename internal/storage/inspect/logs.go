@@ -100,7 +100,7 @@ func (c *checker) checkTrimPoint(ctx context.Context, log uint32, flushedEnd uin
 	if err != nil || trimPoint > sequence {
 		return false, err
 	}
-	c.addProblem(catalog.FormatTrimKey(log), "the trim point is missing or outdated: it is %d, but flushed chunk %d is deleted",
-		trimPoint, sequence)
+	c.addProblem(catalog.FormatTrimKey(log),
+		"the trim point is missing or outdated: it is %d, but flushed chunk %d is deleted", trimPoint, sequence)
 	return true, nil
 }

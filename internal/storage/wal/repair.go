@@ -186,7 +186,8 @@ func (b bucketLog) planSalvage(ctx context.Context, fault Fault, successor *chun
 	}
 	remedy := fmt.Sprintf("%d of its rows are saved", countRows(records))
 	for _, collectionID := range slices.Sorted(maps.Keys(lostRowCounts)) {
-		remedy += fmt.Sprintf("; %d written or deleted rows of collection %d are lost", lostRowCounts[collectionID], collectionID)
+		rowCount := lostRowCounts[collectionID]
+		remedy += fmt.Sprintf("; %d written or deleted rows of collection %d are lost", rowCount, collectionID)
 	}
 	return replacement{fault, encodeReplacement(index.Identity, records), remedy, len(lostRowCounts) > 0}, nil
 }

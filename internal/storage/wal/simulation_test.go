@@ -118,6 +118,15 @@ func runSimulation(c *testCluster, random *lockedRandom) {
 			time.Sleep(random.drawDuration(3 * time.Second))
 		}
 	})
+	// Takeovers, late requests and trims never look like damage.
+	workers.Go(func() {
+		for !stopped.Load() {
+			verification, err := VerifyLog(c.ctx, c.client.store, testLog, firstSequence, 0)
+			assert.NoError(c, err)
+			assert.Empty(c, verification.Faults)
+			time.Sleep(random.drawDuration(2 * time.Second))
+		}
+	})
 
 	for range 12 {
 		time.Sleep(random.drawDuration(4 * time.Second))
