@@ -105,11 +105,12 @@ func (c *testCluster) createAutoIDCollection() {
 }
 
 func makeVectorField(vectors []float32) *schemapb.FieldData {
-	return &schemapb.FieldData{FieldName: "vector", Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{
-		Vectors: &schemapb.VectorField{
-			Dim: dimension, Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
-		},
-	}}
+	field := &schemapb.VectorField{
+		Dim: dimension, Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
+	}
+	return &schemapb.FieldData{
+		FieldName: "vector", Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{Vectors: field},
+	}
 }
 
 func getStatusError(status *commonpb.Status) error {
@@ -252,7 +253,8 @@ func (image *bucketImage) selectKeys(c *testCluster, itemsID uint64) {
 		"cluster record": catalog.ClusterKey, "directory": catalog.DirectoryKey, "ID counter": catalog.AutoIDKey,
 		"trim point": catalog.FormatTrimKey(0), "collection record": catalog.FormatCollectionKey(itemsID),
 		"manifest": catalog.FormatManifestKey(itemsID, 0),
-		"fence":    catalog.FormatChunkKey(0, lastSequence-loggedKeyCount), "chunk": catalog.FormatChunkKey(0, lastSequence-1),
+		"fence":    catalog.FormatChunkKey(0, lastSequence-loggedKeyCount),
+		"chunk":    catalog.FormatChunkKey(0, lastSequence-1),
 	}
 	require.Len(c.t, image.objects[image.keysByKind["fence"]], chunk.FenceSize)
 	// A chunk's key has no earlier version, but a fence of another owner can take it after its loss.
@@ -343,6 +345,7 @@ type damageCase struct {
 
 var damageCases = []damageCase{
 	{kind: "cluster record", isRunning: true},
+	{kind: "cluster record", isAutomatic: true},
 	{kind: "directory"},
 	{kind: "collection record"},
 	{kind: "manifest"},
@@ -392,7 +395,7 @@ func (test damageCase) run(c *testCluster, image *bucketImage, fault string) {
 		c.waitForRows("items", image.versions["items"], damageCase{})
 	}
 	earlier := image.earlierObjects[key]
-	if key == catalog.ClusterKey {
+	if key == catalog.ClusterKey && test.isRunning {
 		earlier = c.readBucket()[key]
 		c.restartNodes(localcluster.RoleCoordinator)
 	}
@@ -416,6 +419,9 @@ func (test damageCase) run(c *testCluster, image *bucketImage, fault string) {
 		require.Error(c.t, errors.Join(err, getStatusError(result.GetStatus())))
 	}
 
+	if key == catalog.ClusterKey && !test.isRunning && fault != "rolled back" {
+		c.restoreClusterRecord()
+	}
 	if !test.isAutomatic {
 		c.retryUntilSuccess(func() error {
 			output, _ := c.trySeguectl("status", "--json", "--timeout=5s")
@@ -444,6 +450,19 @@ func (test damageCase) run(c *testCluster, image *bucketImage, fault string) {
 		}
 		return nil
 	})
+}
+
+// restoreClusterRecord follows the manual procedure, since no node starts without that record.
+func (c *testCluster) restoreClusterRecord() {
+	for _, node := range c.readState().Nodes {
+		var exitError *localcluster.ExitError
+		require.ErrorAs(c.t, c.WaitForNode(c.ctx, node.ID), &exitError)
+		require.ErrorContains(c.t, exitError, catalog.ClusterKey)
+	}
+	require.NoError(c.t, c.store.Delete(c.ctx, catalog.ClusterKey))
+	shadow := c.readBucket()["shadows/"+catalog.ClusterKey]
+	require.NoError(c.t, objstore.Create(c.ctx, c.store, catalog.ClusterKey, shadow, nil))
+	c.launchNodes()
 }
 
 func (c *testCluster) trySeguectl(arguments ...string) (string, error) {
