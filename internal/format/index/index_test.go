@@ -96,7 +96,8 @@ func TestCommittedFilesRemainSearchable(t *testing.T) {
 	for _, codec := range codecs {
 		opened, err := codec.Open(readFrozenFile(t, fmt.Sprint("index.v", codec.Version())), stored)
 		require.NoError(t, err)
-		source := ivf.Source{Index: ivf.NewIndex(ivf.NewCodebook(stored), opened, input.Vectors), Vectors: input.Vectors, RowCount: rowCount}
+		searched := ivf.NewIndex(ivf.NewCodebook(stored), opened, input.Vectors)
+		source := ivf.Source{Index: searched, Vectors: input.Vectors, RowCount: rowCount}
 		for row := range rowCount {
 			query := ivf.Query{Vector: input.Vectors.Row(row), Metric: stored.Metric(), K: 1, ProbeCount: 2}
 			require.Equal(t, []ivf.Hit{{Row: uint32(row)}}, searcher.Search(&query, []ivf.Source{source}))
@@ -122,7 +123,8 @@ func FuzzOpen(f *testing.F) {
 				continue
 			}
 			require.Len(t, opened.AppendLists(nil), opened.RowCount())
-			source := ivf.Source{Index: ivf.NewIndex(ranking, opened, input.Vectors), Vectors: input.Vectors, RowCount: min(opened.RowCount(), rowCount)}
+			searched := ivf.NewIndex(ranking, opened, input.Vectors)
+			source := ivf.Source{Index: searched, Vectors: input.Vectors, RowCount: min(opened.RowCount(), rowCount)}
 			hits := new(ivf.Searcher).Search(&ivf.Query{Vector: input.Vectors.Row(0), Metric: input.Codebook.Metric(), K: 3}, []ivf.Source{source})
 			require.Len(t, hits, min(3, source.RowCount))
 		}

@@ -134,7 +134,8 @@ func (r *Replica) MergeIndexes() (byteCount int) {
 		}
 		r.installIndex(merged)
 		codeCount := rowCount + regionCodeFactor*merged.index.CountRegionRows()
-		byteCount += rabitq.GetCodesSize(codeCount, merged.index.Codebook().Dimension()) + rowCount*columnRowBytes*bits.OnesCount64(uint64(merged.copiedColumns))
+		byteCount += rabitq.GetCodesSize(codeCount, merged.index.Codebook().Dimension())
+		byteCount += rowCount * columnRowBytes * bits.OnesCount64(uint64(merged.copiedColumns))
 	}
 	return byteCount
 }

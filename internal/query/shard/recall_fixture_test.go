@@ -93,7 +93,8 @@ func trainCodebook(t *testing.T, metric seguepb.Metric, vectors [][]float32, sha
 }
 
 func newCollection(t *testing.T, config collectionConfig) *collection {
-	c := &collection{collectionConfig: config, t: t, store: objstore.NewMemory(), distanceLimits: map[distanceLimitKey]float64{}}
+	c := &collection{collectionConfig: config, t: t, store: objstore.NewMemory()}
+	c.distanceLimits = map[distanceLimitKey]float64{}
 	c.shardCount, c.version = cmp.Or(c.shardCount, 1), cmp.Or(c.version, 2)
 	if c.tags == nil {
 		c.tags = make([]int64, len(c.vectors))
@@ -114,7 +115,8 @@ func newCollection(t *testing.T, config collectionConfig) *collection {
 	}}
 	file := c.storeFile("codebook", format.KindCodebook, codebook.Version, codebook.Encode(c.codebook.Codebook))
 	collectionRecord := &seguepb.CollectionRecord{
-		Schema: c.schema, Codebooks: []*seguepb.CodebookReference{{Id: 1, FieldId: vectorFieldID, Active: true, File: file}},
+		Schema:    c.schema,
+		Codebooks: []*seguepb.CodebookReference{{Id: 1, FieldId: vectorFieldID, Active: true, File: file}},
 	}
 	for shardIndex := range uint64(c.shardCount) {
 		c.loadShard(collectionRecord, &seguepb.Shard{Id: uint32(shardIndex + 1), Range: &seguepb.HashRange{
@@ -125,7 +127,9 @@ func newCollection(t *testing.T, config collectionConfig) *collection {
 	return c
 }
 
-func (c *collection) storeFile(key string, kind format.Kind, version format.Version, data []byte) *seguepb.FileReference {
+func (c *collection) storeFile(
+	key string, kind format.Kind, version format.Version, data []byte,
+) *seguepb.FileReference {
 	require.NoError(c.t, objstore.Create(c.t.Context(), c.store, key, data, nil))
 	return catalog.NewFileReference(key, kind, version, data)
 }
@@ -162,7 +166,8 @@ func (c *collection) storeSegment(rows []int, hashRange *seguepb.HashRange) *seg
 	files, err := codecs.Segments[c.version-1].Encode(c.schema, batch)
 	require.NoError(c.t, err)
 	for _, file := range files {
-		segment.Files = append(segment.Files, c.storeFile(segment.Id+file.Suffix, format.KindSegment, c.version, file.Data))
+		reference := c.storeFile(segment.Id+file.Suffix, format.KindSegment, c.version, file.Data)
+		segment.Files = append(segment.Files, reference)
 	}
 	input := rabitq.BuildInput{Codebook: c.codebook.Codebook, Vectors: c.getVectors(batch), Lists: lists}
 	data, err := codecs.Indexes[c.version-1].Encode(input)
@@ -253,9 +258,12 @@ func (c *collection) findDistanceLimit(query []float32, rows []int) float64 {
 }
 
 // searchShards returns the rows of all shards' hits.
-func (c *collection) searchShards(query []float32, expression *seguepb.Expression, adjust func(*seguepb.Search)) (rows []int) {
+func (c *collection) searchShards(
+	query []float32, expression *seguepb.Expression, adjust func(*seguepb.Search),
+) (rows []int) {
 	search := &seguepb.Search{
-		FieldId: vectorFieldID, Metric: c.metric, Vectors: column.Cast[byte](query), HashFraction: 1 / float32(c.shardCount),
+		FieldId: vectorFieldID, Metric: c.metric, Vectors: column.Cast[byte](query),
+		HashFraction: 1 / float32(c.shardCount),
 	}
 	if adjust != nil {
 		adjust(search)

@@ -46,12 +46,15 @@ func assertRecall(t *testing.T, result measurement, name string) {
 // ordinaryCodebooks caches the codebooks of drawRows, because training takes most of a test's time.
 var ordinaryCodebooks sync.Map
 
-func newOrdinaryConfig(t *testing.T, metric seguepb.Metric, centerCount, shardCount int) (collectionConfig, [][]float32) {
+func newOrdinaryConfig(
+	t *testing.T, metric seguepb.Metric, centerCount, shardCount int,
+) (collectionConfig, [][]float32) {
 	vectors, centers, queries := drawRows(centerCount)
 	train := sync.OnceValue(func() *ivf.Codebook { return trainCodebook(t, metric, vectors, shardCount) })
 	cached, _ := ordinaryCodebooks.LoadOrStore(fmt.Sprint(metric, centerCount, shardCount), train)
-	trained := cached.(func() *ivf.Codebook)()
-	return collectionConfig{metric: metric, vectors: vectors, tags: centers, shardCount: shardCount, codebook: trained}, queries
+	config := collectionConfig{metric: metric, vectors: vectors, tags: centers, shardCount: shardCount}
+	config.codebook = cached.(func() *ivf.Codebook)()
+	return config, queries
 }
 
 func measureOrdinaryRows(t *testing.T, metric seguepb.Metric) measurement {

@@ -16,7 +16,10 @@ func mergeSources(sources []ivf.Source) ivf.Source {
 	var merged ivf.Source
 	for index, source := range sources {
 		isDeleted := func(row uint32) bool { return !source.Filter.Matches(row) }
-		inputs = append(inputs, ivf.MergeInput{Index: source.Index, Vectors: source.Vectors, IsDeleted: isDeleted, LiveRowCount: source.Filter.EstimateCount()})
+		inputs = append(inputs, ivf.MergeInput{
+			Index: source.Index, Vectors: source.Vectors,
+			IsDeleted: isDeleted, LiveRowCount: source.Filter.EstimateCount(),
+		})
 		merged.Members = append(merged.Members, ivf.NewMember(&sources[index]))
 	}
 	merged.Index = ivf.MergeIndexes(inputs)

@@ -13,6 +13,9 @@ import (
 	"github.com/segue-db/segue/internal/model/column"
 )
 
+// regionQueryCount queries calibrate the codebook of a region. The default count would take most of a merge.
+const regionQueryCount = 256
+
 // A region holds rows of a source that the stored codebook cannot find at its usual cost:
 //   - the rows of a cluster of lists that the stored codebook does not resolve, and
 //   - under the inner product, large rows, which can be results whichever list they are in.
@@ -189,6 +192,7 @@ func (b *regionBuilder) gatherVectors(rows []uint32, values []float32) []float32
 func (b *regionBuilder) trainCodebook(rows []uint32) *Codebook {
 	stored := b.source.Index.codebook
 	config := TrainConfig{Dimension: stored.Dimension(), Metric: stored.Metric(), Parallelism: 1}
+	config.QueryCount = regionQueryCount
 	sampleCount := sampleRowsPerList
 	if b.trainsLists && len(rows) > minProbedRows {
 		config.CollectionRowCount, sampleCount = len(rows), GetSampleRowCount(len(rows), config.Dimension)

@@ -40,7 +40,8 @@ func (s *Searcher) listRegions(query *Query, sources []Source) {
 			}
 		default:
 			if rows := *source.Buffer.largeRows.Load(); len(rows) > 0 {
-				s.visits = append(s.visits, regionVisit{region: region{rows: rows, maxRadius: math.Inf(1)}, source: index})
+				unbounded := region{rows: rows, maxRadius: math.Inf(1)}
+				s.visits = append(s.visits, regionVisit{region: unbounded, source: index})
 			}
 		}
 	}
@@ -114,7 +115,10 @@ func (s *Searcher) searchRegion(query *Query, sources []Source, visit *regionVis
 // scansRegionRows reports whether an exact scan tests each row of a region. Otherwise it reads all the
 // matching rows of the source, which are fewer.
 func (s *Source) scansRegionRows() bool {
-	return s.regionRows != nil && (s.Filter == nil || len(s.regionRows) <= s.Filter.EstimateCount()+s.estimateScannedRows())
+	if s.regionRows == nil {
+		return false
+	}
+	return s.Filter == nil || len(s.regionRows) <= s.Filter.EstimateCount()+s.estimateScannedRows()
 }
 
 func (s *Source) estimateScannedRows() int {

@@ -43,6 +43,8 @@ type TrainConfig struct {
 	// ShardCount is the number of parts of each list; 0 means 1.
 	ShardCount int
 	Seed       uint64
+	// QueryCount is the number of held-out calibration queries; 0 means calibrationQueryCount.
+	QueryCount int
 	// Parallelism is the goroutine count; 0 means GOMAXPROCS. It does not affect the result.
 	Parallelism int
 	// Go starts each goroutine, for example on a low-priority thread. Nil means the go statement.
@@ -147,7 +149,7 @@ func Train(ctx context.Context, sample []float32, config TrainConfig) (*Codebook
 func (t *Trainer) Train(ctx context.Context) (*Codebook, error) {
 	t.dropOutliers()
 	t.shuffleRows()
-	t.lists = make([]uint32, len(t.rows)-min(calibrationQueryCount, len(t.rows)/4))
+	t.lists = make([]uint32, len(t.rows)-min(cmp.Or(t.config.QueryCount, calibrationQueryCount), len(t.rows)/4))
 	listCount := min(getListCount(max(t.config.CollectionRowCount, len(t.lists)), t.config.ShardCount), max(len(t.lists)/minSampleRowsPerList, 1))
 	if err := t.clusterRows(ctx, listCount); err != nil {
 		return nil, err

@@ -20,7 +20,8 @@ const (
 func (x *Index) listUnresolvedClusters() [][]uint32 {
 	c := x.codebook
 	clusters := slices.Clone(c.getUnresolvedClusters())
-	maxListSize := maxListSizeRatio * max(c.Parameters.Calibration.RowCount, uint64(x.RowCount())) / uint64(c.ListCount())
+	rowCount := max(c.Parameters.Calibration.RowCount, uint64(x.RowCount()))
+	maxListSize := maxListSizeRatio * rowCount / uint64(c.ListCount())
 	for _, list := range x.filledLists {
 		start, end := x.layout.GetListRange(list)
 		containsList := func(lists []uint32) bool { return slices.Contains(lists, list) }
