@@ -178,7 +178,25 @@ func (b *regionBuilder) addBands(rows []uint32, center []float32, typicalRadius 
 			b.buildRegions(band.index)
 		}
 		parent.regions = append(parent.regions, *band)
+		if band.index != nil && center != nil && parent.codebook.Metric() == seguepb.Metric_METRIC_INNER_PRODUCT {
+			// Far from the origin, all queries have the same few results, which a calibration sample can lack.
+			band.rows, band.index = b.selectLargestRows(band.rows), nil
+			parent.regions = append(parent.regions, *band)
+		}
 	}
+}
+
+// selectLargestRows returns the alwaysExactRows rows with the highest norms.
+func (b *regionBuilder) selectLargestRows(rows []uint32) (largest []uint32) {
+	var heap hitHeap
+	heap.reset(alwaysExactRows, nil)
+	for _, row := range rows {
+		heap.offerEntry(hitEntry{Hit: Hit{Row: row, Distance: -float32(measureRadius(nil, b.source.getVector(row)))}})
+	}
+	for _, entry := range heap.entries {
+		largest = append(largest, entry.Row)
+	}
+	return largest
 }
 
 func (b *regionBuilder) gatherVectors(rows []uint32, values []float32) []float32 {
