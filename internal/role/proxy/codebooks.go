@@ -9,6 +9,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/codebook"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/storage/filecache"
 )
@@ -109,12 +110,17 @@ func (c *codebookCache) loadEntry(ctx context.Context, entry *codebookEntry) err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	file, err := c.files.Open(ctx, entry.reference.GetFile(), nil)
+	files := filecache.NewGroup(c.files, nil)
+	file, err := files.Open(ctx, entry.reference.GetFile(), nil)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	decoded, err := codebook.Decode(file.Data)
+	var decoded *rabitq.Codebook
+	err = filecache.RunGuarded(func() (err error) {
+		decoded, err = codebook.Decode(file.Data)
+		return err
+	}, files)
 	if err == nil {
 		entry.loaded.Store(ivf.NewCodebook(decoded))
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
-	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -18,20 +17,14 @@ type fileRestorer struct {
 
 // RestoreFile implements seguepb.FileCacheServer.
 func (r fileRestorer) RestoreFile(ctx context.Context, reference *seguepb.FileReference) (*seguepb.RestoreFileResponse, error) {
-	file, err := r.env.Cache.Open(ctx, reference, nil)
+	data, err := r.env.Cache.ReadFile(ctx, reference, nil)
 	if err != nil {
 		return nil, err
-	}
-	defer file.Close()
-	// An open file was verified when it was loaded, which may be long ago.
-	if checksum := format.Checksum(file.Data); checksum != reference.GetChecksum() {
-		return nil, format.NewCorruptError(format.Kind(reference.GetKind()),
-			"the cached copy has checksum %08x, expected %08x", checksum, reference.GetChecksum())
 	}
 	_, etag, err := objstore.Read(ctx, r.env.Store, reference.GetKey())
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return nil, err
 	}
-	_, err = objstore.Write(ctx, r.env.Store, reference.GetKey(), file.Data, objstore.PutOptions{IfMatch: etag})
+	_, err = objstore.Write(ctx, r.env.Store, reference.GetKey(), data, objstore.PutOptions{IfMatch: etag})
 	return &seguepb.RestoreFileResponse{}, err
 }

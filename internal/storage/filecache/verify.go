@@ -49,7 +49,7 @@ func (c *Cache) checkLeases() {
 	c.visitEntries(func(opened *entry) {
 		for _, mapped := range opened.listMappings() {
 			if err := mapped.checkLease(); err != nil {
-				opened.markDamaged(err)
+				_ = opened.markDamaged(err)
 			}
 		}
 	})

@@ -59,28 +59,30 @@ func emitOnes(sizeBytes int) func(func([]byte)) {
 }
 
 func TestBackgroundVerificationFindsDamageAtItsRate(t *testing.T) {
-	for name, damage := range map[string]func(*testing.T, *openedFile){
-		"resident page": func(t *testing.T, f *openedFile) { zeroBytes(t, f.openWithoutLease(t), len(f.Data)-8) },
-		"evicted page": func(t *testing.T, f *openedFile) {
-			zeroBytes(t, f.openWithoutLease(t), len(f.Data)-8)
+	for name, damage := range map[string]func(*testing.T, *openedFile, *os.File){
+		"resident page": func(t *testing.T, f *openedFile, writer *os.File) { zeroBytes(t, writer, len(f.Data)-8) },
+		"evicted page": func(t *testing.T, f *openedFile, writer *os.File) {
+			zeroBytes(t, writer, len(f.Data)-8)
 			f.evictPages()
 		},
-		"truncated page": func(t *testing.T, f *openedFile) {
-			require.NoError(t, f.openWithoutLease(t).Truncate(int64(len(f.Data)-8)))
+		"truncated page": func(t *testing.T, f *openedFile, writer *os.File) {
+			require.NoError(t, writer.Truncate(int64(len(f.Data)-8)))
 		},
-		"truncated file": func(t *testing.T, f *openedFile) {
-			require.NoError(t, f.openWithoutLease(t).Truncate(2*partBytes))
+		"truncated file": func(t *testing.T, _ *openedFile, writer *os.File) {
+			require.NoError(t, writer.Truncate(2*partBytes))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := openInGroup(t)
+				writer := f.openWithoutLease(t)
 				go f.cache.verifyContinuously(t.Context())
 				passDuration := passPause + time.Duration(len(f.Data))*time.Second/verifiedBytesPerSecond
 				start := time.Now()
 				time.Sleep(passDuration + time.Second)
 				require.NoError(t, f.group.GetDamage())
-				damage(t, f)
+				damage(t, f, writer)
+				require.NoError(t, writer.Close())
 				require.ErrorIs(t, <-f.damages, ErrDamaged)
 				require.InDelta(t, 2*passDuration, time.Since(start), float64(time.Millisecond))
 				require.ErrorIs(t, RunGuarded(func() error { return nil }, f.group), ErrDamaged)
