@@ -76,29 +76,6 @@ func getConsistencyLevel(collection *Collection) commonpb.ConsistencyLevel {
 	return commonpb.ConsistencyLevel_Bounded
 }
 
-// addProperties stores properties in attributes. It refuses those that would change results.
-func addProperties(attributes map[string][]byte, properties []*commonpb.KeyValuePair) error {
-	for _, property := range properties {
-		name, value := property.GetKey(), property.GetValue()
-		isOff := value == "" || value == "0" || value == "-1" || strings.EqualFold(value, "false")
-		for _, prefix := range []string{"collection.ttl", "ttl_field", "cipher.", "namespace.", "dynamicfield."} {
-			if strings.HasPrefix(name, prefix) && !isOff {
-				return newUnsupportedError("collection property %.255q", name)
-			}
-		}
-		encoded, err := encodeAttribute(name, value)
-		if err != nil {
-			return err
-		}
-		attributes[propertyPrefix+name] = encoded
-	}
-	return nil
-}
-
-func isPropertyEnabled(collection *Collection, name string) bool {
-	return strings.EqualFold(string(getAttribute(collection, propertyPrefix+name)), `"true"`)
-}
-
 func toMap(pairs []*commonpb.KeyValuePair) map[string]string {
 	values := make(map[string]string, len(pairs))
 	for _, pair := range pairs {

@@ -42,15 +42,6 @@ func (s *Server) findByNameOrID(ctx context.Context, name string, collectionID i
 	return nil, NewError(ErrCollectionNotFound, "ID %d", collectionID)
 }
 
-func (s *Server) alterByName(ctx context.Context, name string, change *seguepb.AlterCollectionRequest) (*commonpb.Status, error) {
-	collection, err := s.backend.FindCollection(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	change.CollectionId = collection.GetCollection().GetId()
-	return toStatus(s.backend.AlterCollection(ctx, change))
-}
-
 // CreateCollection succeeds also if the collection exists with the same schema, since SDKs retry it.
 func (s *Server) CreateCollection(ctx context.Context, request *milvuspb.CreateCollectionRequest) (*commonpb.Status, error) {
 	creation, err := decodeCreation(request)
@@ -96,7 +87,8 @@ func decodeCreation(request *milvuspb.CreateCollectionRequest) (*seguepb.CreateC
 	} else if description != "" {
 		attributes[descriptionKey] = []byte(description)
 	}
-	if err := addProperties(attributes, slices.Concat(source.GetProperties(), request.GetProperties())); err != nil {
+	properties := slices.Concat(source.GetProperties(), request.GetProperties())
+	if err := addProperties(attributes, decoded, properties); err != nil {
 		return nil, err
 	}
 	return &seguepb.CreateCollectionRequest{
@@ -181,14 +173,26 @@ func (s *Server) ShowCollections(ctx context.Context, request *milvuspb.ShowColl
 
 // AlterCollection sets and removes properties.
 func (s *Server) AlterCollection(ctx context.Context, request *milvuspb.AlterCollectionRequest) (*commonpb.Status, error) {
+	collection, err := s.findByNameOrID(ctx, request.GetCollectionName(), request.GetCollectionID())
+	if err != nil {
+		return nil, err
+	}
 	attributes := map[string][]byte{}
 	for _, name := range request.GetDeleteKeys() {
 		attributes[propertyPrefix+name] = nil
 	}
-	if err := addProperties(attributes, request.GetProperties()); err != nil {
+	if err := addProperties(attributes, getSchema(collection), request.GetProperties()); err != nil {
 		return nil, err
 	}
-	return s.alterByName(ctx, request.GetCollectionName(), &seguepb.AlterCollectionRequest{Attributes: attributes})
+	return s.setAttributes(ctx, collection, attributes)
+}
+
+// setAttributes removes the attributes whose value is empty, and sets the others.
+func (s *Server) setAttributes(
+	ctx context.Context, collection *Collection, attributes map[string][]byte,
+) (*commonpb.Status, error) {
+	change := &seguepb.AlterCollectionRequest{CollectionId: collection.GetCollection().GetId(), Attributes: attributes}
+	return toStatus(s.backend.AlterCollection(ctx, change))
 }
 
 // RenameCollection changes the name of a collection.

@@ -56,11 +56,10 @@ func checkRequest(ctx context.Context, request any) error {
 			return err
 		}
 	}
-	switch request.(type) {
-	case *milvuspb.SearchRequest, *milvuspb.QueryRequest, *milvuspb.InsertRequest, *milvuspb.UpsertRequest, *milvuspb.DeleteRequest:
-		return checkKnownFields(request.(proto.Message))
+	if timed, hasTime := request.(interface{ GetTimeStamp() uint64 }); hasTime && timed.GetTimeStamp() != 0 {
+		return newUnsupportedError("time_stamp")
 	}
-	return nil
+	return checkKnownFields(request.(proto.Message))
 }
 
 // refuseUnknownMethod answers the methods that are missing from the service definition.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/tidwall/gjson"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -52,13 +53,17 @@ func (s *Server) CreateIndex(ctx context.Context, request *milvuspb.CreateIndexR
 	if field == nil {
 		return nil, newInvalidError("field %.255q does not exist", index.FieldName)
 	}
-	index.Name = cmp.Or(request.GetIndexName(), index.FieldName)
+	parameters, err := flattenIndexParameters(index.Parameters)
+	if err != nil {
+		return nil, err
+	}
+	index.Name = cmp.Or(request.GetIndexName(), index.FieldName+formatPathSuffix(parameters["json_path"]))
 	if request.GetIndexName() != "" {
 		if err := checkName("index", index.Name); err != nil {
 			return nil, err
 		}
 	}
-	change, err := planIndex(field, &index)
+	change, err := planIndex(field, &index, parameters)
 	if err != nil {
 		return nil, err
 	}
@@ -71,29 +76,48 @@ func (s *Server) CreateIndex(ctx context.Context, request *milvuspb.CreateIndexR
 			return nil, NewError(ErrAlreadyExists, "index %q on field %q has a different definition; drop it first", existing.Name, existing.FieldName)
 		}
 	}
+	for _, key := range slices.Sorted(maps.Keys(parameters)) {
+		if err := checkIndexParameter(key, parameters[key]); err != nil {
+			return nil, err
+		}
+	}
 	change.CollectionId = collection.GetCollection().GetId()
 	return toStatus(s.backend.AlterCollection(ctx, change))
 }
 
+// flattenIndexParameters returns parameters together with the members of the JSON parameter "params".
+func flattenIndexParameters(parameters map[string]string) (map[string]string, error) {
+	var nested map[string]json.RawMessage
+	if err := json.Unmarshal([]byte(cmp.Or(parameters["params"], "{}")), &nested); err != nil {
+		return nil, newInvalidError("index params: %v", err)
+	}
+	flattened := maps.Clone(parameters)
+	for key, value := range nested {
+		flattened[key] = cmp.Or(flattened[key], gjson.ParseBytes(value).String())
+	}
+	return flattened, nil
+}
+
+// formatPathSuffix converts the JSON path `meta["a"][0]` to "/a/0", which ends the default name of its index.
+func formatPathSuffix(path string) string {
+	start := strings.IndexByte(path, '[')
+	if start < 0 {
+		return ""
+	}
+	return strings.NewReplacer("[", "/", "]", "", `"`, "", "'", "").Replace(path[start:])
+}
+
 // planIndex fills in the default parameters of index, and returns the change that creates it.
-func planIndex(field *seguepb.Field, index *indexDefinition) (change *seguepb.AlterCollectionRequest, err error) {
-	// Some SDKs nest the type and the metric in the JSON parameter "params".
-	var nested struct {
-		IndexType  string `json:"index_type"`
-		MetricType string `json:"metric_type"`
-	}
-	if text := index.Parameters["params"]; text != "" {
-		if err := json.Unmarshal([]byte(text), &nested); err != nil {
-			return nil, newInvalidError("index params: %v", err)
-		}
-	}
-	index.Parameters["index_type"] = cmp.Or(index.Parameters["index_type"], nested.IndexType, "AUTOINDEX")
+func planIndex(
+	field *seguepb.Field, index *indexDefinition, parameters map[string]string,
+) (change *seguepb.AlterCollectionRequest, err error) {
+	index.Parameters["index_type"] = cmp.Or(parameters["index_type"], "AUTOINDEX")
 	indexType := strings.ToUpper(index.Parameters["index_type"])
 	change = &seguepb.AlterCollectionRequest{Attributes: map[string][]byte{}}
 	knownTypes := scalarIndexTypes
 	if schema.IsVector(field) {
 		knownTypes = slices.Concat(exactIndexTypes, approximateIndexTypes)
-		metric, err := decodeMetric(cmp.Or(index.Parameters["metric_type"], nested.MetricType, "COSINE"))
+		metric, err := decodeMetric(cmp.Or(parameters["metric_type"], "COSINE"))
 		if err != nil {
 			return nil, err
 		}
@@ -179,7 +203,8 @@ func (s *Server) GetIndexBuildProgress(ctx context.Context, request *milvuspb.Ge
 	return &milvuspb.GetIndexBuildProgressResponse{Status: newSuccess(), IndexedRows: index.IndexedRows, TotalRows: index.TotalRows}, nil
 }
 
-// DropIndex removes a definition. The field keeps its metric until the next CreateIndex.
+// DropIndex removes a definition. The field keeps its metric until the next CreateIndex. It refuses the
+// vector index of a loaded collection, whose metric must not change under searches.
 func (s *Server) DropIndex(ctx context.Context, request *milvuspb.DropIndexRequest) (*commonpb.Status, error) {
 	collection, indexes, err := s.findIndexes(ctx, request.GetCollectionName(), request.GetFieldName(), request.GetIndexName())
 	switch {
@@ -190,8 +215,11 @@ func (s *Server) DropIndex(ctx context.Context, request *milvuspb.DropIndexReque
 	case len(indexes) > 1:
 		return nil, newInvalidError("%d indexes match; index_name must select one", len(indexes))
 	}
-	return toStatus(s.backend.AlterCollection(ctx, &seguepb.AlterCollectionRequest{
-		CollectionId: collection.GetCollection().GetId(),
-		Attributes:   map[string][]byte{indexPrefix + indexes[0].Name: nil, exactPrefix + indexes[0].FieldName: nil},
-	}))
+	index := indexes[0]
+	if isLoadRequested(collection) && schema.IsVector(schema.FindFieldByName(getSchema(collection), index.FieldName)) {
+		return nil, newInvalidError("the vector index %q cannot be dropped on a loaded collection; release %q first",
+			index.Name, collection.GetName())
+	}
+	attributes := map[string][]byte{indexPrefix + index.Name: nil, exactPrefix + index.FieldName: nil}
+	return s.setAttributes(ctx, collection, attributes)
 }

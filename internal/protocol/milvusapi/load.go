@@ -10,6 +10,8 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
+const defaultResourceGroup = "__default_resource_group"
+
 // Query nodes hold every collection from its creation. The load state only records what clients
 // asked for, and makes reads fail between a release and the next load.
 
@@ -34,14 +36,26 @@ func (s *Server) findReadable(ctx context.Context, name string, partitionNames [
 	if err != nil {
 		return nil, err
 	}
-	if string(getAttribute(collection, loadStateKey)) == releasedValue {
-		return nil, NewError(ErrCollectionNotLoaded, "%q was released", name)
+	if err := checkNotReleased(collection); err != nil {
+		return nil, err
 	}
 	return collection, checkPartitions(partitionNames...)
 }
 
+func checkNotReleased(collection *Collection) error {
+	if string(getAttribute(collection, loadStateKey)) == releasedValue {
+		return NewError(ErrCollectionNotLoaded, "%q was released", collection.GetName())
+	}
+	return nil
+}
+
 // LoadCollection marks a collection as loaded, and sets its replica count if that is above 1.
 func (s *Server) LoadCollection(ctx context.Context, request *milvuspb.LoadCollectionRequest) (*commonpb.Status, error) {
+	for _, name := range request.GetResourceGroups() {
+		if name != defaultResourceGroup {
+			return nil, newUnsupportedError("the resource group %.255q (resource_groups)", name)
+		}
+	}
 	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
 	if err != nil {
 		return nil, err
@@ -59,7 +73,11 @@ func (s *Server) LoadCollection(ctx context.Context, request *milvuspb.LoadColle
 
 // ReleaseCollection makes searches and queries fail until the next load.
 func (s *Server) ReleaseCollection(ctx context.Context, request *milvuspb.ReleaseCollectionRequest) (*commonpb.Status, error) {
-	return s.alterByName(ctx, request.GetCollectionName(), &seguepb.AlterCollectionRequest{Attributes: map[string][]byte{loadStateKey: []byte(releasedValue)}})
+	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	if err != nil {
+		return nil, err
+	}
+	return s.setAttributes(ctx, collection, map[string][]byte{loadStateKey: []byte(releasedValue)})
 }
 
 // GetLoadingProgress returns the share of the shards that have a serving replica.

@@ -18,8 +18,10 @@ import (
 // projection is the resolved output_fields of a request.
 type projection struct {
 	fields []*seguepb.Field
-	// dynamicKeys restricts the dynamic field to these keys. It is empty if the whole field is returned.
+	// dynamicKeys are the keys of the dynamic field that the request names.
 	dynamicKeys []string
+	// selectsKeys is set if the dynamic field is restricted to dynamicKeys.
+	selectsKeys bool
 }
 
 func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projection, error) {
@@ -44,9 +46,8 @@ func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projec
 			resolved.dynamicKeys = append(resolved.dynamicKeys, key)
 		}
 	}
-	if slices.Contains(resolved.fields, dynamicField) {
-		resolved.dynamicKeys = nil
-	} else if len(resolved.dynamicKeys) > 0 {
+	resolved.selectsKeys = len(resolved.dynamicKeys) > 0 && !slices.Contains(resolved.fields, dynamicField)
+	if resolved.selectsKeys {
 		resolved.addField(dynamicField)
 	}
 	return resolved, nil
@@ -58,7 +59,7 @@ func parseDynamicKey(name string) (key string, isKey bool) {
 		key, err := strconv.Unquote(strings.ReplaceAll(strings.TrimSuffix(quoted, "]"), "'", `"`))
 		return key, err == nil
 	}
-	return name, name != "" && !strings.ContainsAny(name, "([")
+	return name, !strings.ContainsAny(name, "([") && strings.Trim(name, "*") != ""
 }
 
 func (p *projection) addField(field *seguepb.Field) {
@@ -82,7 +83,7 @@ func (p *projection) listFieldIDs() []uint32 {
 func (p *projection) listNames() []string {
 	var names []string
 	for _, field := range p.fields {
-		if !field.GetDynamic() || len(p.dynamicKeys) == 0 {
+		if !field.GetDynamic() || !p.selectsKeys {
 			names = append(names, field.GetName())
 		}
 	}
@@ -108,7 +109,7 @@ func (p *projection) encodeRows(rows column.Batch) ([]*schemapb.FieldData, error
 		if totalBytes += len(values.Data); totalBytes > MaxResultBytes {
 			return nil, newInvalidError("the result exceeds the limit of %d bytes; lower limit or name fewer output_fields", MaxResultBytes)
 		}
-		if field.GetDynamic() && len(p.dynamicKeys) > 0 {
+		if field.GetDynamic() && p.selectsKeys {
 			values = selectKeys(values, p.dynamicKeys)
 		}
 		var err error

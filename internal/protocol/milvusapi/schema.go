@@ -2,8 +2,8 @@ package milvusapi
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
@@ -13,6 +13,8 @@ import (
 )
 
 const dynamicFieldName = "$meta"
+
+var booleanLiterals = []string{"true", "True", "TRUE", "false", "False", "FALSE"}
 
 // milvusTypes is indexed by seguepb.DataType.
 var milvusTypes = [...]schemapb.DataType{
@@ -84,7 +86,9 @@ func decodeSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, error) {
 		}
 		if field.PrimaryKey {
 			keyCount++
-			field.AutoId = field.AutoId || source.GetAutoID() //nolint:staticcheck // Older clients set only this flag.
+		}
+		if field.PartitionKey && findPartitionKey(decoded) != nil {
+			return nil, newInvalidError("field %q is a second partition key (is_partition_key)", field.Name)
 		}
 		if schema.IsVector(field) {
 			vectorCount++
@@ -126,6 +130,12 @@ func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
 		return nil, newInvalidError("a primary key cannot be nullable or have a default value")
 	case field.AutoId && !field.PrimaryKey:
 		return nil, newInvalidError("only the primary key can have auto_id")
+	case slices.Contains(booleanLiterals, field.Name):
+		return nil, newInvalidError("a filter would read this name as a boolean constant")
+	case len(source.GetIndexParams()) > 0:
+		return nil, newUnsupportedError("index_params in a schema; pass them to CreateIndex")
+	case source.GetIsFunctionOutput():
+		return nil, newUnsupportedError("schema functions (is_function_output)")
 	case dataType == schema.TypeVector && field.Nullable:
 		return nil, newUnsupportedError("nullable vector fields")
 	case len(field.Description) > maxAttributeBytes:
@@ -144,8 +154,10 @@ func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
 
 func decodeTypeParameters(field *seguepb.Field, source *schemapb.FieldSchema) (err error) {
 	parameters := toMap(source.GetTypeParams())
-	if strings.EqualFold(parameters["enable_match"], "true") {
-		return newUnsupportedError("text match (enable_match)")
+	for _, pair := range source.GetTypeParams() {
+		if err := checkFieldParameter(pair.GetKey(), pair.GetValue()); err != nil {
+			return err
+		}
 	}
 	parseSize := func(name string, limit int) (uint32, error) {
 		size, err := parseInteger(name, parameters[name], 1, limit)

@@ -108,20 +108,8 @@ func checkSearchFeatures(request *milvuspb.SearchRequest) error {
 	return nil
 }
 
-// checkReadParameter refuses the search and query parameters that would change the result if they
-// were ignored. Others, such as ef, only tune an index that Segue does not have.
-func checkReadParameter(key, value string) error {
-	switch key {
-	case "group_by_field", "group_by_fields", "order_by_fields", "order_by", "ignore_growing":
-		if value != "" && !strings.EqualFold(value, "false") {
-			return newUnsupportedError("the parameter %s", key)
-		}
-	}
-	return nil
-}
-
 func (p *searchParameters) setValue(key, value string) (err error) {
-	if value == "" || value == "null" || value == "None" {
+	if isUnset(value) {
 		return nil
 	}
 	switch key {
@@ -210,7 +198,10 @@ func buildSearch(collection *Collection, request *milvuspb.SearchRequest, parame
 		return nil, newInvalidError("nq * (offset + limit) is %d, and the limit for these output_fields is %d", rowCount, output.getMaxRowCount())
 	}
 	search.Filter, err = parseFilter(collection, request.GetDsl(), request.GetExprTemplateValues())
-	return search, err
+	if err != nil {
+		return nil, err
+	}
+	return search, checkIsolation(collection, search.Filter)
 }
 
 func resolveVectorField(collectionSchema *seguepb.Schema, name string) (*seguepb.Field, error) {

@@ -108,8 +108,11 @@ func (s *Server) HasPartition(ctx context.Context, request *milvuspb.HasPartitio
 
 // ShowPartitions returns the only partition.
 func (s *Server) ShowPartitions(ctx context.Context, request *milvuspb.ShowPartitionsRequest) (*milvuspb.ShowPartitionsResponse, error) {
-	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
+	collection, err := s.findByNameOrID(ctx, request.GetCollectionName(), request.GetCollectionID())
 	if err != nil {
+		return nil, err
+	}
+	if err := checkPartitions(request.GetPartitionNames()...); err != nil {
 		return nil, err
 	}
 	createdMilliseconds := collection.GetCollection().GetCreatedUnixMs()

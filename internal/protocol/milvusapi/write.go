@@ -135,6 +135,9 @@ func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest)
 
 // deleteMatches reads the matching keys in ascending pages, always strongly, and deletes each page.
 func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expression *seguepb.Expression) (deletedCount int, err error) {
+	if err := checkNotReleased(collection); err != nil {
+		return 0, err
+	}
 	options := ReadOptions{Strong: true, Filter: expression, Limit: deletePageRows}
 	for {
 		var page column.Batch

@@ -56,10 +56,31 @@ func (p *createParameters) applyQuickSetup() {
 		FieldName: cmp.Or(p.VectorFieldName, "vector"), DataType: cmp.Or(p.VectorFieldType, "FloatVector"),
 		ElementTypeParams: jsonValues{"dim": json.RawMessage(strconv.Itoa(p.Dimension))},
 	}
-	p.Schema = schemaDefinition{Fields: []fieldDefinition{key, vector}, EnableDynamicField: formatValue(p.Params["enableDynamicField"]) != "false"}
+	p.Schema.Fields = []fieldDefinition{key, vector}
+	p.Schema.EnableDynamicField = formatValue(p.Params["enableDynamicField"]) != "false"
 	if len(p.IndexParams) == 0 {
 		p.IndexParams = []indexDefinition{{FieldName: vector.FieldName, MetricType: p.MetricType}}
 	}
+}
+
+// checkQuickSetup refuses a member of the quick setup that the schema or indexParams would override.
+func (p *createParameters) checkQuickSetup() error {
+	if p.MetricType != "" && len(p.Schema.Fields)+len(p.IndexParams) > 0 {
+		return newInvalidError("metricType has no effect beside schema or indexParams; set it in indexParams")
+	}
+	if len(p.Schema.Fields) == 0 {
+		return nil
+	}
+	for name, isSet := range map[string]bool{
+		"dimension": p.Dimension != 0, "idType": p.IDType != "", "primaryFieldName": p.PrimaryFieldName != "",
+		"vectorFieldName": p.VectorFieldName != "", "vectorFieldType": p.VectorFieldType != "",
+		"params.max_length": p.Params["max_length"] != nil,
+	} {
+		if isSet {
+			return newInvalidError("%s has no effect beside schema; define the field there", name)
+		}
+	}
+	return nil
 }
 
 func decodeDataType(name string) (schemapb.DataType, error) {
@@ -109,7 +130,11 @@ func (p *createParameters) buildRequest() (request *milvuspb.CreateCollectionReq
 			request.ShardsNum = int32(shardCount)
 		case "ttlSeconds":
 			request.Properties = append(request.Properties, newPair("collection.ttl.seconds", pair.Value))
-		case "max_length", "enableDynamicField", "partitionsNum":
+		case "partitionKeyIsolation":
+			request.Properties = append(request.Properties, newPair("partitionkey.isolation", pair.Value))
+		case "enableDynamicField":
+			schema.EnableDynamicField = schema.EnableDynamicField || pair.Value == "true"
+		case "max_length", "partitionsNum":
 		default:
 			request.Properties = append(request.Properties, pair)
 		}
@@ -123,6 +148,9 @@ func (p *createParameters) buildRequest() (request *milvuspb.CreateCollectionReq
 
 // createCollection also creates the indexes and loads the collection, if the request defines an index.
 func (c *call) createCollection(ctx context.Context, parameters *createParameters) (memberWriter, error) {
+	if err := parameters.checkQuickSetup(); err != nil {
+		return nil, err
+	}
 	if len(parameters.Schema.Fields) == 0 {
 		parameters.applyQuickSetup()
 	}

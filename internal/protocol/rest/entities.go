@@ -142,12 +142,15 @@ func (c *call) searchRows(ctx context.Context, parameters *searchParameters) (me
 	if request.ExprTemplateValues, err = parameters.ExprParams.convertToTemplates(); err != nil {
 		return nil, err
 	}
+	otherPairs := slices.DeleteFunc(parameters.SearchParams.listPairs(), func(pair *commonpb.KeyValuePair) bool {
+		return pair.Key == "metricType" || pair.Key == "roundDecimal" || pair.Key == "ignoreGrowing"
+	})
 	request.SearchParams = slices.Concat([]*commonpb.KeyValuePair{
 		newPair("topk", parameters.formatLimit()), newPair("offset", strconv.Itoa(parameters.Offset)), newPair("anns_field", parameters.AnnsField),
 		newPair("metric_type", formatValue(parameters.SearchParams["metricType"])),
 		newPair("round_decimal", formatValue(parameters.SearchParams["roundDecimal"])),
 		newPair("ignore_growing", formatValue(parameters.SearchParams["ignoreGrowing"])),
-	}, parameters.Params.listPairs(), parameters.SearchParams.listPairs())
+	}, parameters.Params.listPairs(), otherPairs)
 	response, err := c.server.Search(ctx, request)
 	return func(e *encoder) { e.writeHits(response.GetResults()) }, err
 }
