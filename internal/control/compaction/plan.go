@@ -127,7 +127,7 @@ func Plan(input Input) []*Task {
 		p.claimInputs(task)
 	}
 	switch {
-	case input.Manual:
+	case input.Manual || slices.ContainsFunc(input.ListRequestedSegments(), p.isMergeable):
 		p.planManualMerge()
 	case !input.Training:
 		p.planReassignments()

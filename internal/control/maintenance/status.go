@@ -22,20 +22,6 @@ func (m *Manager) FlushCollection(ctx context.Context, request *seguepb.Collecti
 	return m.GetCollectionState(ctx, request)
 }
 
-// CompactCollection requests a merge of each shard into one sorted run, and returns at once.
-func (m *Manager) CompactCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
-	err := m.cluster.WaitForIntactCollection(ctx, request.GetCollectionId(), func(collection *state.Collection) bool {
-		for _, shard := range m.collections[collection.ID].shards {
-			shard.manual = true
-		}
-		return true
-	})
-	if err != nil {
-		return nil, state.ConvertError(err)
-	}
-	return m.GetCollectionState(ctx, request)
-}
-
 // GetCollectionState returns a collection's segments and its pending work.
 func (m *Manager) GetCollectionState(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
 	result := &seguepb.CollectionState{}
@@ -45,6 +31,7 @@ func (m *Manager) GetCollectionState(ctx context.Context, request *seguepb.Colle
 		listed := map[string]bool{}
 		for _, shard := range collection.shards {
 			result.Compacting = result.Compacting || shard.manual || shard.isStale || len(shard.planned)+len(shard.running) > 0
+			result.Compacting = result.Compacting || len(shard.stored.ListRequestedSegments()) > 0
 			for _, segment := range shard.Manifest.GetContents().GetSegments() {
 				if !listed[segment.GetId()] {
 					result.Segments, listed[segment.GetId()] = append(result.Segments, segment), true
