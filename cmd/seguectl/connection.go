@@ -69,6 +69,7 @@ func (f *connectionFlags) addTo(root *cobra.Command) {
 	flags.BoolVar(&f.useTLS, "tls", false, "connect to the proxy with TLS")
 	flags.StringVar(&f.caFile, "tls-ca", "", "PEM file of the certificate authorities to trust (SEGUE_TLS_CA); implies --tls")
 	flags.DurationVar(&f.timeout, "timeout", 0, "fail after this duration (default none)")
+	root.MarkFlagsMutuallyExclusive("token", "token-file")
 }
 
 func (f *connectionFlags) addStoreFlagsTo(command *cobra.Command) {
@@ -154,6 +155,9 @@ func (f *connectionFlags) openStore(ctx context.Context) (objstore.Store, error)
 	file, err := f.readClusterFile()
 	if err != nil {
 		return nil, err
+	}
+	if f.endpoint != "" && f.s3.Bucket == "" && f.directory == "" {
+		return nil, errors.New("--endpoint does not select a bucket; pass --dir or --s3-bucket")
 	}
 	config := objstore.S3Config{
 		Endpoint:  cmp.Or(f.s3.Endpoint, file.ObjectStore.Endpoint, os.Getenv("SEGUE_S3_ENDPOINT")),

@@ -88,6 +88,8 @@ func TestCommands(t *testing.T) {
 		{arguments: "inspect " + fencePath, output: `"type": "fence"`},
 		{arguments: "inspect " + filepath.Join(directory, "cluster.json"), failure: "corrupt"},
 		{arguments: "check", failure: "no bucket is selected"},
+		{arguments: "check --s3-bucket b --s3-endpoint http://127.0.0.1:1 --s3-secret-key k", failure: "--s3-access-key"},
+		{arguments: "status --token a --token-file b", failure: "token-file"},
 	} {
 		t.Run(test.arguments, func(t *testing.T) {
 			recorder.mutex.Lock()

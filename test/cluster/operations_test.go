@@ -64,6 +64,10 @@ func TestOnlyAReplicaNumberAboveOneSetsTheReplicaCount(t *testing.T) {
 	c := startCluster(t, config)
 	items := c.createCollection("items", 1)
 	items.writeRows(100)
+	load := &milvuspb.LoadCollectionRequest{CollectionName: "items", ReplicaNumber: 4}
+	refusal, err := items.client.LoadCollection(c.ctx, load)
+	require.NoError(t, err)
+	require.Contains(t, refusal.GetReason(), "replica_number is 4, but the cluster has 3 query nodes")
 	for _, step := range []struct{ requested, stored, assigned uint32 }{{1, 0, 2}, {3, 3, 3}, {1, 3, 3}, {2, 2, 2}} {
 		items.requireSuccess(items.client.LoadCollection(c.ctx, &milvuspb.LoadCollectionRequest{CollectionName: "items", ReplicaNumber: int32(step.requested)}))
 		require.Equal(t, step.stored, items.readRecord().GetReplicaCount())

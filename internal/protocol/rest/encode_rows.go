@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/tidwall/gjson"
 
 	"github.com/segue-db/segue/internal/model/jsonvalue"
 )
@@ -163,6 +165,23 @@ func (e *encoder) writeRows(columns []*schemapb.FieldData) {
 	})
 }
 
+// scoreKey is the member of a hit that holds its score.
+const scoreKey = "distance"
+
+// checkScoreKey refuses hits that have a field or a dynamic key which their score would hide.
+func checkScoreKey(results *schemapb.SearchResultData) error {
+	hasScoreKey := func(object []byte) bool { return gjson.GetBytes(object, scoreKey).Exists() }
+	isHidden := func(data *schemapb.FieldData) bool {
+		return data.FieldName == scoreKey ||
+			data.IsDynamic && slices.ContainsFunc(data.GetScalars().GetJsonData().GetData(), hasScoreKey)
+	}
+	if results.PrimaryFieldName == scoreKey || slices.ContainsFunc(results.FieldsData, isHidden) {
+		return newInvalidError("the score of a REST hit would hide the field %q; omit it from outputFields, or use gRPC",
+			scoreKey)
+	}
+	return nil
+}
+
 // writeHits writes the hits of all query vectors as one array, which "topks" divides.
 func (e *encoder) writeHits(results *schemapb.SearchResultData) {
 	e.writeKey("data")
@@ -171,8 +190,7 @@ func (e *encoder) writeHits(results *schemapb.SearchResultData) {
 		e.writeKey(results.PrimaryFieldName)
 		e.writeID(results.Ids, row)
 		e.writeFields(results.FieldsData, row, results.PrimaryFieldName)
-		// The score comes last, so that it overrides a field named "distance" in a client's parser.
-		e.writeKey("distance")
+		e.writeKey(scoreKey)
 		e.writeScore(results.Scores[row])
 		e.writeRaw("}")
 	})

@@ -152,7 +152,10 @@ func (c *call) searchRows(ctx context.Context, parameters *searchParameters) (me
 		newPair("ignore_growing", formatValue(parameters.SearchParams["ignoreGrowing"])),
 	}, parameters.Params.listPairs(), otherPairs)
 	response, err := c.server.Search(ctx, request)
-	return func(e *encoder) { e.writeHits(response.GetResults()) }, err
+	if err != nil {
+		return nil, err
+	}
+	return func(e *encoder) { e.writeHits(response.GetResults()) }, checkScoreKey(response.GetResults())
 }
 
 // encodeQueryVectors converts an array of vectors to a placeholder group.

@@ -124,6 +124,15 @@ func (c *coordinator) CreateCollection(ctx context.Context, request *seguepb.Cre
 
 // AlterCollection implements seguepb.CoordinatorServer.
 func (c *coordinator) AlterCollection(ctx context.Context, request *seguepb.AlterCollectionRequest) (*seguepb.CatalogChange, error) {
+	if count := request.GetReplicaCount(); count > 0 {
+		t, err := c.getTerm(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := checkQueryNodeCount(t.scheduler.ListNodes(), count); err != nil {
+			return nil, err
+		}
+	}
 	return callEditor(ctx, c, (*catalogEditor).alterCollection, request)
 }
 

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/control/placement"
+	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
@@ -29,6 +31,20 @@ func validateName(subject, name string) error {
 	}
 	if catalog.IsReservedName(name) {
 		return newInvalidError("the %s name %q is reserved for dropped collections", subject, name)
+	}
+	return nil
+}
+
+// checkQueryNodeCount refuses a replica count that the registered query nodes cannot hold.
+func checkQueryNodeCount(nodes []state.Node, replicaCount uint32) error {
+	var queryNodeCount uint32
+	for _, member := range nodes {
+		if member.HasCapability(placement.CapabilityQuery) {
+			queryNodeCount++
+		}
+	}
+	if replicaCount > queryNodeCount {
+		return newInvalidError("replica_number is %d, but the cluster has %d query nodes", replicaCount, queryNodeCount)
 	}
 	return nil
 }

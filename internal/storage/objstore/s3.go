@@ -93,6 +93,9 @@ func NewS3(config S3Config) (*S3, error) {
 	if config.Endpoint != "" {
 		options.BaseEndpoint, options.UsePathStyle = aws.String(config.Endpoint), true
 	}
+	if config.AccessKey == "" && config.SecretKey != "" {
+		return nil, errors.New("--s3-secret-key has no effect without --s3-access-key")
+	}
 	if config.AccessKey == "" {
 		defaults, err := awsconfig.LoadDefaultConfig(context.Background(), awsconfig.WithRegion(options.Region))
 		if err != nil {
