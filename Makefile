@@ -44,7 +44,7 @@ test-clients: build ## Test with the unmodified Milvus clients (needs Python 3.1
 test-cross-version: ## Upgrade from and roll back to the servers of the latest release, or of FROM=<commit> (needs git).
 	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && \
 	git archive -o "$$directory/source.tar" "$(FROM)" && tar -xf "$$directory/source.tar" -C "$$directory" && \
-	CGO_ENABLED=0 go -C "$$directory" build -trimpath -o bin/ ./cmd/segue ./cmd/segue-gen1 && \
+	CGO_ENABLED=0 go -C "$$directory" build -trimpath -o bin/ ./cmd/segue ./cmd/segue-gen1 ./cmd/seguectl && \
 	SEGUE_PREVIOUS_BIN_DIRECTORY="$$directory/bin" go test -count=1 -v -timeout 30m -run PreviousRelease ./test/cluster
 
 fixtures: ## Create the bucket in test/fixtures for a generation that has none.

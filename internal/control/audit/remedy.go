@@ -68,6 +68,12 @@ func (a *Auditor) restoreClusterRecord(ctx context.Context) error {
 func (a *Auditor) planRestoration(damage catalog.Damage, replacement catalog.Record) remedy {
 	r := newRemedy(damage)
 	r.Remedy = "restore the record from its latest copy; saves every row"
+	if epoch := replacement.GetHeader().GetEpoch(); epoch != 0 && epoch+1 < a.cluster.Mirror.Epoch() {
+		// The audit shows what an outdated manifest lacks, but not an outdated name or setting.
+		r.Remedy += fmt.Sprintf(". The copy is of epoch %d, and the leader's is %d: it lacks any change by a "+
+			"coordinator of the first release in between, so check the names, aliases and properties",
+			epoch, a.cluster.Mirror.Epoch())
+	}
 	r.apply = func(ctx context.Context) error { return a.cluster.Mirror.RestoreRecord(ctx, damage, replacement) }
 	return r
 }

@@ -230,3 +230,38 @@ func TestSnapshotThatAnOldDirectoryLacksKeepsItsFilesAndIsRecovered(t *testing.T
 		})
 	}
 }
+
+func TestShadowsFromBeforeALeaderThatWritesNoneAreNoDamage(t *testing.T) {
+	config := newTestConfig()
+	config.SplitRows = 500
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		c.createIndexedCollection()
+		oldShadows := map[string][]byte{}
+		for _, key := range c.listKeys(catalog.ShadowsPrefix) {
+			oldShadows[key] = c.readObject(key)
+		}
+		restoreOldShadows := func() {
+			for key, data := range oldShadows {
+				c.replaceObject(key, data)
+			}
+		}
+		c.failOver(func() {})
+		c.insertAndFlush(1, 300, 600)
+		c.createCollection("new", 1, noMetric)
+		c.dropCollection("other")
+		time.Sleep(settleDelay)
+		c.failOver(restoreOldShadows)
+		c.requireRecovered(1)
+		require.Empty(t, c.listKeys(catalog.ShadowsPrefix+catalog.FormatCollectionPrefix(2)))
+
+		// The outdated shadow is now the only copy of the record. It lists the split parent.
+		c.failOver(func() { restoreOldShadows(); c.replaceObject(recordKey, nil) })
+		time.Sleep(time.Second)
+		intactKeys := c.listKeys(catalog.FormatDataPrefix(1))
+		result := c.repair()
+		require.Contains(t, result.GetRepaired()[0].GetRemedy(), "first release")
+		require.NotEmpty(t, result.GetRemaining())
+		c.requireFrozen(1)
+		require.Equal(t, intactKeys, c.listKeys(catalog.FormatDataPrefix(1)))
+	})
+}

@@ -37,6 +37,12 @@ func (r *run) getStatus(ctx context.Context) (*seguepb.ClusterStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	// No fault of a run damages a stored object.
+	for _, damage := range status.GetDamages() {
+		if damage.GetBlocking() {
+			r.addViolation(history.RuleBucket, "the status reports %s as damaged: %s", damage.GetKey(), damage.GetProblem())
+		}
+	}
 	// A cluster that generation 1 created reports its own generation as the write generation.
 	isCommitted := status.GetWriteGeneration() >= localcluster.NewGeneration
 	switch {

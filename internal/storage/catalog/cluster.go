@@ -26,7 +26,8 @@ func (c *Catalog) AuditCluster(ctx context.Context, known *seguepb.ClusterRecord
 	if err != nil || damage != nil {
 		return damage, err
 	}
-	return nil, c.writeShadow(ctx, clusterLocation, stored.record)
+	_, err = c.writeShadow(ctx, clusterLocation, stored.record, storedRecord{})
+	return nil, err
 }
 
 func (c *Catalog) checkCluster(ctx context.Context, known *seguepb.ClusterRecord) (storedRecord, *Damage, error) {

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"log/slog"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -215,5 +217,33 @@ func TestAutomaticIDsAreNotReusedAfterDamageToTheCounter(t *testing.T) {
 			replaceObject(t, store, AutoIDKey, data)
 			allocateIDs()
 		}
+	})
+}
+
+func TestShadowCostsOnePutForEachSwapAndIsWrittenAgainIfItIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, key := objstore.NewMemory(), FormatManifestKey(7, 0)
+		leaderStore := store.NewClient()
+		mirror := newMirror(t, leaderStore)
+		go mirror.RunShadowWriter(t.Context(), slog.New(slog.DiscardHandler))
+		synctest.Wait()
+		var mutex sync.Mutex
+		var requests []objstore.Request
+		leaderStore.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			requests = append(requests, request)
+			return apply()
+		})
+		commit := func(sequence uint64) {
+			_, err := mirror.UpdateManifest(t.Context(), 7, 0, setFlushSequence(sequence))
+			require.NoError(t, err)
+			synctest.Wait()
+			require.Equal(t, readObject(t, store, key), readObject(t, store, ShadowsPrefix+key))
+		}
+		commit(2)
+		require.Equal(t, []objstore.Request{{Method: "PUT", Key: key}, {Method: "PUT", Key: ShadowsPrefix + key}}, requests)
+		replaceObject(t, store, ShadowsPrefix+key, []byte("corrupt"))
+		commit(3)
 	})
 }

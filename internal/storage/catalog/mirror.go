@@ -47,6 +47,8 @@ type mirrorEntry struct {
 	// ambiguous is set while a swap with an unknown outcome may still be applied.
 	ambiguous bool
 	stored    atomic.Pointer[storedRecord]
+	// shadow is the last shadow that the shadow writer has seen. Only that writer uses it.
+	shadow storedRecord
 }
 
 func newEmptyMirror(catalog *Catalog, epoch uint64) *Mirror {

@@ -57,7 +57,7 @@ func (m *Mirror) writeOutdatedShadows(ctx context.Context) error {
 	group.SetLimit(shadowConcurrency)
 	for at := range locations {
 		group.Go(func() error {
-			err := m.catalog.writeShadow(ctx, at, m.getRecord(at))
+			err := m.writeShadow(ctx, at)
 			if err != nil {
 				m.requestShadowWrite(at)
 			}
@@ -67,24 +67,38 @@ func (m *Mirror) writeOutdatedShadows(ctx context.Context) error {
 	return group.Wait()
 }
 
-// writeShadow stores record, which may be nil, as the shadow of at, unless that is as recent.
-func (c *Catalog) writeShadow(ctx context.Context, at location, record Record) error {
-	if record == nil {
-		return nil
+func (m *Mirror) writeShadow(ctx context.Context, at location) (err error) {
+	m.mutex.RLock()
+	entry := m.entries[at.collectionID][at]
+	m.mutex.RUnlock()
+	if record := m.getRecord(at); record != nil && entry != nil {
+		entry.shadow, err = m.catalog.writeShadow(ctx, at, record, entry.shadow)
 	}
+	return err
+}
+
+// writeShadow stores record as the shadow of at, unless that is as recent, and returns the shadow. lastSeen is
+// empty, or an earlier result that saves a read.
+func (c *Catalog) writeShadow(ctx context.Context, at location, record Record, lastSeen storedRecord) (storedRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, shadowTimeout)
 	defer cancel()
-	for {
-		shadow, err := c.load(ctx, at.locateShadow())
+	for shadow, needsRead := lastSeen, lastSeen.record == nil || !isOlder(lastSeen.record, record); ; needsRead = true {
+		var err error
+		if needsRead {
+			shadow, err = c.load(ctx, at.locateShadow())
+		}
 		if err != nil && !IsUnreadable(err) {
-			return err
+			return storedRecord{}, err
 		}
 		if !isOlder(shadow.record, record) {
-			return nil
+			return shadow, nil
 		}
-		_, err = c.write(ctx, at.locateShadow(), record, shadow.etag)
+		etag, err := c.write(ctx, at.locateShadow(), record, shadow.etag)
+		if err == nil {
+			return storedRecord{record, etag}, nil
+		}
 		if !errors.Is(err, objstore.ErrPreconditionFailed) {
-			return err
+			return storedRecord{}, err
 		}
 	}
 }
