@@ -31,22 +31,26 @@ now reads every ID up to the highest plus two. The same four seeds pass.
 | Rebuild a manifest from the data files | Not built. A file does not say whether it is live, retired or the output of a failed task, so deleted rows would return. Nothing can rebuild a record: version 1 files have no schema. |
 | Ask the replicas and proxies | Not built. They lack snapshots and retired files, and have nothing after a full restart. |
 | A copy in etcd | Not built. etcd may be replaced with an empty one, and limits a value to about 1 MiB. |
-| A second copy in the bucket | Chosen. It costs one GET and one PUT for each swap, off the commit path. It also shows rollbacks that the audit cannot, such as that of an alias. |
+| A second copy in the bucket | Chosen. It costs one PUT for each swap, off the commit path. It also shows rollbacks that the audit cannot, such as that of an alias. |
 
-A shadow has the bytes of its record under a prefix that the first release never lists, so no format changes. It is written
+A shadow has the bytes of its record under a prefix that the first release never lists, so no format changes, and that
+release runs unchanged beside it (`TestShadowsThatAPreviousReleaseOutdatesAreReplaced`). It must exist before the gate is committed too,
+because a cluster can stay in generation 1 for years. It is written
 asynchronously: a synchronous write would add two requests to each commit and catalog call, and no safety rule needs it.
 
-Two mistakes were found on the way:
+Three mistakes were found on the way:
 
 - Versions were first ordered by revision. A coordinator of the first release does not update shadows, and can continue from a
   lower revision, so the epoch comes first.
 - With that order, a leader that stored its epoch in an outdated manifest made it outrank the true one. An operator who restored the
   true one would have seen it reported as a rollback, and `repair` would have replaced it. A shadow now follows a claim only after
   a passed audit, and a blocked collection accepts any version that is not older than its shadow.
+- The same happened to the cluster record: a new epoch hid its rollback, and could reopen a committed gate. An election now compares it
+  with its shadow first. Without a leader nobody could run `repair`, so this restoration is automatic.
 
 A restored record takes the time as its revision. Replicas ignore revisions below the one that they hold, and a lost one is unknown.
 
-Records are restored only on request, because a rollback may be an operator's intent. Immutable files are restored from caches at
+Other records are restored only on request, because a rollback may be an operator's intent. Immutable files are restored from caches at
 once, because that cannot be wrong and the cached copy may not last.
 
 ## Known false report

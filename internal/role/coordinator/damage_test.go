@@ -9,6 +9,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func TestDamagedCollectionIsServedAndRefusesWritesAndChanges(t *testing.T) {
@@ -46,5 +47,28 @@ func TestCollectionWhoseRecordHasNoCopyCanBeDroppedAndPurged(t *testing.T) {
 		require.Equal(c, codes.OK, c.dropCollection("items"))
 		require.Equal(c, codes.OK, c.purgeCollection(items))
 		require.Equal(c, items+1, c.createCollection("items", 1))
+	})
+}
+
+func TestNewLeaderContinuesARolledBackClusterRecordFromItsShadow(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		leader, records := c.getTerm(), catalog.New(c.store)
+		oldData, _, err := c.store.Get(c.ctx, catalog.ClusterKey)
+		require.NoError(c, err)
+		_, err = c.getLeader().SetConversion(c.ctx, &seguepb.SetConversionRequest{LimitBytesPerSecond: new(uint64(5))})
+		require.NoError(c, err)
+		damage, err := records.AuditCluster(c.ctx, leader.keeper.GetCluster())
+		require.NoError(c, err)
+		require.Nil(c, damage)
+
+		require.NoError(c, c.store.Delete(c.ctx, catalog.ClusterKey))
+		require.NoError(c, objstore.Create(c.ctx, c.store, catalog.ClusterKey, oldData, nil))
+		c.stopNode(leader.registration.GetId())
+		time.Sleep(time.Minute)
+		cluster, err := records.ReadCluster(c.ctx)
+		require.NoError(c, err)
+		require.EqualValues(c, 5, cluster.GetConversionLimitBytesPerSecond())
+		require.Greater(c, cluster.GetHeader().GetEpoch(), leader.mirror.Epoch())
 	})
 }

@@ -54,6 +54,16 @@ type term struct {
 func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	epochContext, cancelEpoch := context.WithTimeout(ctx, epochTimeout)
 	defer cancelEpoch()
+	// A writer may have committed an armed gate after the shadow was stored.
+	wasRolledBack, err := c.catalog.UndoClusterRollback(epochContext, func(cluster *seguepb.ClusterRecord) {
+		gate.Commit(cluster.GetGate())
+	})
+	if err != nil {
+		return nil, fmt.Errorf("compare the cluster record with its shadow: %w", err)
+	}
+	if wasRolledBack {
+		c.logger.Warn("the cluster record was rolled back; continuing from its shadow")
+	}
 	// An old binary that was elected while it was paused must not fence the coordinators that may run.
 	if err := c.keeper.Check(epochContext); err != nil {
 		return nil, err

@@ -50,3 +50,24 @@ func (c *Catalog) RestoreCluster(ctx context.Context, known *seguepb.ClusterReco
 	_, err = c.swap(ctx, clusterLocation, stored, epoch, replaceContent(known))
 	return err
 }
+
+// UndoClusterRollback continues the cluster record from its shadow if it is older, and reports whether it was.
+// adjust may change the shadow's content before it is stored. A coordinator calls it before it acquires an epoch,
+// which would make the outdated record the later one.
+func (c *Catalog) UndoClusterRollback(ctx context.Context, adjust func(*seguepb.ClusterRecord)) (bool, error) {
+	stored, damage, err := c.check(ctx, clusterLocation, newRecord(clusterLocation.kind), true)
+	if damage == nil || stored.record.GetHeader() == nil {
+		return false, err
+	}
+	_, err = c.swap(ctx, clusterLocation, stored, 0, func(next Record) error {
+		if !isOlder(next, damage.Copy) {
+			return ErrUnchanged
+		}
+		// The running nodes have bound their etcd in the outdated record.
+		restored, current := proto.CloneOf(damage.Copy).(*seguepb.ClusterRecord), next.(*seguepb.ClusterRecord)
+		restored.EtcdId, restored.EtcdClaim = current.GetEtcdId(), current.GetEtcdClaim()
+		adjust(restored)
+		return replaceContent(restored)(next)
+	})
+	return true, err
+}

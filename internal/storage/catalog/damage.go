@@ -168,7 +168,9 @@ func (m *Mirror) reportRecordDamage(ctx context.Context, entry *mirrorEntry, eta
 // SupersedeLostVersions is a mutation function that gives a record a revision above those of its lost versions,
 // which nodes may still hold. That revision is the time, which exceeds any count of swaps.
 func SupersedeLostVersions(record Record) error {
-	setHeader(record, &seguepb.RecordHeader{Revision: uint64(time.Now().UnixMilli())})
+	setHeader(record, &seguepb.RecordHeader{
+		Revision: uint64(time.Now().UnixMilli()), Epoch: record.GetHeader().GetEpoch(),
+	})
 	return nil
 }
 

@@ -156,7 +156,7 @@ func setHeader(record Record, header *seguepb.RecordHeader) {
 
 // write stores record if the object has etag, or is absent for an empty etag.
 func (c *Catalog) write(ctx context.Context, at location, record Record, etag string) (newETag string, err error) {
-	data, err := proto.MarshalOptions{}.MarshalAppend(format.NewObject(0), record)
+	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(format.NewObject(0), record)
 	if err != nil {
 		return "", fmt.Errorf("encode %s: %w", at.key, err)
 	}
