@@ -18,7 +18,7 @@ Each change by itself, in order, on 200,000 rows with 90% deleted by region, in 
 **Choice.** All three, with these corrections:
 
 - The centroid is compared with the shard's share of the global results, not with its pruning threshold. With the threshold,
-  selective filters on 15 shards read up to 21% more, and now up to 6%.
+  selective filters on 15 shards read up to 21% more, and now up to 6%. For a 0.1% filter there, that is still about 18% more CPU time.
 - The rule asks for 3 lists per near centroid, times the factor by which the collection has shrunk. With 2 lists and no
   factor, two thirds of 1,000 clusters deleted gave 0.922, with 4 lists 0.938, and now 0.956.
 - Shrinking is judged for the whole collection. The size of the probed lists also fired for ordinary inner-product queries, whose

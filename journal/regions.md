@@ -38,6 +38,8 @@ What remains above 100 kB in the L2 rows is mostly the unflushed rows.
 
 - **That the centroids reveal every failure.** With one outlier in a group of lists, the assignment put all rows into a list
   outside the detected cluster. Oversized lists now count too, which also covers a group that arrives after training.
+- **That every oversized list gains.** With 20% copies of 10 vectors, ordinary queries read 2.8 times the bytes, because each
+  visited the other rows of those lists. Such lists stay as they are.
 - **That twice the trained norm is large.** With norms from 0.5 to 2, `BenchmarkCase/inner-product` read about 270 kB more for no
   needed recall. The limit now follows the deviation of the norms, and that case has no region.
 - **That the refiner's error is its rounding to 8 bits.** For a row of norm 10^9, its bias is a difference of two numbers near

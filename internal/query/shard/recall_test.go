@@ -185,6 +185,18 @@ func TestAGroupThatTrainingHasNotSeenDoesNotRaiseTheCost(t *testing.T) {
 	assert.Less(t, result.readBytes, maxCostRatio*ordinary.readBytes)
 }
 
+func TestCopiesOfAVectorDoNotRaiseTheCostOfOtherSearches(t *testing.T) {
+	t.Parallel()
+	ordinary := measureOrdinaryRows(t, metricL2)
+	config, queries := newOrdinaryConfig(t, metricL2, 1000, 1)
+	for row := 10; row < rowCount; row += 3 {
+		config.vectors[row] = config.vectors[row%10]
+	}
+	result := newCollection(t, config).measureSearches(queries, searchCase{})
+	assertRecall(t, result, "a third of the rows are copies")
+	assert.Less(t, result.readBytes, 1.5*ordinary.readBytes)
+}
+
 // runForClusterSizes calls test for clusters that span many lists, and for clusters that share a list.
 func runForClusterSizes(t *testing.T, test func(t *testing.T, config collectionConfig, queries [][]float32)) {
 	t.Parallel()

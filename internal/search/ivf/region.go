@@ -99,6 +99,11 @@ func (b *regionBuilder) buildRegions(x *Index) {
 		if len(rows) == 0 || x != b.source.Index && len(rows) == x.RowCount() {
 			continue
 		}
+		center, typicalRadius := b.findMedians(rows)
+		if len(lists) == 1 && typicalRadius == 0 {
+			// The list is oversized by copies of one vector, which no codebook divides.
+			continue
+		}
 		if x.replacedLists == nil {
 			x.replacedLists = resetBitmap(nil, x.codebook.ListCount())
 		}
@@ -106,7 +111,6 @@ func (b *regionBuilder) buildRegions(x *Index) {
 			setBit(x.replacedLists, list)
 		}
 		x.replacedRowCount += len(rows)
-		center, typicalRadius := b.findMedians(rows)
 		b.addBands(rows, center, typicalRadius)
 	}
 }
