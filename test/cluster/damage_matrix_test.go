@@ -38,6 +38,8 @@ const (
 	firstLoggedKey        = 10_000
 	loggedKeyCount        = 3
 	damageCaseConcurrency = 4
+	// conversionLimit is a setting that the earlier cluster record lacks.
+	conversionLimit = 1 << 30
 )
 
 // bucketImage is a stopped cluster with every kind of object.
@@ -206,6 +208,8 @@ func createBucketImage(t *testing.T, generation format.Generation) *bucketImage 
 	image := &bucketImage{generation: generation, earlierObjects: c.readBucket()}
 
 	c.restartNodes()
+	_, err := c.admin.SetConversionLimit(c.ctx, conversionLimit)
+	require.NoError(t, err)
 	later := c.createCollection("later", 1)
 	for _, rowCount := range []int{800, 40} {
 		items.writeRows(rowCount)
@@ -226,7 +230,7 @@ func createBucketImage(t *testing.T, generation format.Generation) *bucketImage 
 	}
 	c.killNodes()
 	// Otherwise each cluster that starts from the image would wait for the nodes of this etcd.
-	_, err := catalog.New(c.store).UpdateCluster(c.ctx, func(cluster *seguepb.ClusterRecord) error {
+	_, err = catalog.New(c.store).UpdateCluster(c.ctx, func(cluster *seguepb.ClusterRecord) error {
 		cluster.EtcdId = ""
 		return nil
 	})
@@ -445,6 +449,7 @@ func (test damageCase) run(c *testCluster, image *bucketImage, fault string) {
 		require.NoError(c.t, err)
 		status, err := c.admin.GetStatus(c.ctx)
 		require.NoError(c.t, err)
+		require.EqualValues(c.t, conversionLimit, status.GetConversionLimitBytesPerSecond())
 		if len(result.Problems)+len(status.GetDamages()) > 0 {
 			return fmt.Errorf("damage remains: %v %v", result.Problems, status.GetDamages())
 		}
@@ -460,7 +465,7 @@ func (c *testCluster) restoreClusterRecord() {
 		require.ErrorContains(c.t, exitError, catalog.ClusterKey)
 	}
 	require.NoError(c.t, c.store.Delete(c.ctx, catalog.ClusterKey))
-	shadow := c.readBucket()["shadows/"+catalog.ClusterKey]
+	shadow := c.readBucket()[catalog.ShadowsPrefix+catalog.ClusterKey]
 	require.NoError(c.t, objstore.Create(c.ctx, c.store, catalog.ClusterKey, shadow, nil))
 	c.launchNodes()
 }
