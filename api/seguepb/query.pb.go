@@ -30,6 +30,8 @@ const (
 	ReadError_READ_ERROR_OVERLOADED  ReadError = 2
 	// No replica can answer this request.
 	ReadError_READ_ERROR_INVALID ReadError = 3
+	// The response to a request that ReadRequest.cancel has stopped.
+	ReadError_READ_ERROR_CANCELED ReadError = 4
 )
 
 // Enum value maps for ReadError.
@@ -39,12 +41,14 @@ var (
 		1: "READ_ERROR_UNAVAILABLE",
 		2: "READ_ERROR_OVERLOADED",
 		3: "READ_ERROR_INVALID",
+		4: "READ_ERROR_CANCELED",
 	}
 	ReadError_value = map[string]int32{
 		"READ_ERROR_NONE":        0,
 		"READ_ERROR_UNAVAILABLE": 1,
 		"READ_ERROR_OVERLOADED":  2,
 		"READ_ERROR_INVALID":     3,
+		"READ_ERROR_CANCELED":    4,
 	}
 )
 
@@ -168,6 +172,10 @@ type ReadRequest struct {
 	// For a strong read: read indexes that were requested after it arrived, by log number; 0 is absent. A
 	// replica that has applied its log's needs no read index of its own.
 	ReadIndexes []uint64 `protobuf:"varint,11,rep,packed,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty"`
+	// A random number that all requests of one read share. An overloaded node prefers the highest.
+	Rank uint32 `protobuf:"varint,12,opt,name=rank,proto3" json:"rank,omitempty"`
+	// Stops the request of this connection that has the same request_id. It has no other field, and no response of its own.
+	Cancel bool `protobuf:"varint,13,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// A feature.Set. A node refuses a request with a feature or a field that it does not know.
 	RequiredFeatures uint64 `protobuf:"varint,15,opt,name=required_features,json=requiredFeatures,proto3" json:"required_features,omitempty"`
 	// Set on each page of a search iterator.
@@ -281,6 +289,20 @@ func (x *ReadRequest) GetReadIndexes() []uint64 {
 		return x.ReadIndexes
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
 }
 
 func (x *ReadRequest) GetRequiredFeatures() uint64 {
@@ -711,7 +733,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12\x1a\n" +
 	"\bfeatures\x18\n" +
-	" \x01(\x04R\bfeatures\"\xcd\x03\n" +
+	" \x01(\x04R\bfeatures\"\xf9\x03\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
@@ -726,7 +748,9 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\n" +
 	" \x01(\rR\ttimeoutMs\x12!\n" +
-	"\fread_indexes\x18\v \x03(\x04R\vreadIndexes\x12+\n" +
+	"\fread_indexes\x18\v \x03(\x04R\vreadIndexes\x12\x12\n" +
+	"\x04rank\x18\f \x01(\rR\x04rank\x12\x16\n" +
+	"\x06cancel\x18\r \x01(\bR\x06cancel\x12+\n" +
 	"\x11required_features\x18\x0f \x01(\x04R\x10requiredFeatures\x12.\n" +
 	"\titeration\x18\x10 \x01(\v2\x10.segue.IterationR\titeration\"F\n" +
 	"\tIteration\x12\x0e\n" +
@@ -769,12 +793,13 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
 	"conversion\x18\x02 \x01(\bR\n" +
 	"conversion\"\x12\n" +
-	"\x10PrefetchResponse*o\n" +
+	"\x10PrefetchResponse*\x88\x01\n" +
 	"\tReadError\x12\x13\n" +
 	"\x0fREAD_ERROR_NONE\x10\x00\x12\x1a\n" +
 	"\x16READ_ERROR_UNAVAILABLE\x10\x01\x12\x19\n" +
 	"\x15READ_ERROR_OVERLOADED\x10\x02\x12\x16\n" +
-	"\x12READ_ERROR_INVALID\x10\x032D\n" +
+	"\x12READ_ERROR_INVALID\x10\x03\x12\x17\n" +
+	"\x13READ_ERROR_CANCELED\x10\x042D\n" +
 	"\x05Query\x12;\n" +
 	"\bPrefetch\x12\x16.segue.PrefetchRequest\x1a\x17.segue.PrefetchResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 

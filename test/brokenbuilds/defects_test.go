@@ -101,14 +101,14 @@ var defects = []defect{
 		expectedRules: []history.Rule{history.RuleRollback},
 	},
 	{
-		name: "strong-read-skips-read-index", path: "internal/role/query/read.go",
+		name: "strong-read-skips-read-index", path: "internal/role/query/admission.go",
 		original:      "if err := c.waitForReadIndexes(r); err != nil {",
 		replacement:   "if err := c.ctx.Err(); err != nil {",
 		expectedRules: lostWriteRules,
 		faults:        []string{"isolation"}, faultRoles: []string{"query"},
 	},
 	{
-		name: "strong-read-ignores-read-index-of-proxy", path: "internal/role/query/read.go",
+		name: "strong-read-ignores-read-index-of-proxy", path: "internal/role/query/admission.go",
 		original:      "held.shard.GetEndSequence() < ends[log]",
 		replacement:   "held.shard.GetEndSequence() == 0",
 		expectedRules: lostWriteRules,

@@ -12,8 +12,8 @@ const checkInterval = 50 * time.Microsecond
 
 // Yielder is the scheduler's side of a unit of work.
 type Yielder interface {
-	// Yield may block while other work runs. It returns an error if the work must stop.
-	Yield() error
+	// Yield may block while other work runs. It returns the error of ctx.
+	Yield(ctx context.Context) error
 }
 
 // YielderKey is the context key of a Yielder.
@@ -23,9 +23,7 @@ type YielderKey struct{}
 // returns an error if the work must stop, and costs about 50 ns. Only the goroutine of a read may pass its context.
 func Yield(ctx context.Context) error {
 	if yielder, isScheduled := ctx.Value(YielderKey{}).(Yielder); isScheduled {
-		if err := yielder.Yield(); err != nil {
-			return err
-		}
+		return yielder.Yield(ctx)
 	}
 	return ctx.Err()
 }

@@ -10,9 +10,9 @@ import (
 
 type countingYielder struct{ yieldCount int }
 
-func (y *countingYielder) Yield() error {
+func (y *countingYielder) Yield(ctx context.Context) error {
 	y.yieldCount++
-	return nil
+	return ctx.Err()
 }
 
 func TestCheckpointYieldsOncePerIntervalAndStaysStopped(t *testing.T) {

@@ -21,6 +21,8 @@ const (
 	PeerService
 	// IterationViews is the retention of a search iterator's view, and the fingerprint of its rows.
 	IterationViews
+	// ReadCancellation is the request that stops another request of its connection.
+	ReadCancellation
 )
 
 // definitions has a row for each feature that this binary supports.
@@ -35,6 +37,7 @@ var definitions = []struct {
 	{ExactNumbers, "exact_numbers", 0},
 	{PeerService, "peer_service", 0},
 	{IterationViews, "iteration_views", 0},
+	{ReadCancellation, "read_cancellation", 0},
 }
 
 // GetSupported returns the features of this binary.

@@ -51,6 +51,13 @@ func newBatcher(maxDelay time.Duration) *batcher {
 // addRead takes over the queued calls of a new read, and returns the time by which they are written. The
 // read must call finishRead.
 func (b *batcher) addRead(nodes []*queryNode, now time.Duration) (sendTime time.Duration) {
+	b.readCount.Add(1)
+	return b.addFrames(nodes, now)
+}
+
+// addFrames takes over the queued calls or cancellations of a started read, and returns the time by which they are
+// written.
+func (b *batcher) addFrames(nodes []*queryNode, now time.Duration) (sendTime time.Duration) {
 	b.mutex.Lock()
 	for _, node := range nodes {
 		if !node.isHeld.Load() {
@@ -85,14 +92,14 @@ func computeInterval(nodes []*queryNode, now time.Duration) time.Duration {
 
 func (b *batcher) finishRead() { b.readCount.Add(-1) }
 
-// updatePeakCountLocked counts a new read, and returns the recent peak of concurrent reads.
+// updatePeakCountLocked returns the recent peak of concurrent reads.
 func (b *batcher) updatePeakCountLocked(now time.Duration) int64 {
 	if elapsed := now - b.windowStart; elapsed >= 2*peakWindow {
 		b.windowStart, b.peakCounts = now, [2]int64{}
 	} else if elapsed >= peakWindow {
 		b.windowStart, b.peakCounts = now, [2]int64{0, b.peakCounts[0]}
 	}
-	b.peakCounts[0] = max(b.peakCounts[0], b.readCount.Add(1))
+	b.peakCounts[0] = max(b.peakCounts[0], b.readCount.Load())
 	return max(b.peakCounts[0], b.peakCounts[1])
 }
 

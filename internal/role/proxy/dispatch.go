@@ -11,18 +11,15 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-// fallbackCost is added for a node that is loading or draining. A silent preferred node soon costs more.
-const fallbackCost = 100 * time.Millisecond
-
 // dispatchCalls starts a call for each unanswered shard that has none in progress, or only slow ones.
 // It returns the time at which it must run again even if no response arrives.
-func (r *read) dispatchCalls(now time.Duration) (wakeTime time.Duration, err error) {
+func (r *read) dispatchCalls(now time.Duration) (time.Duration, error) {
 	if r.retryTime != 0 && now >= r.retryTime {
 		r.retryTime = 0
 		r.calls = slices.DeleteFunc(r.calls, func(c *call) bool { return c.state == callFailed })
 	}
 	hedgeDelay := r.route.latencies[r.class].getDelay(r.class)
-	wakeTime = math.MaxInt64
+	wakeTime, hasHedge := time.Duration(math.MaxInt64), false
 	for index := range r.shards {
 		shard := &r.shards[index]
 		if !shard.isOpen() {
@@ -40,12 +37,12 @@ func (r *read) dispatchCalls(now time.Duration) (wakeTime time.Duration, err err
 		switch node := r.chooseNode(index, now); {
 		case node == nil && latest == nil:
 			if r.isOverloaded(index) {
-				return 0, r.newUnavailableError("overload", index)
+				return 0, r.newUnavailableError(errReadOverload, index)
 			}
 			if r.blockedTime == 0 {
 				r.blockedTime = now
 			} else if now-r.blockedTime > r.reader.config.RetryTimeout {
-				return 0, r.newUnavailableError("retry timeout", index)
+				return 0, r.newUnavailableError(errRetryTimeout, index)
 			}
 			wakeTime = min(wakeTime, r.scheduleRetry(now))
 		case node == nil:
@@ -59,14 +56,14 @@ func (r *read) dispatchCalls(now time.Duration) (wakeTime time.Duration, err err
 				wakeTime = min(wakeTime, now+hedgeDelay)
 			}
 		default:
-			if r.shouldHedge(latest, node, now, hedgeDelay) {
-				shard.chosenNode = node
+			if r.shouldHedge(index, latest, node, now, hedgeDelay) {
+				shard.chosenNode, hasHedge = node, true
 				r.reader.metrics.hedges.Inc()
 			}
 			wakeTime = min(wakeTime, max(now+hedgeDelay, latest.getNextCheckTime(now)))
 		}
 	}
-	return min(wakeTime, r.deadline) + r.startCalls(now) - now, nil
+	return min(wakeTime, r.deadline) + r.startCalls(now, hasHedge) - now, nil
 }
 
 // findFirstOfGroup returns the first open shard of the group of an open shard.
@@ -85,15 +82,17 @@ func (c *call) getNextCheckTime(now time.Duration) time.Duration { return now + 
 
 // shouldHedge reports whether to repeat slow on node. If node is about as slow, so is the cluster, and a
 // hedge would only add load.
-func (r *read) shouldHedge(slow *call, node *queryNode, now, hedgeDelay time.Duration) bool {
+func (r *read) shouldHedge(shardIndex int, slow *call, node *queryNode, now, hedgeDelay time.Duration) bool {
 	if 2*node.estimateDelay(now) > now-slow.startTime {
 		return false
 	}
 	if slow.node.getSilence(now) > max(minSilence, 2*hedgeDelay) {
 		return true
 	}
+	shard := &r.route.shards[shardIndex]
+	isServing := slices.Contains(shard.nodes[:shard.preferredCount], node)
 	// Another replica lacks the view of an iteration.
-	return r.iteration == nil && !r.route.overload.isShedding() && r.reader.hedges.trySpend()
+	return isServing && r.iteration == nil && r.reader.hedges.trySpend()
 }
 
 // scheduleRetry returns the time at which the failed nodes become candidates again.
@@ -125,11 +124,15 @@ func (r *read) isOverloaded(shardIndex int) bool {
 }
 
 // chooseNode returns the cheapest node that can answer, is not working on the shard and has not just
-// failed it, or nil.
+// failed it, or nil. A node that is loading or draining is chosen only if no serving one is left, which includes a
+// hedge of a silent one.
 func (r *read) chooseNode(shardIndex int, now time.Duration) (best *queryNode) {
 	shard := &r.route.shards[shardIndex]
 	bestCost := time.Duration(math.MaxInt64)
 	for nodeIndex, node := range shard.nodes {
+		if nodeIndex == shard.preferredCount && best != nil {
+			break
+		}
 		if !node.canAnswer(r.requiredFeatures) || slices.ContainsFunc(r.calls, func(c *call) bool {
 			return c.node == node && (c.state == callPending || c.state == callFailed) && c.hasShard(shardIndex)
 		}) {
@@ -144,9 +147,6 @@ func (r *read) chooseNode(shardIndex int, now time.Duration) (best *queryNode) {
 		if node.isHeld.Load() {
 			cost /= 4 // The call joins a batch, and so needs no packet or wakeup of its own.
 		}
-		if nodeIndex >= shard.preferredCount {
-			cost += fallbackCost
-		}
 		if r.iteration != nil {
 			// Every proxy prefers the same node, which has the iteration's view.
 			cost = time.Duration(xxhash.Sum64String(node.address) * (2*r.iteration.GetId() + 1) >> 2)
@@ -159,8 +159,8 @@ func (r *read) chooseNode(shardIndex int, now time.Duration) (best *queryNode) {
 }
 
 // startCalls starts one call for each group with a chosen node, and returns the time by which they are written.
-// Hedges and retries are written at once.
-func (r *read) startCalls(now time.Duration) (sendTime time.Duration) {
+// Hedges are written at once.
+func (r *read) startCalls(now time.Duration, hasHedge bool) (sendTime time.Duration) {
 	var nodeStorage [16]*queryNode
 	nodes, firstCall := nodeStorage[:0], len(r.calls)
 	for first := range r.shards {
@@ -197,14 +197,18 @@ func (r *read) startCalls(now time.Duration) (sendTime time.Duration) {
 		encoder.selectCall(c)
 		c.node.startCall(c, encoder)
 	}
-	if !isFirstRound {
+	switch {
+	case isFirstRound:
+		sendTime = r.reader.batcher.addRead(nodes, now)
+	case hasHedge:
 		for _, node := range nodes {
 			node.flushCalls(now)
 		}
 		return now
+	default:
+		sendTime = r.reader.batcher.addFrames(nodes, now)
 	}
-	sendTime = r.reader.batcher.addRead(nodes, now)
-	for _, c := range r.calls {
+	for _, c := range calls {
 		c.startTime = sendTime
 	}
 	return sendTime

@@ -101,6 +101,7 @@ type mockNode struct {
 	listener     net.Listener
 	hook         atomic.Pointer[responseHook]
 	requestCount atomic.Int64
+	canceledID   atomic.Uint64
 	lastRequest  atomic.Pointer[seguepb.ReadRequest]
 }
 
@@ -128,6 +129,10 @@ func (n *mockNode) serveReads(_ context.Context, connection *framed.Conn) error 
 			request := &seguepb.ReadRequest{}
 			if err := proto.Unmarshal(frame, request); err != nil {
 				return err
+			}
+			if request.GetCancel() {
+				n.canceledID.Store(request.GetRequestId())
+				continue
 			}
 			n.lastRequest.Store(request)
 			n.requestCount.Add(1)

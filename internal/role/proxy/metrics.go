@@ -61,6 +61,8 @@ func (m *operationMetrics) recordResult(duration time.Duration, err error) {
 	m.durations.Observe(duration.Seconds())
 	switch {
 	case err == nil:
+	case errors.Is(err, errReadOverload):
+		m.overloaded.Inc()
 	case errors.Is(err, milvusapi.ErrUnavailable):
 		m.unavailable.Inc()
 	case errors.Is(err, milvusapi.ErrOutcomeUnknown):

@@ -12,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/transport/framed"
 	"github.com/segue-db/segue/internal/transport/readcodec"
 )
@@ -109,6 +110,15 @@ func (n *queryNode) startCall(c *call, request encoding.BinaryAppender) {
 		}
 		n.queuedIDs = append(n.queuedIDs, c.requestID)
 	}
+}
+
+// queueCancellation reports whether it has queued a frame for the next flushCalls. The node still answers c.
+func (n *queryNode) queueCancellation(c *call) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	connection := n.connection.Load()
+	return n.calls.findCall(c.requestID) == c && connection.GetPeerFeatures().Contains(feature.ReadCancellation) &&
+		connection.QueueFrame(readcodec.Cancellation(c.requestID)) == nil
 }
 
 // removeCallLocked returns nil unless the call is unanswered.

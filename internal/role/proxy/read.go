@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,13 @@ import (
 const (
 	minReadRetryDelay = time.Millisecond
 	maxReadRetryDelay = 25 * time.Millisecond
+)
+
+// The reasons for which a shard has no answer.
+var (
+	errReadOverload = milvusapi.NewError(milvusapi.ErrUnavailable, "overload")
+	errReadTimeout  = milvusapi.NewError(milvusapi.ErrUnavailable, "timeout")
+	errRetryTimeout = milvusapi.NewError(milvusapi.ErrUnavailable, "retry timeout")
 )
 
 // readPlan is what a read asks of every shard.
@@ -53,6 +61,8 @@ type read struct {
 	reusedMemory
 
 	route *route
+	// rank is ReadRequest.rank.
+	rank uint32
 	// hasStarted is set once the first calls have been started.
 	hasStarted bool
 	// lastFailure describes the most recent failed call.
@@ -77,15 +87,12 @@ func (s *shardState) isOpen() bool { return !s.isSkipped && s.answer == nil }
 
 // collectAnswers returns calls whose shards cover every needed hash range exactly once.
 func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Duration) ([]*call, error) {
+	r.rank = rand.Uint32()
 	r.resetShards(initial)
-	defer func() {
-		if r.timer.Stop(); r.hasStarted {
-			r.reader.batcher.finishRead()
-		}
-	}()
+	defer r.finishCalls()
 	for r.findOpenShard() >= 0 {
 		if now >= r.deadline {
-			return nil, r.newUnavailableError("timeout", r.findOpenShard())
+			return nil, r.newUnavailableError(errReadTimeout, r.findOpenShard())
 		}
 		wakeTime, err := r.dispatchCalls(now)
 		if err != nil {
@@ -109,6 +116,23 @@ func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Dura
 		}
 	}
 	return slices.DeleteFunc(r.calls, func(c *call) bool { return c.state != callAccepted }), nil
+}
+
+// finishCalls cancels the unanswered calls. A short call that has only lost to a hedge is not worth a packet.
+func (r *read) finishCalls() {
+	r.timer.Stop()
+	if r.hasStarted {
+		r.reader.batcher.finishRead()
+	}
+	for _, c := range r.allCalls {
+		if c.isFinished.Load() {
+			continue
+		}
+		now := readClock()
+		if (r.findOpenShard() >= 0 || now-c.startTime > minSilence) && c.node.queueCancellation(c) {
+			r.reader.batcher.addFrames([]*queryNode{c.node}, now)
+		}
+	}
 }
 
 // resetShards starts the read afresh on the shards of target. Earlier calls are ignored from now on.
@@ -196,11 +220,11 @@ func (r *read) findOpenShard() int {
 	return slices.IndexFunc(r.shards, func(shard shardState) bool { return shard.isOpen() })
 }
 
-func (r *read) newUnavailableError(reason string, index int) error {
-	message := fmt.Sprintf("%s: no replica of shard %d of collection %q answered", reason, r.route.shards[index].GetId(), r.route.collection.GetName())
+func (r *read) newUnavailableError(reason error, index int) error {
+	message := fmt.Sprintf("no replica of shard %d of collection %q answered", r.route.shards[index].GetId(), r.route.collection.GetName())
 	message += r.describeMissingFeatures(index)
 	if r.lastFailure != "" {
 		message += "; last failure: " + r.lastFailure
 	}
-	return milvusapi.NewError(milvusapi.ErrUnavailable, "%s", message)
+	return fmt.Errorf("%w: %s", reason, message)
 }

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,8 +29,6 @@ const (
 	firstResultBytes   = 1 << 20
 	resultGrowthFactor = 8
 )
-
-var errQueueDelay = milvusapi.NewError(milvusapi.ErrUnavailable, "overload: the collection's reads are queueing; retry after a backoff")
 
 // reader answers searches, queries and counts from the query nodes.
 type reader struct {
@@ -154,29 +151,21 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 		return err
 	}
 	startTime, weight := readClock(), plan.getWeight()
-	if !target.overload.canAdmit(plan.options.Strong) {
-		target.overload.recordRefusal(startTime)
-		metrics.overloaded.Inc()
-		return errQueueDelay
-	}
-	if !r.inFlight.tryAcquireShare(&target.overload.readWeight, weight) {
-		target.overload.recordRefusal(startTime)
+	if !r.inFlight.tryAcquireShare(target.readWeight, weight) {
 		metrics.overloaded.Inc()
 		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: collection %q has its share of the limit of %d concurrent reads", collection.GetName(), r.config.MaxConcurrentReads)
 	}
-	defer r.inFlight.releaseShare(&target.overload.readWeight, weight)
+	defer r.inFlight.releaseShare(target.readWeight, weight)
 	operation := acquireRead(r, plan, startTime+r.config.ReadTimeout)
 	defer operation.release()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		operation.deadline = deadline.Sub(clockOrigin)
 	}
-	var readIndexWait time.Duration
 	if plan.options.Strong {
 		operation.readIndexes, err = r.prepareStrongRead(ctx, collection, target)
-		readIndexWait = readClock() - startTime
 	}
 	if err != nil {
-		metrics.recordResult(readIndexWait, err)
+		metrics.recordResult(readClock()-startTime, err)
 		return err
 	}
 	if plan.search != nil && !plan.search.Exact && !plan.hasKeys {
@@ -185,9 +174,6 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 	answers, err := operation.collectAnswers(ctx, target, readClock())
 	duration := readClock() - startTime
 	metrics.recordResult(duration, err)
-	if err == nil && plan.class != heavyRead {
-		target.overload.recordDelay(startTime+duration, duration-readIndexWait-getServiceTime(answers))
-	}
 	// The conversion throttle reacts to this sample, so it omits the searches that are slow by nature.
 	if plan.search != nil && plan.class != heavyRead {
 		r.metrics.searchSample.addDuration(duration)
@@ -205,15 +191,6 @@ func (r *reader) prepareStrongRead(ctx context.Context, collection *milvusapi.Co
 		return nil, err
 	}
 	return readIndexes, r.router.checkName(collection)
-}
-
-// getServiceTime returns the longest time that a query node has reported for its work on one of answers.
-func getServiceTime(answers []*call) time.Duration {
-	var microseconds uint32
-	for _, answer := range answers {
-		microseconds = max(microseconds, answer.getResponse().GetExecutionUs())
-	}
-	return time.Duration(microseconds) * time.Microsecond
 }
 
 // rankCentroids sets the probes of r.search, once for all shards, if the field's codebook is loaded.

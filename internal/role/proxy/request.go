@@ -46,7 +46,7 @@ func (e *requestEncoder) encodeSharedPart(r *read, now time.Duration) {
 		CollectionId: r.route.collection.GetCollection().GetId(), Strong: r.options.Strong, Count: r.isCount, Search: r.search,
 		OutputFieldIds: r.options.OutputFieldIDs, Limit: uint32(r.options.Offset + r.options.Limit),
 		ReadIndexes: r.readIndexes, TimeoutMs: uint32(min((r.deadline-now).Milliseconds()+1, math.MaxUint32)),
-		RequiredFeatures: uint64(r.requiredFeatures), Iteration: r.iteration,
+		RequiredFeatures: uint64(r.requiredFeatures), Iteration: r.iteration, Rank: r.rank,
 	}
 	if !r.hasFilterPerCall() {
 		e.request.Filter = r.options.Filter

@@ -35,8 +35,8 @@ type route struct {
 	logs []uint32
 	// latencies is shared by all the routes of the collection.
 	latencies *[readClassCount]latencyQuantile
-	// overload is shared likewise.
-	overload *overloadController
+	// readWeight is the collection's share of reader.inFlight. It is shared likewise.
+	readWeight *atomic.Int64
 	// isComplete reports that the shards partition the hash space. Reads and writes require it.
 	isComplete bool
 	// schemaError is set if this binary does not know a part of the schema, and so cannot encode or decode its rows.
@@ -136,9 +136,9 @@ func (r *router) buildRoute(collection *milvusapi.Collection, previous *route) *
 			record.GetId(), err)
 	}
 	if previous != nil {
-		built.latencies, built.overload = previous.latencies, previous.overload
+		built.latencies, built.readWeight = previous.latencies, previous.readWeight
 	} else {
-		built.latencies, built.overload = new([readClassCount]latencyQuantile), &overloadController{}
+		built.latencies, built.readWeight = new([readClassCount]latencyQuantile), new(atomic.Int64)
 	}
 	for index, shard := range record.GetShards() {
 		var addresses *seguepb.ShardRoute

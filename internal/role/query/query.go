@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/query/scheduler"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -38,22 +39,16 @@ type component struct {
 	// replicas is replaced, never modified.
 	replicas atomic.Pointer[map[replicaKey]*replica]
 	// ctx ends when Run's context does.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// Requests that may scan a whole shard have their own workers, so that they cannot delay searches.
-	searchQueue, scanQueue chan []*read
-	// plainCost and filteredCost predict the execution time of a light read.
-	plainCost, filteredCost costEstimate
+	ctx       context.Context
+	cancel    context.CancelFunc
+	scheduler *scheduler.Scheduler
 	// strongReadCount is the number of reads that wait for a read index.
 	strongReadCount atomic.Int64
 }
 
 // New returns the query component.
 func New(env *node.Env) node.Component {
-	c := &component{
-		env: env, codebooks: shard.NewCodebookCache(),
-		searchQueue: make(chan []*read, maxQueuedTasks), scanQueue: make(chan []*read, maxQueuedTasks),
-	}
+	c := &component{env: env, codebooks: shard.NewCodebookCache(), scheduler: scheduler.New(runtime.GOMAXPROCS(0))}
 	// All replicas of a shard download a new file at the same time, so a hedge cannot avoid a node that
 	// its downloads saturate. One download occupies about one core (journal/sixty-machines.md).
 	env.Cache.LimitDownloads(runtime.GOMAXPROCS(0) / 2)
@@ -70,15 +65,8 @@ func (c *component) Register(server grpc.ServiceRegistrar) {
 // Run needs no handover: the drain permit follows the proxies' switch to other replicas, and a proxy
 // retries whatever a closed connection leaves unanswered.
 func (c *component) Run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, c.cancel)()
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() { c.executeTasks(c.searchQueue) })
-	}
-	for range max(runtime.GOMAXPROCS(0)/2, 1) {
-		workers.Go(func() { c.executeTasks(c.scanQueue) })
-	}
-	workers.Wait()
+	<-ctx.Done()
+	c.cancel()
 	return nil
 }
 

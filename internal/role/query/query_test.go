@@ -157,11 +157,24 @@ func (c responseChannel) QueueFrame(message encoding.BinaryAppender) error {
 func (responseChannel) Flush() {}
 
 func (f *fixture) countRows(strong bool, readIndexes ...uint64) *seguepb.ReadResponse {
+	return f.sendRequests(&seguepb.ReadRequest{
+		CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Strong: strong, ReadIndexes: readIndexes,
+		TimeoutMs: 1000,
+	})
+}
+
+// sendRequests returns the one response to requests, which arrive together.
+func (f *fixture) sendRequests(requests ...*seguepb.ReadRequest) *seguepb.ReadResponse {
+	var frames [][]byte
+	for _, request := range requests {
+		frame, err := proto.Marshal(request)
+		require.NoError(f.t, err)
+		frames = append(frames, frame)
+	}
 	responses := make(responseChannel, 1)
-	r := readPool.Get().(*read)
-	r.Context, r.connection, r.deadline = f.t.Context(), responses, time.Now().Add(time.Second)
-	*r.request = seguepb.ReadRequest{CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Strong: strong, ReadIndexes: readIndexes}
-	f.component.admitRead(r)
+	now := f.component.scheduler.ReadClock()
+	require.NoError(f.t, f.component.newConnection(f.t.Context(), responses).admitReads(frames, now))
+	f.component.scheduler.StartWorkers()
 	return <-responses
 }
 

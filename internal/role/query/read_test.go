@@ -5,13 +5,13 @@ import (
 	"log/slog"
 	"net"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/transport/framed"
 )
@@ -23,7 +23,7 @@ func (f requestFrame) AppendBinary(buffer []byte) ([]byte, error) {
 }
 
 // The requests name no shard or an absent one, so each is answered with an error from its own path: inline,
-// in a task of several, on a scan worker, after a read index, or at admission.
+// after a detach, as a scan, after a read index, or at admission.
 func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
 	logger := slog.New(slog.DiscardHandler)
 	cache, err := filecache.New(t.TempDir(), nil, logger)
@@ -40,8 +40,7 @@ func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
 	defer connection.Close()
 
 	search := &seguepb.Search{Probes: [][]byte{{}}}
-	for _, batchSize := range []uint64{1, 3, 10 * maxTaskReads} {
-		c.plainCost.nanoseconds.Store(int64(time.Duration(batchSize) * 10 * time.Microsecond))
+	for _, batchSize := range []uint64{1, 3, 320} {
 		expected := map[uint64]seguepb.ReadError{}
 		for id := uint64(1); id <= batchSize; id++ {
 			request := &seguepb.ReadRequest{RequestId: id, Search: search, Strong: id%7 == 0}
@@ -69,4 +68,28 @@ func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
 	cancel()
 	_, err = connection.ReceiveFrames()
 	require.Error(t, err, "a node that stops closes its connections")
+}
+
+func TestCancellationStopsOnlyTheReadWithItsID(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.assignManifest(f.updateManifest(func(*seguepb.Manifest) {}))
+		count := &seguepb.ReadRequest{RequestId: 7, CollectionId: collectionID, ShardIds: []uint32{0}, Count: true}
+		for canceledID, expected := range map[uint64]seguepb.ReadError{
+			7: seguepb.ReadError_READ_ERROR_CANCELED, 8: seguepb.ReadError_READ_ERROR_NONE,
+		} {
+			response := f.sendRequests(count, &seguepb.ReadRequest{RequestId: canceledID, Cancel: true})
+			require.Equal(t, expected, response.GetError())
+		}
+	})
+}
+
+func TestPanicFailsOnlyItsReadAndIsNotRetryable(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		r := readPool.New().(*read)
+		r.Context, r.connection = t.Context(), f.component.newConnection(t.Context(), nil)
+		r.views = []*shard.View{nil}
+		response := r.computeResponse()
+		require.Equal(f.t, seguepb.ReadError_READ_ERROR_INVALID, response.GetError())
+		require.Contains(f.t, response.GetErrorMessage(), "internal error: runtime error")
+	})
 }

@@ -36,6 +36,7 @@ type replica struct {
 	env      *node.Env
 	logger   *slog.Logger
 	shardID  uint32
+	schema   *seguepb.Schema
 	selector wal.Selector
 	shard    *shard.Replica
 	stop     context.CancelFunc
@@ -82,7 +83,7 @@ func startReplica(
 	ctx, stop := context.WithCancel(ctx)
 	r = &replica{
 		env: env, logger: env.Logger.With("collection", collection.GetId(), "shard", description.GetId()),
-		shardID:  description.GetId(),
+		shardID: description.GetId(), schema: collection.GetSchema(),
 		selector: wal.Selector{Log: description.GetLog(), CollectionID: collection.GetId(), Range: description.GetRange()},
 		shard:    rows, stop: stop, reload: reload, targetChanges: make(chan struct{}, 1),
 	}

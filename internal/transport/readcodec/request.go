@@ -19,6 +19,14 @@ func AppendCallFields(buffer []byte, requestID uint64, shardIDs []uint32, hashFr
 	return buffer
 }
 
+// Cancellation is the request that stops the request with this ID.
+type Cancellation uint64
+
+// AppendBinary implements encoding.BinaryAppender.
+func (c Cancellation) AppendBinary(buffer []byte) ([]byte, error) {
+	return appendVarintField(appendVarintField(buffer, 1, uint64(c)), 13, 1), nil
+}
+
 // RequestDecoder keeps the memory of one decoded request for the next.
 type RequestDecoder struct {
 	Request seguepb.ReadRequest
@@ -58,6 +66,8 @@ func (d *RequestDecoder) DecodeRequest(encoded []byte) error {
 			request.Search, r.err = &d.search, mergeSearch(r.payload, &d.search)
 		case 10<<3 | varintType:
 			request.TimeoutMs = uint32(r.value)
+		case 12<<3 | varintType:
+			request.Rank = uint32(r.value)
 		case 15<<3 | varintType:
 			request.RequiredFeatures = r.value
 		default:

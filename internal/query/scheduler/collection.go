@@ -1,0 +1,111 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// suspendedTasksPerSlot bounds the preempted tasks of one class and collection, each of which holds memory and views.
+const suspendedTasksPerSlot = 4
+
+// fairQueue is the virtual time of start-time fair queueing: the next turn goes to the user with the least used time.
+type fairQueue struct{ virtualTime time.Duration }
+
+// startTurn keeps a user from saving up time while it has no work.
+func (q *fairQueue) startTurn(usedTime *time.Duration) {
+	q.virtualTime = max(q.virtualTime, *usedTime)
+	*usedTime = q.virtualTime
+}
+
+// suspendedLane is the lane of the preempted tasks. Each class is the lane of its new tasks.
+const suspendedLane = classCount
+
+// collectionQueue holds the unfinished tasks of one collection.
+type collectionQueue struct {
+	id        uint64
+	usedTime  time.Duration
+	taskCount int
+
+	waiting [classCount]waitQueue
+	// suspended is served in turns, and is never refused.
+	suspended       []*Task
+	suspendedCounts [classCount]int
+	laneTimes       [suspendedLane + 1]time.Duration
+	fairQueue       fairQueue
+}
+
+// account names the lane that a running task was taken from.
+type account struct {
+	collection *collectionQueue
+	lane       Class
+}
+
+func (a account) chargeTime(duration time.Duration) {
+	a.collection.usedTime += duration
+	a.collection.laneTimes[a.lane] += duration
+}
+
+func (c *collectionQueue) addTask(task *Task, now time.Duration) {
+	c.taskCount++
+	c.waiting[task.Class].addTask(task, now)
+}
+
+func (c *collectionQueue) suspendTask(task *Task) {
+	c.suspended = append(c.suspended, task)
+	c.suspendedCounts[task.Class]++
+}
+
+// findNextLane returns the lane with a runnable task that has used the least time.
+func (c *collectionQueue) findNextLane(maxSuspendedCount int) (lane Class, isFound bool) {
+	lane, isFound = suspendedLane, len(c.suspended) > 0
+	for class := range classCount {
+		canStart := c.waiting[class].getLength() > 0 && c.suspendedCounts[class] < maxSuspendedCount
+		if canStart && (!isFound || c.laneTimes[class] < c.laneTimes[lane]) {
+			lane, isFound = class, true
+		}
+	}
+	return lane, isFound
+}
+
+func (c *collectionQueue) hasRunnableTask(maxSuspendedCount int) bool {
+	_, isFound := c.findNextLane(maxSuspendedCount)
+	return isFound
+}
+
+// takeTask requires hasRunnableTask.
+func (c *collectionQueue) takeTask(now time.Duration, maxSuspendedCount int) (task *Task) {
+	lane, _ := c.findNextLane(maxSuspendedCount)
+	c.fairQueue.startTurn(&c.laneTimes[lane])
+	if lane == suspendedLane {
+		task = c.suspended[0]
+		c.suspended = slices.Delete(c.suspended, 0, 1)
+		c.suspendedCounts[task.Class]--
+	} else {
+		task = c.waiting[lane].takeTask(now)
+	}
+	task.account = account{collection: c, lane: lane}
+	return task
+}
+
+func (c *collectionQueue) shedTasks(refused []*Task, now time.Duration) []*Task {
+	earlierCount := len(refused)
+	for class := range c.waiting {
+		refused = c.waiting[class].shedTasks(refused, now)
+	}
+	c.taskCount -= len(refused) - earlierCount
+	return refused
+}
+
+func (c *collectionQueue) isIdle(now time.Duration) bool {
+	for class := range c.waiting {
+		if c.waiting[class].isShedding(now) {
+			return false
+		}
+	}
+	return c.taskCount == 0
+}
+
+func (c *collectionQueue) resetUsage() {
+	c.usedTime, c.fairQueue = 0, fairQueue{}
+	clear(c.laneTimes[:])
+}

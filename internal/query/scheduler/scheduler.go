@@ -1,0 +1,151 @@
+// Package scheduler shares the processors of a query node. Collections get equal time, a read that exceeds its time
+// slice is preempted, a backlog that does not drain is refused, and background work yields to reads.
+// docs/read-path.md has the rules, and journal/read-scheduler.md the reasons.
+package scheduler
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// Class separates the reads of a collection. Each class has its own queue and an equal share of the collection's time.
+type Class uint8
+
+const (
+	// Light is a small approximate search or a key lookup.
+	Light Class = iota
+	// Strong is a Light read that has waited for a read index.
+	Strong
+	// Scan is any other read.
+	Scan
+	classCount
+)
+
+// Work is a read. The scheduler calls exactly one of its methods, after which it does not use the Task.
+type Work interface {
+	// Execute may call Task.Yield.
+	Execute()
+	// Refuse reports an overload.
+	Refuse()
+}
+
+// Flusher sends the responses that Work has queued.
+type Flusher interface{ Flush() }
+
+// Task is the scheduler's state of one read. It can be reused.
+type Task struct {
+	Work Work
+	// Output is flushed within one time slice after Work has ended.
+	Output       Flusher
+	CollectionID uint64
+	Class        Class
+	// Rank orders the reads of a congested queue, highest first. A read has the same rank on every node, so that all
+	// shards answer the same subset of an overload.
+	Rank uint32
+
+	// account is charged for the task's processor time.
+	account account
+	// worker is nil until the task has started.
+	worker *Worker
+}
+
+// Scheduler runs at most slotCount reads at a time. It has no goroutine of its own.
+type Scheduler struct {
+	slotCount   int
+	clockOrigin time.Time
+
+	mutex sync.Mutex
+	// runningCount is the number of occupied slots.
+	runningCount int
+	// collections has those with an unfinished task or a recent refusal. spareCollection saves an allocation.
+	collections     []*collectionQueue
+	spareCollection *collectionQueue
+	fairQueue       fairQueue
+}
+
+// New returns a scheduler for slotCount processors.
+func New(slotCount int) *Scheduler { return &Scheduler{slotCount: slotCount, clockOrigin: time.Now()} }
+
+// ReadClock returns the scheduler's monotonic time.
+func (s *Scheduler) ReadClock() time.Duration { return time.Since(s.clockOrigin) }
+
+// Submit queues task at the time now. The caller must then call Worker.RunInline or StartWorkers.
+func (s *Scheduler) Submit(task *Task, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	task.worker = nil
+	s.findCollectionLocked(task.CollectionID).addTask(task, now)
+}
+
+func (s *Scheduler) findCollectionLocked(collectionID uint64) *collectionQueue {
+	for _, collection := range s.collections {
+		if collection.id == collectionID {
+			return collection
+		}
+	}
+	collection := s.spareCollection
+	if collection == nil {
+		collection = &collectionQueue{}
+	}
+	collection.id, s.spareCollection = collectionID, nil
+	s.collections = append(s.collections, collection)
+	return collection
+}
+
+// StartWorkers gives each free slot a task, and returns the number of slots that stay free.
+func (s *Scheduler) StartWorkers() (freeSlotCount int) {
+	now := s.ReadClock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.runningCount < s.slotCount {
+		task := s.takeTaskLocked(now)
+		if task == nil {
+			break
+		}
+		s.runningCount++
+		s.transferSlot(task)
+	}
+	return s.slotCount - s.runningCount
+}
+
+// transferSlot passes the caller's slot to task, on another goroutine.
+func (s *Scheduler) transferSlot(task *Task) {
+	if task.worker != nil {
+		task.worker.resume <- struct{}{}
+		return
+	}
+	go s.NewWorker(nil).runTasks(task, s.ReadClock())
+}
+
+// takeTaskLocked returns the next task of the collection that has used the least time, or nil.
+func (s *Scheduler) takeTaskLocked(now time.Duration) *Task {
+	maxSuspendedCount := suspendedTasksPerSlot * s.slotCount
+	var next *collectionQueue
+	for _, collection := range s.collections {
+		if collection.hasRunnableTask(maxSuspendedCount) && (next == nil || collection.usedTime < next.usedTime) {
+			next = collection
+		}
+	}
+	if next == nil {
+		return nil
+	}
+	s.fairQueue.startTurn(&next.usedTime)
+	return next.takeTask(now, maxSuspendedCount)
+}
+
+// shedTasksLocked appends the tasks to refuse, and forgets the idle collections. A node with a free slot refuses none.
+func (s *Scheduler) shedTasksLocked(refused []*Task, now time.Duration) []*Task {
+	s.collections = slices.DeleteFunc(s.collections, func(collection *collectionQueue) bool {
+		if s.runningCount == s.slotCount {
+			refused = collection.shedTasks(refused, now)
+		}
+		if !collection.isIdle(now) {
+			return false
+		}
+		collection.resetUsage()
+		s.spareCollection = collection
+		return true
+	})
+	return refused
+}

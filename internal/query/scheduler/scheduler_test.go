@@ -1,0 +1,129 @@
+package scheduler
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+type countingFlusher struct{ flushCount int }
+
+func (f *countingFlusher) Flush() { f.flushCount++ }
+
+func TestShortBatchRunsInlineWithOneFlushAndNoAllocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, output, executedCount := New(4), &countingFlusher{}, 0
+		worker := node.NewWorker(func() { t.Error("the worker has detached") })
+		work := funcWork{execute: func() { executedCount++ }, finish: func(bool) {}}
+		tasks := []Task{{Work: work, Output: output}, {Work: work, Output: output, Class: Strong}}
+		assert.Zero(t, testing.AllocsPerRun(99, func() {
+			node.Submit(&tasks[0], 0)
+			node.Submit(&tasks[1], 0)
+			worker.RunInline(0)
+		}))
+		assert.Equal(t, 200, executedCount)
+		assert.Equal(t, 100, output.flushCount)
+	})
+}
+
+func TestInlineWorkerDetachesAndFillsTheFreeSlotsAfterOneSlice(t *testing.T) {
+	for class, expectedDelay := range map[Class]time.Duration{Light: timeSlice, Scan: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			node := New(4)
+			var tasks sync.WaitGroup
+			for range 4 {
+				tasks.Add(1)
+				submitTask(node, &Task{Class: class}, time.Second, func(bool) { tasks.Done() })
+			}
+			worker := node.NewWorker(func() { assert.Equal(t, expectedDelay, node.ReadClock()) })
+			assert.True(t, worker.RunInline(0))
+			tasks.Wait()
+			assert.Equal(t, time.Second+expectedDelay, node.ReadClock())
+		})
+	}
+}
+
+func TestLongReadsDelayALightReadByAtMostTwoSlices(t *testing.T) {
+	for name, heavy := range map[string]Task{
+		"scans of another collection":    {CollectionID: 1, Class: Scan},
+		"searches of another collection": {CollectionID: 1, Class: Light},
+		"scans of the same collection":   {Class: Scan},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := New(2)
+			clients := startClients(node, 256, heavy, 50*time.Millisecond)
+			for range 1000 {
+				time.Sleep(4300 * time.Microsecond)
+				startTime := time.Now()
+				assert.False(t, runTask(node, Task{}, 100*time.Microsecond), name)
+				assert.LessOrEqual(t, time.Since(startTime), 2*timeSlice, name)
+			}
+			assert.Positive(t, clients.refusedCount.Load(), "%s are shed", name)
+			capacity := 2 * node.ReadClock() / (50 * time.Millisecond)
+			assert.Greater(t, clients.completedCount.Load(), int64(capacity*9/10), name)
+			clients.stopClients()
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestCollectionsGetEqualTimeWhateverTheirClientsAndCosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := New(3)
+		costs := []time.Duration{100 * time.Microsecond, 700 * time.Microsecond, 10 * time.Millisecond}
+		var groups []*closedLoop
+		for index, cost := range costs {
+			groups = append(groups, startClients(node, 8<<index, Task{CollectionID: uint64(index)}, cost))
+		}
+		time.Sleep(3 * time.Second)
+		for index, clients := range groups {
+			assert.InEpsilon(t, 3*time.Second, time.Duration(clients.completedCount.Load())*costs[index], 0.05)
+			clients.stopClients()
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// The load alternates at random between idle periods and overloads of up to 2 s.
+func TestEveryTaskEndsOnceAndNoneIsRefusedWhileASlotIsFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount = 3
+		node, random := New(slotCount), rand.New(rand.NewPCG(3, 4))
+		var openCount, refusedCount atomic.Int64
+		for range 40 {
+			interval := time.Duration(100+random.IntN(3000)) * time.Microsecond
+			for range time.Duration(random.IntN(2000)) * time.Millisecond / interval {
+				task := &Task{CollectionID: random.Uint64N(3), Class: Class(random.IntN(3)), Rank: random.Uint32()}
+				arrivalTime, openAtArrival := time.Now(), openCount.Add(1)
+				submitTask(node, task, time.Duration(random.ExpFloat64()*2e6), func(isRefused bool) {
+					if isRefused {
+						refusedCount.Add(1)
+						assert.Greater(t, openAtArrival, int64(slotCount), "the node was idle at the arrival")
+						assert.GreaterOrEqual(t, time.Since(arrivalTime), targetDelay)
+					}
+					openCount.Add(-1)
+				})
+				node.StartWorkers()
+				time.Sleep(interval)
+			}
+		}
+		time.Sleep(time.Minute)
+		assert.Positive(t, refusedCount.Load())
+		assert.Zero(t, openCount.Load())
+		assert.Equal(t, slotCount, node.StartWorkers())
+	})
+}
+
+func TestWaitForPipeCanBeRepeated(t *testing.T) {
+	pollPipe.Lock()
+	defer pollPipe.Unlock()
+	for range 1000 {
+		require.NoError(t, waitForPipeLocked())
+	}
+}

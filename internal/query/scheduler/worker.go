@@ -1,0 +1,151 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// timeSlice is how long a worker runs before it flushes its responses, gives waiting tasks the free slots, and
+// offers its own to other tasks.
+const timeSlice = time.Millisecond
+
+// Worker runs tasks on one goroutine, which holds a slot except while its task is suspended.
+type Worker struct {
+	scheduler *Scheduler
+	// detach is set while the worker runs inline.
+	detach func()
+	// resume receives a slot for the suspended task.
+	resume  chan struct{}
+	account account
+	// chargeStart is when the current task started or was last charged.
+	sliceStart, chargeStart time.Duration
+	unflushed               []Flusher
+	refused                 []*Task
+}
+
+// NewWorker returns a worker for the calling goroutine. detach is called at most once, if RunInline would keep that
+// goroutine for more than a time slice, and must start another goroutine for its other duties.
+func (s *Scheduler) NewWorker(detach func()) *Worker {
+	return &Worker{scheduler: s, detach: detach, resume: make(chan struct{}, 1)}
+}
+
+// RunInline runs the waiting tasks on the calling goroutine if a slot is free, since waking another thread costs as
+// much as a search. It reports whether it has called detach, after which the worker must not be used.
+func (w *Worker) RunInline(now time.Duration) (isDetached bool) {
+	s := w.scheduler
+	var task *Task
+	s.mutex.Lock()
+	if s.runningCount < s.slotCount {
+		task = s.takeTaskLocked(now)
+	}
+	if task != nil {
+		s.runningCount++
+	}
+	s.mutex.Unlock()
+	w.runTasks(task, now)
+	return w.detach == nil
+}
+
+// runTasks has a slot unless task is nil. It returns when it has released the slot or passed it to a suspended task.
+func (w *Worker) runTasks(task *Task, now time.Duration) {
+	defer w.flushOutputs()
+	for w.sliceStart = now; task != nil; {
+		if task.worker != nil {
+			w.scheduler.transferSlot(task)
+			return
+		}
+		if now-w.sliceStart >= timeSlice || task.Class == Scan && w.detach != nil {
+			now = w.endSlice()
+		}
+		task.worker, w.chargeStart = w, now
+		// Execute may reuse the task, so the worker keeps what it needs afterwards.
+		w.account = task.account
+		output := task.Output
+		task.Work.Execute()
+		w.addOutput(output)
+		now = w.scheduler.ReadClock()
+		task = w.finishTask(now)
+	}
+}
+
+// finishTask returns the next task, or releases the slot and returns nil.
+func (w *Worker) finishTask(now time.Duration) *Task {
+	s := w.scheduler
+	s.mutex.Lock()
+	w.account.chargeTime(now - w.chargeStart)
+	w.account.collection.taskCount--
+	next := s.takeTaskLocked(now)
+	if next == nil {
+		s.runningCount--
+	}
+	w.refused = s.shedTasksLocked(w.refused, now)
+	s.mutex.Unlock()
+	w.refuseTasks()
+	return next
+}
+
+// GetStartTime returns the time at which Execute was called. It is valid until the first Yield.
+func (t *Task) GetStartTime() time.Duration { return t.worker.chargeStart }
+
+// Yield lets other tasks use the slot if the time slice has ended, and returns the current time.
+func (t *Task) Yield() (now time.Duration) {
+	w, s := t.worker, t.worker.scheduler
+	now = s.ReadClock()
+	if now-w.sliceStart < timeSlice {
+		return now
+	}
+	usedTime := now - w.chargeStart
+	now = w.endSlice()
+	s.mutex.Lock()
+	w.account.chargeTime(usedTime)
+	w.account.collection.suspendTask(t)
+	next := s.takeTaskLocked(now)
+	w.refused = s.shedTasksLocked(w.refused, now)
+	s.mutex.Unlock()
+	w.refuseTasks()
+	w.flushOutputs()
+	if next != t {
+		s.transferSlot(next)
+		<-w.resume
+		now = s.ReadClock()
+	}
+	w.account, w.sliceStart, w.chargeStart = t.account, now, now
+	return now
+}
+
+// endSlice returns the start of the next slice.
+func (w *Worker) endSlice() time.Duration {
+	if w.detach != nil {
+		w.detach()
+		w.detach = nil
+	}
+	w.flushOutputs()
+	if freeSlotCount := w.scheduler.StartWorkers(); freeSlotCount == 0 {
+		pollNetwork()
+	}
+	w.sliceStart = w.scheduler.ReadClock()
+	return w.sliceStart
+}
+
+func (w *Worker) refuseTasks() {
+	for _, task := range w.refused {
+		w.addOutput(task.Output)
+		task.Work.Refuse()
+	}
+	clear(w.refused)
+	w.refused = w.refused[:0]
+}
+
+func (w *Worker) addOutput(output Flusher) {
+	if !slices.Contains(w.unflushed, output) {
+		w.unflushed = append(w.unflushed, output)
+	}
+}
+
+func (w *Worker) flushOutputs() {
+	for _, output := range w.unflushed {
+		output.Flush()
+	}
+	clear(w.unflushed)
+	w.unflushed = w.unflushed[:0]
+}

@@ -1,0 +1,120 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/query/scheduler"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/transport/readcodec"
+)
+
+const (
+	maxStrongReads = 16384
+	// maxLightRowCount bounds the limit or the keys of a light read, and maxLightVectorBytes its query vectors.
+	maxLightRowCount    = 256
+	maxLightVectorBytes = 32 << 10
+)
+
+// admitRead submits r to the scheduler, starts its wait for the log, or queues its refusal.
+func (c *component) admitRead(r *read, now time.Duration) (isRefused bool) {
+	if err := readcodec.CheckSupport(r.request); err != nil {
+		r.queueError(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "%v", err)
+		return true
+	}
+	replicas := *c.replicas.Load()
+	for _, shardID := range r.request.GetShardIds() {
+		held := replicas[replicaKey{r.request.GetCollectionId(), shardID}]
+		if held == nil || !held.canAnswer() {
+			r.queueError(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "does not serve shard %d", shardID)
+			return true
+		}
+		r.replicas = append(r.replicas, held)
+	}
+	r.task = scheduler.Task{
+		Work: r, Output: r.connection.responder, CollectionID: r.request.GetCollectionId(), Rank: r.request.GetRank(),
+		Class: r.classifyRequest(),
+	}
+	if r.request.GetStrong() && !r.hasAppliedReadIndexes() {
+		return c.startStrongRead(r)
+	}
+	c.scheduler.Submit(&r.task, now)
+	return false
+}
+
+func (r *read) classifyRequest() scheduler.Class {
+	switch {
+	case !r.isLight():
+		return scheduler.Scan
+	case r.request.GetStrong():
+		return scheduler.Strong
+	}
+	return scheduler.Light
+}
+
+// isLight reports whether the request is a small approximate search, a small key lookup or an unfiltered count.
+func (r *read) isLight() bool {
+	request := r.request
+	if search := request.GetSearch(); search != nil {
+		return !search.GetExact() && len(search.GetVectors()) <= maxLightVectorBytes && request.GetLimit() <= maxLightRowCount
+	}
+	if request.GetFilter() == nil || len(r.replicas) == 0 {
+		return request.GetCount()
+	}
+	keys, _, hasKeys := filter.SplitKeys(r.replicas[0].schema, request.GetFilter())
+	return hasKeys && keys.Len() <= maxLightRowCount
+}
+
+// hasAppliedReadIndexes reports whether every replica has applied a read index that the proxy has supplied.
+func (r *read) hasAppliedReadIndexes() bool {
+	ends := r.request.GetReadIndexes()
+	return len(ends) > 0 && !slices.ContainsFunc(r.replicas, func(held *replica) bool {
+		log := int(held.selector.Log)
+		return log >= len(ends) || ends[log] == 0 || held.shard.GetEndSequence() < ends[log]
+	})
+}
+
+func (c *component) startStrongRead(r *read) (isRefused bool) {
+	if c.strongReadCount.Add(1) > maxStrongReads {
+		c.strongReadCount.Add(-1)
+		r.queueError(seguepb.ReadError_READ_ERROR_OVERLOADED, "has %d waiting strong reads", maxStrongReads)
+		return true
+	}
+	go func() {
+		defer c.strongReadCount.Add(-1)
+		startTime, output := c.scheduler.ReadClock(), r.connection.responder
+		if err := c.waitForReadIndexes(r); err != nil {
+			r.queueError(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "wait for the read index: %v", err)
+			output.Flush()
+			return
+		}
+		now := c.scheduler.ReadClock()
+		r.readIndexWait = now - startTime
+		c.scheduler.Submit(&r.task, now)
+		c.scheduler.NewWorker(nil).RunInline(now)
+	}()
+	return false
+}
+
+// waitForReadIndexes returns when the replicas hold every write acknowledged before the read arrived.
+func (c *component) waitForReadIndexes(r *read) error {
+	ctx, cancel := context.WithTimeout(r.Context, r.deadline-c.scheduler.ReadClock())
+	defer cancel()
+	ends := map[uint32]uint64{}
+	for _, held := range r.replicas {
+		log := held.selector.Log
+		if ends[log] == 0 {
+			end, err := c.env.Log.ReadIndex(ctx, log)
+			if err != nil {
+				return err
+			}
+			ends[log] = end
+		}
+		if err := held.shard.WaitForSequence(ctx, ends[log]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
