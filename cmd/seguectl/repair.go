@@ -12,12 +12,13 @@ import (
 
 func newRepairCommand(connection *connectionFlags) *cobra.Command {
 	var apply bool
+	run := func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
+		return runRepair(ctx, client, command.OutOrStdout(), apply)
+	}
 	command := &cobra.Command{
 		Use: "repair", Short: "Show, or with --yes apply, the remedies for missing, corrupt and outdated objects",
 		Args: cobra.NoArgs,
-		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
-			return runRepair(ctx, client, command.OutOrStdout(), apply)
-		}),
+		RunE: connection.runWithClient(run),
 	}
 	command.Flags().BoolVar(&apply, "yes", false, "apply the remedies, also those that lose data")
 	return command

@@ -51,7 +51,8 @@ func TestShadowsThatAPreviousReleaseOutdatesAreReplaced(t *testing.T) {
 	r.waitForCurrentShadows()
 
 	restartAll(r.previousDirectory)
-	dropped.requireSuccess(dropped.client.DropCollection(r.ctx, &milvuspb.DropCollectionRequest{CollectionName: "dropped"}))
+	request := &milvuspb.DropCollectionRequest{CollectionName: "dropped"}
+	dropped.requireSuccess(dropped.client.DropCollection(r.ctx, request))
 	r.addIndexedCollection("without_shadows")
 	r.checkStage("previous servers")
 	require.Eventually(t, func() bool {
@@ -59,7 +60,8 @@ func TestShadowsThatAPreviousReleaseOutdatesAreReplaced(t *testing.T) {
 		return err == nil && len(objects) == 0
 	}, time.Minute, 100*time.Millisecond)
 	require.False(t, r.hasCurrentShadows(catalog.DirectoryKey))
-	output, err := exec.Command(filepath.Join(r.previousDirectory, "seguectl"), "--dir", r.Directory(), "check").CombinedOutput()
+	check := exec.Command(filepath.Join(r.previousDirectory, "seguectl"), "--dir", r.Directory(), "check")
+	output, err := check.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.NotContains(t, string(output), catalog.ShadowsPrefix)
 

@@ -33,7 +33,9 @@ func (a *Auditor) planFileRemoval(collectionID uint64, damage catalog.Damage) re
 
 func (a *Auditor) removeSegment(ctx context.Context, collectionID uint64, segmentID string) error {
 	return a.updateContents(ctx, collectionID, func(contents *seguepb.ShardContents) ([]*seguepb.FileReference, error) {
-		index := slices.IndexFunc(contents.GetSegments(), func(segment *seguepb.Segment) bool { return segment.GetId() == segmentID })
+		index := slices.IndexFunc(contents.GetSegments(), func(segment *seguepb.Segment) bool {
+			return segment.GetId() == segmentID
+		})
 		if index < 0 {
 			return nil, nil
 		}

@@ -99,7 +99,7 @@ func (a *Auditor) removeIndexes(ctx context.Context, collectionID uint64, damage
 	isLost := func(index *seguepb.IndexReference) bool {
 		return index.GetFile().GetKey() == damage.Key || losesCodebook && index.GetCodebookId() == damage.Reference.CodebookID
 	}
-	return a.updateContents(ctx, collectionID, func(contents *seguepb.ShardContents) (removed []*seguepb.FileReference, _ error) {
+	removeLost := func(contents *seguepb.ShardContents) (removed []*seguepb.FileReference, _ error) {
 		for _, segment := range contents.GetSegments() {
 			if !slices.ContainsFunc(segment.GetIndexes(), isLost) {
 				continue
@@ -111,7 +111,8 @@ func (a *Auditor) removeIndexes(ctx context.Context, collectionID uint64, damage
 			segment.Indexes = nil
 		}
 		return removed, nil
-	})
+	}
+	return a.updateContents(ctx, collectionID, removeLost)
 }
 
 // retireCodebook deactivates a codebook and removes it from the snapshots. Garbage collection removes its entry

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -46,9 +47,8 @@ func (a *Auditor) planGlobalRemedies() (remedies []remedy) {
 		remedies = append(remedies, r)
 	}
 	for _, damage := range a.cluster.Mirror.ListDamages(0) {
-		r := a.planRestoration(damage, damage.Copy)
+		r := a.planRestoration(damage, cmp.Or[catalog.Record](damage.Copy, &seguepb.Directory{}))
 		if damage.Copy == nil {
-			r = a.planRestoration(damage, &seguepb.Directory{})
 			r.Remedy = "create an empty directory. Saves every collection's rows, for seguectl collection undrop; " +
 				"loses the names of collections and snapshots, and the aliases"
 			r.LosesData = true
@@ -122,7 +122,9 @@ func (a *Auditor) planRemedy(records catalog.CollectionRecords, damage catalog.D
 // hasLaterShards reports whether a manifest has a higher shard ID than the record lists.
 func hasLaterShards(records catalog.CollectionRecords) bool {
 	lastID := compaction.GetLastShardID(records.Collection)
-	return slices.ContainsFunc(slices.Collect(maps.Keys(records.Manifests)), func(shardID uint32) bool { return shardID > lastID })
+	return slices.ContainsFunc(slices.Collect(maps.Keys(records.Manifests)), func(shardID uint32) bool {
+		return shardID > lastID
+	})
 }
 
 // planShardRestart is the remedy for a manifest of which no copy is recent enough.

@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -92,19 +91,24 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 		collection.cleanGeneration, collection.suspects = 0, nil
 	}
 	// A listing does not show formats, so every file that is unreferenced after the last conversion is suspect.
-	verifies := !hasOldFiles && collection.cleanGeneration != generation && (collection.suspects == nil || collection.suspectGeneration != generation)
+	hasSuspects := collection.suspects != nil && collection.suspectGeneration == generation
+	verifies := !hasOldFiles && collection.cleanGeneration != generation && !hasSuspects
 	lists := verifies || !now.Before(collection.listTime)
 	hasWork := collection.isPending || lists
 	isDue := !collection.running && !now.Before(collection.passTime) && !collection.backoff.IsWaiting(now)
 	// The reconciliation takes back a dropped collection whose record says that it was undropped.
 	isAudited := collection.IsIntact && (s.cluster.IsReconciled || !collection.Dropped)
-	if !hasWork || !isDue || !isAudited || s.passCount >= maxPassCount || s.graceTimes == nil || !s.cluster.Host.HasCompletePins() {
+	if !hasWork || !isDue || !isAudited || s.passCount >= maxPassCount {
+		return
+	}
+	if s.graceTimes == nil || !s.cluster.Host.HasCompletePins() {
 		return
 	}
 	collection.running, collection.isPending = true, false
 	s.passCount++
 	if lists {
-		collection.listTime, collection.listDelay = now.Add(collection.listDelay/2+rand.N(collection.listDelay)), min(2*collection.listDelay, listingInterval)
+		collection.listTime = now.Add(collection.listDelay/2 + rand.N(collection.listDelay))
+		collection.listDelay = min(2*collection.listDelay, listingInterval)
 	}
 	var plan Plan
 	s.runner.StartJob(func() (err error) {
@@ -112,7 +116,8 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 		return err
 	}, func(err error) {
 		s.passCount--
-		collection.running, collection.passTime = false, time.Now().Add(max(passInterval, time.Duration(len(collection.Shards))*passIntervalPerShard))
+		collection.running = false
+		collection.passTime = time.Now().Add(max(passInterval, time.Duration(len(collection.Shards))*passIntervalPerShard))
 		collection.backoff.Record(err)
 		if err != nil {
 			collection.isPending = true
@@ -130,10 +135,14 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 			collection.unreferencedBytes += sizeBytes
 		}
 		if verifies && !s.referencesOldFilesLocked(collection, generation) {
-			collection.suspects, collection.suspectGeneration = selectSuspects(plan.Remaining, s.graceTimes[collection.ID], generation), generation
+			collection.suspects = selectSuspects(plan.Remaining, s.graceTimes[collection.ID], generation)
+			collection.suspectGeneration = generation
 		}
 		if collection.suspects != nil {
-			maps.DeleteFunc(collection.suspects, func(key string, _ uint64) bool { _, remains := plan.Remaining[key]; return !remains })
+			maps.DeleteFunc(collection.suspects, func(key string, _ uint64) bool {
+				_, remains := plan.Remaining[key]
+				return !remains
+			})
 			if len(collection.suspects) == 0 {
 				collection.cleanGeneration, collection.suspects = collection.suspectGeneration, nil
 			}
@@ -228,7 +237,10 @@ func (s *Service) readCollectionState(ctx context.Context, collection *collectio
 	}
 	s.cluster.Mutex.Unlock()
 	for _, collectionID := range []uint64{0, collection.ID} {
-		if err := cmp.Or(s.cluster.Mirror.ResolvePendingSwaps(ctx, collectionID), s.cluster.Mirror.CheckIntact(collectionID)); err != nil {
+		if err := s.cluster.Mirror.ResolvePendingSwaps(ctx, collectionID); err != nil {
+			return input, err
+		}
+		if err := s.cluster.Mirror.CheckIntact(collectionID); err != nil {
 			return input, err
 		}
 	}

@@ -33,7 +33,9 @@ func (s *Service) releaseSnapshots(ctx context.Context, collectionID uint64) err
 	return nil
 }
 
-func (s *Service) releaseSnapshot(ctx context.Context, collectionID uint64, snapshotID string, holderIDs []uint32) error {
+func (s *Service) releaseSnapshot(
+	ctx context.Context, collectionID uint64, snapshotID string, holderIDs []uint32,
+) error {
 	for _, shardID := range holderIDs {
 		err := s.cluster.UpdateManifest(ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error {
 			retireSnapshotFiles(manifest, snapshotID)
@@ -44,7 +46,9 @@ func (s *Service) releaseSnapshot(ctx context.Context, collectionID uint64, snap
 		}
 	}
 	_, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
-		maps.DeleteFunc(directory.Snapshots, func(_ string, entry *seguepb.Snapshot) bool { return entry.GetId() == snapshotID })
+		maps.DeleteFunc(directory.Snapshots, func(_ string, entry *seguepb.Snapshot) bool {
+			return entry.GetId() == snapshotID
+		})
 		return nil
 	})
 	// An audit may have reported the references.

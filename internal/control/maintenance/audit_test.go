@@ -231,7 +231,9 @@ func TestDamagedClusterRecordIsReportedAndRestored(t *testing.T) {
 		for _, data := range [][]byte{nil, []byte("corrupt"), oldData} {
 			c.replaceObject(catalog.ClusterKey, data)
 			c.manager.RequestSweep()
-			c.waitUntil(time.Minute, "the report", func() bool { return slices.Contains(c.listDamagedKeys(), catalog.ClusterKey) })
+			c.waitUntil(time.Minute, "the report", func() bool {
+				return slices.Contains(c.listDamagedKeys(), catalog.ClusterKey)
+			})
 			require.Empty(t, c.repair().GetRemaining())
 			cluster, err := c.catalog.ReadCluster(t.Context())
 			require.NoError(t, err)

@@ -105,7 +105,9 @@ type staleListingStore struct {
 	cluster *testCluster
 }
 
-func (s staleListingStore) List(ctx context.Context, prefix, startAfter string, limit int) ([]objstore.ObjectInfo, error) {
+func (s staleListingStore) List(
+	ctx context.Context, prefix, startAfter string, limit int,
+) ([]objstore.ObjectInfo, error) {
 	listed := s.Store
 	s.cluster.change(func() {
 		if s.cluster.staleListing != nil {

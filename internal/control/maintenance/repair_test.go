@@ -15,7 +15,8 @@ import (
 )
 
 func (c *testCluster) reportReplicaError(key string) {
-	c.manager.ObserveReport(&seguepb.NodeReport{Replicas: []*seguepb.ReplicaReport{{CollectionId: 1, ShardId: 1, Error: "open " + key}}})
+	replica := &seguepb.ReplicaReport{CollectionId: 1, ShardId: 1, Error: "open " + key}
+	c.manager.ObserveReport(&seguepb.NodeReport{Replicas: []*seguepb.ReplicaReport{replica}})
 }
 
 // forgetRows removes the rows of a segment from the expected ones.
@@ -121,7 +122,8 @@ func TestManifestWithoutACopyContinuesAtTheTrimPoint(t *testing.T) {
 				c.failOverWithoutShadows(manifestKey, data)
 				c.change(func() { clear(c.expected[1]) })
 				c.requireFrozen(1)
-				require.Contains(t, c.repair().GetRepaired()[0].GetRemedy(), "loses the shard's writes and deletes in chunks [1, 2)")
+				require.Contains(t, c.repair().GetRepaired()[0].GetRemedy(),
+					"loses the shard's writes and deletes in chunks [1, 2)")
 				require.Greater(t, c.mirror.GetManifest(1, 1).GetHeader().GetRevision(), revision, "replicas hold that revision")
 				c.requireRecovered(1)
 			})

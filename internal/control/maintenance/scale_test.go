@@ -12,6 +12,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/state"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -27,8 +28,10 @@ func BenchmarkStep(b *testing.B) {
 			mirror, err := catalog.LoadMirror(b.Context(), env.Catalog, 1)
 			require.NoError(b, err)
 			contents, collections := &seguepb.ShardContents{FlushSequence: 1}, map[string]uint64{}
+			file := catalog.NewFileReference("segment", format.KindSegment, 1, []byte{1})
+			require.NoError(b, objstore.Create(b.Context(), store, file.GetKey(), []byte{1}, nil))
 			for index := range size.segmentCount {
-				contents.Segments = append(contents.Segments, &seguepb.Segment{Id: fmt.Sprint(index), RunId: "r", RowCount: 125_000, Files: []*seguepb.FileReference{{Version: 1}}})
+				contents.Segments = append(contents.Segments, &seguepb.Segment{Id: fmt.Sprint(index), RunId: "r", RowCount: 125_000, Files: []*seguepb.FileReference{file}})
 			}
 			writeManifest := func(ctx context.Context, collectionID uint64, shardID uint32) {
 				_, err := mirror.UpdateManifest(ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error { manifest.Contents = contents; return nil })
@@ -48,7 +51,11 @@ func BenchmarkStep(b *testing.B) {
 			_, err = mirror.UpdateDirectory(b.Context(), func(directory *seguepb.Directory) error { directory.Collections = collections; return nil })
 			require.NoError(b, err)
 			manager := newManager(state.New(env, mirror, &testCluster{incompletePins: true}, nil), Config{}, nil, nil, nil)
-			manager.cluster.RunStep(manager.scheduleLocked)
+			// Each step starts some of the first audits.
+			for range size.collectionCount/10 + 1 {
+				manager.cluster.RunStep(manager.scheduleLocked)
+				manager.runner.WaitForJobs()
+			}
 			for b.Loop() {
 				b.StopTimer()
 				writeManifest(b.Context(), 1, 0)

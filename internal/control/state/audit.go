@@ -54,7 +54,9 @@ func (c *Cluster) RequestAudit(collectionID uint64) {
 }
 
 // WaitForIntactCollection is WaitForCollection that also waits for the first audit, and fails on blocking damage.
-func (c *Cluster) WaitForIntactCollection(ctx context.Context, collectionID uint64, isDone func(*Collection) bool) error {
+func (c *Cluster) WaitForIntactCollection(
+	ctx context.Context, collectionID uint64, isDone func(*Collection) bool,
+) error {
 	var damage error
 	err := c.WaitForCollection(ctx, collectionID, func(collection *Collection) bool {
 		damage = c.Mirror.CheckIntact(collectionID)

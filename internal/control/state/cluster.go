@@ -68,6 +68,8 @@ type Cluster struct {
 	RestoreCount int
 	// Logs has a constant length, which may be read without the mutex.
 	Logs []Log
+	// isDirectoryChanged is set during a step that follows a change of the directory.
+	isDirectoryChanged bool
 	// stepped is closed and replaced after each step.
 	stepped chan struct{}
 }
@@ -110,7 +112,11 @@ func (c *Cluster) RunStep(scheduleLocked func()) {
 }
 
 // FollowCollectionsLocked makes values have one entry for each collection of cluster, and no other.
+// Each step must call it.
 func FollowCollectionsLocked[Value any](cluster *Cluster, values map[uint64]*Value, newValue func(*Collection) *Value) {
+	if !cluster.isDirectoryChanged {
+		return
+	}
 	maps.DeleteFunc(values, func(collectionID uint64, _ *Value) bool { return cluster.Collections[collectionID] == nil })
 	for collectionID, collection := range cluster.Collections {
 		if values[collectionID] == nil {

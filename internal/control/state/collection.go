@@ -80,7 +80,7 @@ func (c *Collection) RequestListingLocked(listingTime time.Time) {
 	}
 }
 
-// RequestListing asks garbage collection for a listing of a collection, if that exists, unless its collection is damaged.
+// RequestListing asks garbage collection for a listing of a collection, if that exists.
 func (c *Cluster) RequestListing(collectionID uint64) {
 	c.Mutex.Lock()
 	defer c.Mutex.Unlock()
@@ -151,7 +151,8 @@ func (c *Cluster) UpdateManifest(
 	defer cancel()
 	_, err := c.Mirror.UpdateManifest(ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error {
 		if manifest.GetHeader() == nil {
-			return fmt.Errorf("%w: shard %d of collection %d has no manifest", compaction.ErrInputsChanged, shardID, collectionID)
+			return fmt.Errorf("%w: shard %d of collection %d has no manifest",
+				compaction.ErrInputsChanged, shardID, collectionID)
 		}
 		if err := c.Mirror.CheckIntact(collectionID); err != nil {
 			return err

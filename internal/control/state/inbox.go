@@ -65,7 +65,8 @@ func (c *Cluster) ObserveReport(report *seguepb.NodeReport) {
 }
 
 func (c *Cluster) applyEventsLocked(events events) {
-	if events.changedCollections[directoryID] {
+	c.isDirectoryChanged = events.changedCollections[directoryID]
+	if c.isDirectoryChanged {
 		c.syncDirectoryLocked(events.changedCollections)
 	}
 	for collectionID := range events.changedCollections {

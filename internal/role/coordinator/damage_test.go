@@ -43,7 +43,8 @@ func TestCollectionWhoseRecordHasNoCopyCanBeDroppedAndPurged(t *testing.T) {
 		require.NoError(c, c.store.Delete(c.ctx, catalog.FormatCollectionKey(items)))
 		c.stopNode(c.getTerm().registration.GetId())
 		time.Sleep(time.Minute)
-		require.Equal(c, codes.FailedPrecondition, getCode(c.getLeader().CreateCollection(c.ctx, newCreateRequest("items", 1))))
+		require.Equal(c, codes.FailedPrecondition,
+			getCode(c.getLeader().CreateCollection(c.ctx, newCreateRequest("items", 1))))
 		require.Equal(c, codes.OK, c.dropCollection("items"))
 		require.Equal(c, codes.OK, c.purgeCollection(items))
 		require.Equal(c, items+1, c.createCollection("items", 1))

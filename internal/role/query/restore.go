@@ -16,7 +16,9 @@ type fileRestorer struct {
 }
 
 // RestoreFile implements seguepb.FileCacheServer.
-func (r fileRestorer) RestoreFile(ctx context.Context, reference *seguepb.FileReference) (*seguepb.RestoreFileResponse, error) {
+func (r fileRestorer) RestoreFile(
+	ctx context.Context, reference *seguepb.FileReference,
+) (*seguepb.RestoreFileResponse, error) {
 	data, err := r.env.Cache.ReadFile(ctx, reference, nil)
 	if err != nil {
 		return nil, err

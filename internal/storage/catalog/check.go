@@ -52,7 +52,9 @@ func findDamage(at location, loaded Record, loadError error, known Record) *Dama
 
 // check reads a record and its shadow, and compares the record with the later of the shadow and known. A record
 // that is not required may be absent, and counts as absent if it is corrupt and has no copy.
-func (c *Catalog) check(ctx context.Context, at location, known Record, isRequired bool) (storedRecord, *Damage, error) {
+func (c *Catalog) check(
+	ctx context.Context, at location, known Record, isRequired bool,
+) (storedRecord, *Damage, error) {
 	var shadow storedRecord
 	var shadowError error
 	var group sync.WaitGroup
@@ -87,7 +89,9 @@ func (c *Catalog) check(ctx context.Context, at location, known Record, isRequir
 }
 
 // readIntact returns the latest intact version of a record, or nil, and the record's damage.
-func readIntact[R Record](ctx context.Context, c *Catalog, at location, isRequired bool) (record R, _ []Damage, _ error) {
+func readIntact[R Record](
+	ctx context.Context, c *Catalog, at location, isRequired bool,
+) (record R, _ []Damage, _ error) {
 	stored, damage, err := c.check(ctx, at, newRecord(at.kind), isRequired)
 	switch {
 	case damage != nil:

@@ -55,7 +55,9 @@ func (m *Mirror) ClaimCollection(ctx context.Context, collectionID uint64) error
 	return m.claimCollection(ctx, collectionID, CollectionRecords.ListPossibleShardIDs)
 }
 
-func (m *Mirror) claimCollection(ctx context.Context, collectionID uint64, listShardIDs func(CollectionRecords) []uint32) error {
+func (m *Mirror) claimCollection(
+	ctx context.Context, collectionID uint64, listShardIDs func(CollectionRecords) []uint32,
+) error {
 	isListed := !NewCollectionRecords(m.GetDirectory(), collectionID).Dropped
 	if err := m.claim(ctx, locateCollection(collectionID), isListed, m.storeEpochIfPresent); err != nil {
 		return err

@@ -30,7 +30,9 @@ func (m *Mirror) ReconcileDirectory(ctx context.Context) error {
 	}
 	// A creation leaves runningIDs only after its collection has entered the directory.
 	knownIDs := append(ListCollectionIDs(m.GetDirectory()), runningIDs...)
-	storedIDs = slices.DeleteFunc(storedIDs, func(collectionID uint64) bool { return slices.Contains(knownIDs, collectionID) })
+	storedIDs = slices.DeleteFunc(storedIDs, func(collectionID uint64) bool {
+		return slices.Contains(knownIDs, collectionID)
+	})
 	for _, collectionID := range storedIDs {
 		if err := m.ClaimCollection(ctx, collectionID); err != nil {
 			return err

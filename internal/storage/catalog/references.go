@@ -164,7 +164,9 @@ func (r CollectionRecords) SelectUnreferenced(keys []string) []string {
 			known[retired.GetKey()] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return known[key] || references[key].File != nil })
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		return known[key] || references[key].File != nil
+	})
 }
 
 // ListCollectionIDs returns, in ascending order, every collection of the directory, dropped ones included.

@@ -79,7 +79,9 @@ func (m *Mirror) writeShadow(ctx context.Context, at location) (err error) {
 
 // writeShadow stores record as the shadow of at, unless that is as recent, and returns the shadow. lastSeen is
 // empty, or an earlier result that saves a read.
-func (c *Catalog) writeShadow(ctx context.Context, at location, record Record, lastSeen storedRecord) (storedRecord, error) {
+func (c *Catalog) writeShadow(
+	ctx context.Context, at location, record Record, lastSeen storedRecord,
+) (storedRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, shadowTimeout)
 	defer cancel()
 	for shadow, needsRead := lastSeen, lastSeen.record == nil || !isOlder(lastSeen.record, record); ; needsRead = true {

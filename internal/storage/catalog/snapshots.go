@@ -32,9 +32,12 @@ func SetSnapshot(directory *seguepb.Directory, name string, snapshot *seguepb.Sn
 // MarkSnapshotDropping replaces the entry of snapshot, if it has one, with one that is being dropped. That frees
 // its name at once.
 func MarkSnapshotDropping(directory *seguepb.Directory, snapshot *seguepb.Snapshot) {
-	maps.DeleteFunc(directory.Snapshots, func(_ string, other *seguepb.Snapshot) bool { return other.GetId() == snapshot.GetId() })
+	maps.DeleteFunc(directory.Snapshots, func(_ string, other *seguepb.Snapshot) bool {
+		return other.GetId() == snapshot.GetId()
+	})
 	collection := &seguepb.CollectionRecord{Id: snapshot.GetCollection().GetId(), Shards: []*seguepb.Shard{{}}}
-	SetSnapshot(directory, droppingPrefix+snapshot.GetId(), &seguepb.Snapshot{Id: snapshot.GetId(), Collection: collection})
+	entry := &seguepb.Snapshot{Id: snapshot.GetId(), Collection: collection}
+	SetSnapshot(directory, droppingPrefix+snapshot.GetId(), entry)
 }
 
 // CompleteSnapshot reports whether the manifest of each shard has the references of snapshot. If so, it marks
