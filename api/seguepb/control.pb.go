@@ -520,6 +520,9 @@ type NodeDirective struct {
 	Logs []*LogAssignment `protobuf:"bytes,6,rep,name=logs,proto3" json:"logs,omitempty"`
 	// Query nodes: the replicas to hold.
 	Replicas []*ReplicaAssignment `protobuf:"bytes,7,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Parallel to replicas, or shorter: 1 plus the replica's index among the serving replicas of its shard, or 0 if it is
+	// not one of several. Replicas use it to take turns at background work.
+	ReplicaOrdinals []uint32 `protobuf:"varint,20,rep,packed,name=replica_ordinals,json=replicaOrdinals,proto3" json:"replica_ordinals,omitempty"`
 	// Proxies.
 	Routing *Routing `protobuf:"bytes,8,opt,name=routing,proto3" json:"routing,omitempty"`
 	// routing is that of the stream's previous directive.
@@ -603,6 +606,13 @@ func (x *NodeDirective) GetLogs() []*LogAssignment {
 func (x *NodeDirective) GetReplicas() []*ReplicaAssignment {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *NodeDirective) GetReplicaOrdinals() []uint32 {
+	if x != nil {
+		return x.ReplicaOrdinals
 	}
 	return nil
 }
@@ -1779,7 +1789,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	" \x01(\bR\alagging\x1a@\n" +
 	"\x12DeadRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf6\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x03\n" +
 	"\rNodeDirective\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -1787,7 +1797,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0fdrain_permitted\x18\x04 \x01(\bR\x0edrainPermitted\x12#\n" +
 	"\rdrain_blocker\x18\x05 \x01(\tR\fdrainBlocker\x12(\n" +
 	"\x04logs\x18\x06 \x03(\v2\x14.segue.LogAssignmentR\x04logs\x124\n" +
-	"\breplicas\x18\a \x03(\v2\x18.segue.ReplicaAssignmentR\breplicas\x12(\n" +
+	"\breplicas\x18\a \x03(\v2\x18.segue.ReplicaAssignmentR\breplicas\x12)\n" +
+	"\x10replica_ordinals\x18\x14 \x03(\rR\x0freplicaOrdinals\x12(\n" +
 	"\arouting\x18\b \x01(\v2\x0e.segue.RoutingR\arouting\x12+\n" +
 	"\x11routing_unchanged\x18\t \x01(\bR\x10routingUnchanged\"\xc2\x01\n" +
 	"\x11ReplicaAssignment\x127\n" +

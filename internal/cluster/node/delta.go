@@ -45,6 +45,7 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 	delta := &seguepb.NodeDirective{
 		Epoch: next.GetEpoch(), Revision: next.GetRevision(), Cluster: next.GetCluster(), Logs: next.GetLogs(),
 		DrainPermitted: next.GetDrainPermitted(), DrainBlocker: next.GetDrainBlocker(),
+		ReplicaOrdinals: next.GetReplicaOrdinals(),
 	}
 	assignments := indexAssignments(previous)
 	for _, assignment := range next.GetReplicas() {

@@ -6,6 +6,7 @@ package scheduler
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -54,10 +55,14 @@ type Task struct {
 type Scheduler struct {
 	slotCount   int
 	clockOrigin time.Time
+	// backgroundPollTime is when background work last polled the network.
+	backgroundPollTime atomic.Int64
 
 	mutex sync.Mutex
 	// runningCount is the number of occupied slots.
 	runningCount int
+	// idleTime is idleTimeout after the end of the last read.
+	idleTime time.Duration
 	// collections has those with an unfinished task or a recent refusal. spareCollection saves an allocation.
 	collections     []*collectionQueue
 	spareCollection *collectionQueue

@@ -74,6 +74,7 @@ func (w *Worker) finishTask(now time.Duration) *Task {
 	s.mutex.Lock()
 	w.account.chargeTime(now - w.chargeStart)
 	w.account.collection.taskCount--
+	s.idleTime = now + idleTimeout
 	next := s.takeTaskLocked(now)
 	if next == nil {
 		s.runningCount--

@@ -95,9 +95,11 @@ func (s *scheduler) updateShardRouteLocked(shard *shardState) {
 // a directive are immutable and shared between nodes, so a comparison of pointers detects a change.
 func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 	replicasByNode := map[string][]*seguepb.ReplicaAssignment{}
+	ordinalsByNode := map[string][]uint32{}
 	for _, shard := range shards {
 		for _, id := range s.replicas[shard.key] {
 			replicasByNode[id] = append(replicasByNode[id], shard.assignment)
+			ordinalsByNode[id] = append(ordinalsByNode[id], getReplicaOrdinal(shard.route, s.nodes[id]))
 		}
 	}
 	logs := make([]*seguepb.LogAssignment, len(s.logs))
@@ -118,13 +120,14 @@ func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 			continue
 		}
 		directive := &seguepb.NodeDirective{
-			Epoch:          s.mirror.Epoch(),
-			Revision:       s.revision,
-			Cluster:        s.cluster,
-			DrainPermitted: node.drain.delivered,
-			DrainBlocker:   node.drain.blocker,
-			Logs:           logs,
-			Replicas:       replicasByNode[id],
+			Epoch:           s.mirror.Epoch(),
+			Revision:        s.revision,
+			Cluster:         s.cluster,
+			DrainPermitted:  node.drain.delivered,
+			DrainBlocker:    node.drain.blocker,
+			Logs:            logs,
+			Replicas:        replicasByNode[id],
+			ReplicaOrdinals: ordinalsByNode[id],
 		}
 		if ownerLogs := logsByOwner[id]; ownerLogs != nil {
 			directive.Logs = ownerLogs
@@ -143,8 +146,17 @@ func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 	}
 }
 
+// getReplicaOrdinal returns an element of NodeDirective.replica_ordinals.
+func getReplicaOrdinal(route *seguepb.ShardRoute, node *nodeState) uint32 {
+	if len(route.GetAddresses()) < 2 {
+		return 0
+	}
+	return uint32(1 + slices.Index(route.GetAddresses(), node.registration.GetAddress()))
+}
+
 func hasSameContent(next, last *seguepb.NodeDirective) bool {
 	return last != nil && next.GetCluster() == last.GetCluster() && next.GetRouting() == last.GetRouting() &&
 		next.GetDrainPermitted() == last.GetDrainPermitted() && next.GetDrainBlocker() == last.GetDrainBlocker() &&
-		slices.Equal(next.GetLogs(), last.GetLogs()) && slices.Equal(next.GetReplicas(), last.GetReplicas())
+		slices.Equal(next.GetLogs(), last.GetLogs()) && slices.Equal(next.GetReplicas(), last.GetReplicas()) &&
+		slices.Equal(next.GetReplicaOrdinals(), last.GetReplicaOrdinals())
 }

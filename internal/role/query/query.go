@@ -87,16 +87,24 @@ func (c *component) reloadReplica(discarded *replica) {
 func (c *component) updateReplicasLocked(discarded *replica) {
 	previous := *c.replicas.Load()
 	replicas := make(map[replicaKey]*replica, len(c.directive.GetReplicas()))
-	for _, assignment := range c.directive.GetReplicas() {
+	for index, assignment := range c.directive.GetReplicas() {
 		key := replicaKey{assignment.GetCollection().GetId(), assignment.GetShardId()}
 		held := previous[key]
 		if held == nil || held == discarded {
 			var err error
-			if held, err = startReplica(c.ctx, c.env, c.codebooks, assignment, c.reloadReplica); err != nil {
+			background := c.scheduler.NewBackground()
+			held, err = startReplica(background.WrapContext(c.ctx), c.env, c.codebooks, assignment, c.reloadReplica)
+			if err != nil {
 				c.env.Logger.Error("invalid replica assignment", "collection", key.collectionID, "shard", key.shardID, "error", err)
 				continue
 			}
+			held.background = background
 		}
+		var ordinal uint32
+		if ordinals := c.directive.GetReplicaOrdinals(); index < len(ordinals) {
+			ordinal = ordinals[index]
+		}
+		held.background.SetOrdinal(ordinal)
 		held.offerTarget(assignment.GetCollection(), assignment.GetManifest())
 		replicas[key] = held
 	}
@@ -129,7 +137,7 @@ func (c *component) IsReady() bool {
 // Prefetch implements seguepb.QueryServer. It returns DATA_LOSS if a file is damaged or absent in the bucket.
 func (c *component) Prefetch(ctx context.Context, request *seguepb.PrefetchRequest) (*seguepb.PrefetchResponse, error) {
 	pacer := c.env.NewPacer(request.GetConversion())
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(c.scheduler.NewBackground().WrapContext(ctx))
 	group.SetLimit(prefetchConcurrency)
 	for _, file := range request.GetFiles() {
 		group.Go(func() error { return c.env.Cache.Fetch(ctx, file, pacer) })

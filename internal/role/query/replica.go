@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/scheduler"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -40,6 +41,8 @@ type replica struct {
 	selector wal.Selector
 	shard    *shard.Replica
 	stop     context.CancelFunc
+	// background paces the work under the context of startReplica.
+	background *scheduler.Background
 	// reload replaces the replica with a new one, and stops it.
 	reload func(*replica)
 

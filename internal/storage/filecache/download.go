@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -140,6 +141,9 @@ func (c *Cache) download(ctx context.Context, reference *seguepb.FileReference, 
 	group.SetLimit(downloadConcurrency)
 	for offset := int64(0); offset < size && groupContext.Err() == nil; offset += partBytes {
 		group.Go(func() error {
+			if err := preempt.Yield(groupContext); err != nil {
+				return err
+			}
 			length := int(min(partBytes, size-offset))
 			if pacer != nil {
 				if err := pacer(groupContext, length); err != nil {
