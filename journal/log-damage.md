@@ -59,10 +59,18 @@ replica asks for a read index. That needs no new state in the protocol.
 | backfill | read from the bucket by each reader | its GET fails, and the backfill ends there |
 | `check` | found by GET | found missing by GET |
 
-A test with a listing of objects that had never existed in that log showed one remaining case: trimming trusts the listed size, and deleted
-a fence whose key the listing showed with another size. That needs an earlier object at a fence's key and a listing that lags for longer
-than a trim takes. A GET before each DELETE would add a third request to every chunk, so it was not added; nodes refuse a store whose
-listings lag at start.
+Trimming trusts the listed size. A test whose listing showed objects that had never existed made it delete a fence. A listing that only
+lags can show another size only if the fence's key has held an earlier object, and there are three such cases:
+
+| earlier object | the fence |
+| --- | --- |
+| a trimmed chunk | is below the trim point, so its writer has discarded it and fenced again |
+| a lost data chunk | stops no owner: the writer of that chunk continues at a later key |
+| a damaged fence that a repair has replaced | counts |
+
+Trimming therefore deletes only objects that are longer than a fence, which keeps a truncated fence with or without its repair. A fence
+that was overwritten with a longer object is a lost fence, a limit in the guarantees. A GET before each DELETE would not recognize that one
+before its repair either, and would add a third request to every chunk.
 
 ## What failed
 

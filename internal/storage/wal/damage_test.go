@@ -352,6 +352,26 @@ func TestOwnerReaderAndTrimmerTolerateAnOutdatedListing(t *testing.T) {
 	}
 }
 
+func TestTrimKeepsAFenceThatIsListedAsTruncated(t *testing.T) {
+	for name, isRepaired := range map[string]bool{"current listing": false, "listing from before a repair": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(c *testCluster) {
+				key, expected := formatTestKey(1), chunk.EncodeFence(chunk.Identity{Log: testLog, Sequence: 1})
+				truncated, listed := expected[:chunk.FenceSize/2], objstore.NewMemory()
+				require.NoError(c, objstore.Create(c.ctx, listed, key, truncated, nil))
+				if !isRepaired {
+					expected = truncated
+				}
+				c.putChunk(1, expected)
+				trimmer := NewClient(ClientConfig{Store: frozenListing{c.store, listed}, Catalog: c.catalog, Clock: c.readClock})
+				defer trimmer.Close()
+				require.NoError(c, trimmer.Trim(c.ctx, testLog, 2))
+				assert.Equal(c, expected, c.readObject(key))
+			})
+		})
+	}
+}
+
 func encodeForeignChunk(sequence uint64) []byte {
 	data, _ := chunk.EncodeData(chunk.Identity{Log: testLog, Sequence: sequence}, nil, makeRequest(1, 0, false).Records)
 	return data

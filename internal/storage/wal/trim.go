@@ -50,7 +50,8 @@ func (c *Client) Trim(ctx context.Context, log uint32, sequence uint64) error {
 	return nil
 }
 
-// deleteChunks deletes the chunks in [from, end) other than fences, which their size identifies.
+// deleteChunks deletes the chunks in [from, end) that are longer than a fence. A shorter object may be a
+// truncated fence, which still stops the previous owner, or which a repair has replaced since the listing.
 func (b bucketLog) deleteChunks(ctx context.Context, from, end uint64) error {
 	for from < end {
 		objects, err := b.listChunks(ctx, from)
@@ -63,7 +64,7 @@ func (b bucketLog) deleteChunks(ctx context.Context, from, end uint64) error {
 			if err != nil {
 				return err
 			}
-			if sequence < end && object.SizeBytes != chunk.FenceSize {
+			if sequence < end && object.SizeBytes > chunk.FenceSize {
 				keys = append(keys, object.Key)
 			}
 			from = sequence + 1
