@@ -37,6 +37,10 @@ vectors. It fits in the timestamp beside a random ID, and a sum does not change 
 retained view a mere cache: after a restart, a page from any view with the same fingerprint is right. A different fingerprint
 fails the iteration, because no stateless answer can be right then. The price is one more pass over the matching vectors on the first page.
 
+A page is not hedged while its node serves the shard, even if that node is silent. With the hedge for silent nodes, 43 of 80 iterations
+under upserts expired while one of four query nodes was paused for 300 ms at a time, and 5 of 91 during a compaction and a restart of
+the other roles. A page now waits for a lost node until the routing omits it, or its connection closes.
+
 ## Evidence
 
 `test_iterators.py` and `test_upgrade.py` page through 20,000 rows in which every vector occurs at least 5 times and one

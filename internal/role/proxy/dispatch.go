@@ -86,13 +86,16 @@ func (r *read) shouldHedge(shardIndex int, slow *call, node *queryNode, now, hed
 	if 2*node.estimateDelay(now) > now-slow.startTime {
 		return false
 	}
+	shard := &r.route.shards[shardIndex]
+	servingNodes := shard.nodes[:shard.preferredCount]
+	// Another replica lacks the view of an iteration, and its answer can make the iterator expire.
+	if r.iteration != nil && slices.Contains(servingNodes, slow.node) {
+		return false
+	}
 	if slow.node.getSilence(now) > max(minSilence, 2*hedgeDelay) {
 		return true
 	}
-	shard := &r.route.shards[shardIndex]
-	isServing := slices.Contains(shard.nodes[:shard.preferredCount], node)
-	// Another replica lacks the view of an iteration.
-	return isServing && r.iteration == nil && r.reader.hedges.trySpend()
+	return slices.Contains(servingNodes, node) && r.iteration == nil && r.reader.hedges.trySpend()
 }
 
 // scheduleRetry returns the time at which the failed nodes become candidates again.
