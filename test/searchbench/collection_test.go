@@ -83,6 +83,8 @@ type collectionConfig struct {
 	deletedPercent uint64
 	// trainedRowCount is the number of rows that existed at training time; 0 means all.
 	trainedRowCount int
+	// categoryCenters adds the fields of shop_test.go, and makes a row's zone its category.
+	categoryCenters [][]float32
 }
 
 type collection struct {
@@ -116,6 +118,9 @@ func getRank(row int) int64         { return int64(dataset.Hash(uint64(row)+1) %
 func formatLabel(rank int64) string { return fmt.Sprintf("label-%06d", rank) }
 
 func (c *collection) getZone(vector []float32) float64 {
+	if c.categoryCenters != nil {
+		return float64(c.findCategory(vector))
+	}
 	return float64(simd.Dot(c.zoneDirection, vector))
 }
 
@@ -147,7 +152,11 @@ func (c *collection) makeBatch(rows []int) column.Batch {
 		batch[0].Append(c.encodeKey(row))
 		batch[1].AppendInt64(getRank(row))
 		batch[2].Append([]byte(formatLabel(getRank(row))))
-		batch[3].AppendFloat64(c.getZone(vector))
+		zone := c.getZone(vector)
+		batch[3].AppendFloat64(zone)
+		if c.categoryCenters != nil {
+			describeProduct(getRank(row), zone).appendRow(batch[5:])
+		}
 	}
 	batch[4].Data = column.Cast[byte](vectors)
 	return batch
@@ -307,6 +316,9 @@ func newCollection(b *testing.B, config collectionConfig) *collection {
 		{Id: zoneFieldID, Name: "zone", Type: seguepb.DataType_DATA_TYPE_DOUBLE},
 		{Id: vectorFieldID, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: uint32(c.source.Dimension())},
 	}}
+	if c.categoryCenters != nil {
+		c.schema.Fields = append(c.schema.Fields, productFields...)
+	}
 	if c.hasStringKeys {
 		c.schema.Fields[0].Type = seguepb.DataType_DATA_TYPE_STRING
 	}

@@ -1,0 +1,138 @@
+package searchbench
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/dev/dataset"
+	"github.com/segue-db/segue/internal/model/column"
+)
+
+var shopShardsFlag = flag.Int("shop-shards", 6, "shards of BenchmarkShop, each with 1,670,000 rows")
+
+const categoryCount, brandCount = 48, 2000
+
+var productFields = []*seguepb.Field{
+	{Id: vectorFieldID + 1, Name: "category", Type: seguepb.DataType_DATA_TYPE_STRING, MaxLength: 256},
+	{Id: vectorFieldID + 2, Name: "brand", Type: seguepb.DataType_DATA_TYPE_STRING, MaxLength: 256},
+	{Id: vectorFieldID + 3, Name: "in_stock", Type: seguepb.DataType_DATA_TYPE_BOOL},
+	{Id: vectorFieldID + 4, Name: "price", Type: seguepb.DataType_DATA_TYPE_FLOAT},
+}
+
+type product struct {
+	category, brand int
+	isInStock       bool
+	price           float32
+}
+
+func selectZipf(fraction float64, count int) int {
+	return min(int(math.Pow(float64(count+1), fraction)), count) - 1
+}
+
+// describeProduct gives a tenth of the products a category that is unrelated to their vectors.
+func describeProduct(rank int64, nearestCategory float64) product {
+	hash := dataset.Hash(uint64(rank))
+	result := product{
+		category: int(nearestCategory), brand: selectZipf(float64(rank)/rankCount, brandCount),
+		isInStock: hash%100 < 85, price: float32(math.Pow(1000, float64(hash>>40)/(1<<24))),
+	}
+	if hash/100%10 == 0 {
+		result.category = int(hash / 1000 % categoryCount)
+	}
+	return result
+}
+
+func (p product) appendRow(columns column.Batch) {
+	columns[0].Append(fmt.Append(nil, "category-", p.category))
+	columns[1].Append(fmt.Append(nil, "brand-", p.brand))
+	columns[2].AppendBool(p.isInStock)
+	columns[3].AppendFloat64(float64(p.price))
+}
+
+func (c *collectionConfig) findCategory(vector []float32) (nearest int) {
+	maxSimilarity := math.Inf(-1)
+	for category, center := range c.categoryCenters {
+		if similarity := float64(simd.Dot(vector, center)) * simd.ComputeInverseNorm(center); similarity > maxSimilarity {
+			nearest, maxSimilarity = category, similarity
+		}
+	}
+	return nearest
+}
+
+// filterProducts requires stock. It has a price range for every other query, and always if it has no other condition.
+func filterProducts(query, category int, hasBrands bool) rowFilter {
+	random, conditions := rand.New(rand.NewPCG(uint64(query), 1)), []string{"in_stock == true"}
+	if category >= 0 {
+		conditions = append(conditions, fmt.Sprintf("category == 'category-%d'", category))
+	}
+	var brands []int
+	if hasBrands {
+		var names []string
+		for range 1 + random.IntN(3) {
+			brand := selectZipf(random.Float64(), brandCount)
+			brands, names = append(brands, brand), append(names, fmt.Sprintf("'brand-%d'", brand))
+		}
+		conditions = append(conditions, "brand in ["+strings.Join(names, ", ")+"]")
+	}
+	bounds := []float32{0, 10, 25, 50, 100, 250, 1000}
+	low, high := 0, len(bounds)-1
+	if len(conditions) == 1 || query%2 == 0 {
+		low = random.IntN(high)
+		high = min(low+1+random.IntN(3), high)
+		conditions = append(conditions, fmt.Sprintf("price >= %g and price < %g", bounds[low], bounds[high]))
+	}
+	return rowFilter{strings.Join(conditions, " and "), func(rank int64, zone float64) bool {
+		if category >= 0 && int(zone) != category && dataset.Hash(uint64(rank))/100%10 != 0 {
+			return false
+		}
+		row := describeProduct(rank, zone)
+		return row.isInStock && (category < 0 || row.category == category) &&
+			(!hasBrands || slices.Contains(brands, row.brand)) && bounds[low] <= row.price && row.price < bounds[high]
+	}}
+}
+
+// BenchmarkShop has the filters of the shop scenario of segue-dev bench, with its median page size.
+func BenchmarkShop(b *testing.B) {
+	config := collectionConfig{
+		name: fmt.Sprint("shop-", *shopShardsFlag), rowCount: 1_670_000 * *shopShardsFlag, shardCount: *shopShardsFlag,
+		source: newSynthetic(128), metric: seguepb.Metric_METRIC_COSINE, deletedPercent: 8,
+	}
+	config.categoryCenters = slices.Collect(slices.Chunk(dataset.GetRows(config.source, 0, categoryCount), 128))
+	unlikeSource := dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: 128, Seed: 12})
+	fillQuery := func(query int, vector []float32) {
+		source := config.source
+		if query%5 == 0 {
+			source = unlikeSource
+		}
+		source.FillQuery(uint64(query), dataset.Anywhere, vector)
+	}
+	getOwnCategory := func(query int) int {
+		vector := make([]float32, 128)
+		fillQuery(query, vector)
+		return config.findCategory(vector)
+	}
+	getOtherCategory := func(query int) int { return int(dataset.Hash(uint64(query)) % categoryCount) }
+	getNoCategory := func(int) int { return -1 }
+	cases := []searchCase{{name: "unfiltered", k: 24, fillQuery: fillQuery, weight: 0.2}}
+	addCase := func(name string, weight float64, getCategory func(int) int, hasBrands bool) {
+		makeFilter := func(query int) rowFilter { return filterProducts(query, getCategory(query), hasBrands) }
+		cases = append(cases, searchCase{name: name, k: 24, fillQuery: fillQuery, weight: weight, makeFilter: makeFilter})
+	}
+	addCase("price", 0.12, getNoCategory, false)
+	addCase("brand", 0.11, getNoCategory, true)
+	addCase("own-category", 0.30, getOwnCategory, false)
+	addCase("own-category-brand", 0.13, getOwnCategory, true)
+	addCase("other-category", 0.10, getOtherCategory, false)
+	addCase("other-category-brand", 0.04, getOtherCategory, true)
+	for _, share := range []float64{0.0001, 0.001, 0.003, 0.01, 0.03, 0.1, 0.2, 0.5} {
+		cases = append(cases, searchCase{name: "rank=" + formatShare(share), makeFilter: filterRanks(share)})
+	}
+	newCollection(b, config).runCases(append(cases, searchCase{name: "rank=any"}))
+}
