@@ -115,9 +115,9 @@ var defects = []defect{
 		faults:        []string{"isolation"}, faultRoles: []string{"query"},
 	},
 	{
-		name: "merged-index-ignores-deletes", path: "internal/query/shard/source.go",
-		original:      "return part != nil && !part.deletes.isDeleted(partRow)",
-		replacement:   "return part != nil && (s.merged != nil || !part.deletes.isDeleted(partRow))",
+		name: "merged-index-ignores-deletes", path: "internal/query/executor/source.go",
+		original:      "return part != nil && !part.IsDeleted(partRow)",
+		replacement:   "return part != nil && (s.merged != nil || !part.IsDeleted(partRow))",
 		expectedRules: []history.Rule{history.RuleStaleRow, history.RuleDuplicateRow},
 	},
 	{

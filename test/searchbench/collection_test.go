@@ -37,6 +37,7 @@ import (
 	"github.com/segue-db/segue/internal/format/tombstone/tombstonev1"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/nodeindex"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -96,6 +97,7 @@ type collection struct {
 	cache     *filecache.Cache
 	codebook  *ivf.Codebook
 	replicas  []*shard.Replica
+	indexes   []*nodeindex.Index
 	views     []*shard.View
 	// zoneDirection defines the field that is correlated with the vectors.
 	zoneDirection []float32
@@ -277,7 +279,8 @@ func (c *collection) loadShard(shardIndex int, collectionRecord *seguepb.Collect
 		}
 	})
 	// Each replica decodes its own codebook, as separate processes do.
-	replica, err := shard.NewReplica(shard.Config{Schema: c.schema, Shard: &seguepb.Shard{Id: uint32(shardIndex + 1), Range: hashRange}, Codecs: codecs, Files: c.cache, Codebooks: shard.NewCodebookCache()})
+	c.indexes[shardIndex] = nodeindex.New(c.schema)
+	replica, err := c.indexes[shardIndex].NewReplica(c.b.Context(), shard.Config{Schema: c.schema, Shard: &seguepb.Shard{Id: uint32(shardIndex + 1), Range: hashRange}, Codecs: codecs, Files: c.cache, Codebooks: shard.NewCodebookCache()})
 	require.NoError(c.b, err)
 	c.b.Cleanup(replica.Close)
 	require.NoError(c.b, replica.LoadManifest(c.b.Context(), collectionRecord, &seguepb.Manifest{Contents: contents}))
@@ -285,7 +288,6 @@ func (c *collection) loadShard(shardIndex int, collectionRecord *seguepb.Collect
 		require.NoError(c.b, replica.Apply(c.makeChunk(replica.GetEndSequence(), record.Insert, part)))
 	}
 	// The deleted rows stay in the merged index, as they do between its rebuilds.
-	replica.MergeIndexes()
 	for part := range slices.Chunk(slices.DeleteFunc(rows, func(row int) bool { return !c.isDeleted(row) }), 10_000) {
 		require.NoError(c.b, replica.Apply(c.makeChunk(replica.GetEndSequence(), record.Delete, part)))
 	}
@@ -297,7 +299,7 @@ func (c *collection) loadShard(shardIndex int, collectionRecord *seguepb.Collect
 // refreshViews waits for the merges that the searches so far have requested.
 func (c *collection) refreshViews() {
 	runParallel(c.shardCount, func(shardIndex int) {
-		c.replicas[shardIndex].MergeIndexes()
+		require.NoError(c.b, c.indexes[shardIndex].Update(c.b.Context()))
 		c.views[shardIndex].Release()
 		c.views[shardIndex], _ = c.replicas[shardIndex].AcquireView()
 	})
@@ -339,6 +341,7 @@ func newCollection(b *testing.B, config collectionConfig) *collection {
 		collectionRecord.Codebooks = append(collectionRecord.Codebooks, reference)
 	}
 	c.replicas, c.views = make([]*shard.Replica, c.shardCount), make([]*shard.View, c.shardCount)
+	c.indexes = make([]*nodeindex.Index, c.shardCount)
 	for shardIndex := range c.shardCount {
 		c.loadShard(shardIndex, collectionRecord)
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/segue-db/segue/internal/dev/dataset"
 	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
-	"github.com/segue-db/segue/internal/query/shard"
+	"github.com/segue-db/segue/internal/query/executor"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
@@ -111,7 +111,7 @@ func (c *collection) rankLists(request *seguepb.ReadRequest) {
 }
 
 func (c *collection) executeRequest(shardIndex int, request *seguepb.ReadRequest) *seguepb.ReadResponse {
-	response := shard.Execute(c.b.Context(), c.views[shardIndex:shardIndex+1], request)
+	response := executor.Execute(c.b.Context(), c.views[shardIndex:shardIndex+1], request)
 	if response.ErrorMessage != "" {
 		c.b.Error(response.ErrorMessage)
 	}

@@ -22,6 +22,8 @@ import (
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/executor"
+	"github.com/segue-db/segue/internal/query/nodeindex"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/role/worker"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -110,7 +112,7 @@ func (c *testCluster) loadReplica(replica *shard.Replica, cache *filecache.Cache
 	collection := c.mirror.GetCollection(collectionID)
 	if replica == nil {
 		var err error
-		replica, err = shard.NewReplica(shard.Config{
+		replica, err = nodeindex.New(vectorSchema).NewReplica(c.t.Context(), shard.Config{
 			Schema: vectorSchema, Shard: collection.GetShards()[0], Codecs: allcodecs.NewSet(), Files: cache, Codebooks: shard.NewCodebookCache(),
 		})
 		require.NoError(c.t, err)
@@ -124,7 +126,7 @@ func (c *testCluster) loadReplica(replica *shard.Replica, cache *filecache.Cache
 func searchAllRows(ctx context.Context, replica *shard.Replica) map[uint64][]float32 {
 	view, _ := replica.AcquireView()
 	defer view.Release()
-	response := shard.Execute(ctx, []*shard.View{view}, &seguepb.ReadRequest{
+	response := executor.Execute(ctx, []*shard.View{view}, &seguepb.ReadRequest{
 		Limit: 2000, OutputFieldIds: []uint32{keyFieldID, vectorFieldID},
 		Search: &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(0, 0))},
 	})

@@ -1,11 +1,10 @@
-package shard
+package shard_test
 
 import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +12,8 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/query/executor"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
@@ -94,12 +95,13 @@ func runReplicaBenchmarks(b *testing.B, version format.Version) {
 			var err error
 			read.request.Filter, err = filter.Parse(c.schema, read.filter, nil)
 			require.NoError(b, err)
-			views := []*View{acquireView(b, replica)}
-			require.Empty(b, Execute(b.Context(), views, read.request).GetErrorMessage())
-			require.Eventually(b, func() bool { return !replica.indexer.needsBuild(views[0]) }, time.Minute, time.Millisecond)
+			views := []*shard.View{acquireView(b, replica)}
+			require.Empty(b, executor.Execute(b.Context(), views, read.request).GetErrorMessage())
+			c.updateIndex(replica)
+			views[0] = acquireView(b, replica)
 			b.ReportAllocs()
 			for b.Loop() {
-				Execute(b.Context(), views, read.request)
+				executor.Execute(b.Context(), views, read.request)
 			}
 		})
 	}

@@ -1,4 +1,4 @@
-package shard
+package shard_test
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,8 @@ import (
 	"github.com/segue-db/segue/internal/format/tombstone"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/nodeindex"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/filecache"
@@ -80,10 +83,12 @@ type records struct {
 
 // testCluster stands in for the log, the workers and the coordinator of one shard.
 type testCluster struct {
-	t      testing.TB
-	schema *seguepb.Schema
-	store  objstore.Store
-	cache  *filecache.Cache
+	t         testing.TB
+	schema    *seguepb.Schema
+	store     objstore.Store
+	cache     *filecache.Cache
+	codebooks *shard.CodebookCache
+	indexes   map[*shard.Replica]*nodeindex.Index
 	// version is the format version of every kind that is written.
 	version format.Version
 
@@ -120,7 +125,8 @@ func newTestCluster(t testing.TB, keyType seguepb.DataType) *testCluster {
 			{Id: vectorFieldID, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: testDimension},
 		}},
 	}
-	c.cache = newTestCache(t, c.store)
+	c.cache, c.codebooks = newTestCache(t, c.store), shard.NewCodebookCache()
+	c.indexes = map[*shard.Replica]*nodeindex.Index{}
 	c.history = []records{{&seguepb.CollectionRecord{Schema: c.schema}, &seguepb.Manifest{Contents: &seguepb.ShardContents{FlushSequence: 1}}}}
 	return c
 }
@@ -139,29 +145,44 @@ func (c *testCluster) Open(ctx context.Context, reference *seguepb.FileReference
 	return file, err
 }
 
-func (c *testCluster) newReplica(hashRange *seguepb.HashRange) *Replica {
-	replica, err := NewReplica(Config{Schema: c.schema, Shard: &seguepb.Shard{Id: 1, Range: hashRange}, Codecs: testCodecs, Files: c, Codebooks: NewCodebookCache()})
+func (c *testCluster) newReplica(hashRange *seguepb.HashRange) *shard.Replica {
+	return c.addReplica(c.t.Context(), nodeindex.New(c.schema), hashRange)
+}
+
+// addReplica returns a replica of index, whose background work runs under ctx.
+func (c *testCluster) addReplica(
+	ctx context.Context, index *nodeindex.Index, hashRange *seguepb.HashRange,
+) *shard.Replica {
+	replica, err := index.NewReplica(ctx, shard.Config{
+		Schema: c.schema, Shard: &seguepb.Shard{Id: uint32(len(c.indexes) + 1), Range: hashRange},
+		Codecs: testCodecs, Files: c, Codebooks: c.codebooks,
+	})
 	require.NoError(c.t, err)
 	c.t.Cleanup(replica.Close)
+	c.indexes[replica] = index
 	return replica
+}
+
+func (c *testCluster) updateIndex(replica *shard.Replica) {
+	assert.NoError(c.t, c.indexes[replica].Update(c.t.Context()))
 }
 
 func (c *testCluster) getLatest() records     { return c.history[len(c.history)-1] }
 func (c *testCluster) getEndSequence() uint64 { return uint64(len(c.chunks)) }
 
-func (c *testCluster) loadRecords(replica *Replica, loaded records) {
+func (c *testCluster) loadRecords(replica *shard.Replica, loaded records) {
 	require.NoError(c.t, replica.LoadManifest(c.t.Context(), loaded.collection, loaded.manifest))
 }
 
 // applyLog applies the chunks below endSequence.
-func (c *testCluster) applyLog(replica *Replica, endSequence uint64) {
+func (c *testCluster) applyLog(replica *shard.Replica, endSequence uint64) {
 	for sequence := replica.GetEndSequence(); sequence < endSequence; sequence++ {
 		require.NoError(c.t, replica.Apply(c.chunks[sequence]))
 	}
 }
 
 // loadLatest returns a new replica that has caught up.
-func (c *testCluster) loadLatest(hashRange *seguepb.HashRange) *Replica {
+func (c *testCluster) loadLatest(hashRange *seguepb.HashRange) *shard.Replica {
 	replica := c.newReplica(hashRange)
 	c.loadRecords(replica, c.getLatest())
 	c.applyLog(replica, c.getEndSequence())

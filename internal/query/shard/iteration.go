@@ -1,16 +1,9 @@
 package shard
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/model/schema"
-	"github.com/segue-db/segue/internal/search/filter"
 )
 
 const (
@@ -40,42 +33,24 @@ type iterationCache struct {
 	isSweeping bool
 }
 
-// executeIteration answers a page of a search iterator from the views that answered its earlier pages. A replica
-// that has no such view retains its current one.
-func executeIteration(ctx context.Context, current []*View, request *seguepb.ReadRequest) *seguepb.ReadResponse {
-	views := make([]*View, len(current))
-	var fingerprint uint32
-	for index, view := range current {
-		entry, err := view.replica.acquireIterationView(ctx, view, request)
-		if err != nil {
-			return newErrorResponse(request, err)
-		}
-		defer entry.view.Release()
-		views[index] = entry.view
-		fingerprint += entry.fingerprint
-	}
-	response := executeOnViews(ctx, views, request)
-	response.Fingerprint = &fingerprint
-	return response
-}
-
-// acquireIterationView returns an entry whose view the caller must release.
-func (r *Replica) acquireIterationView(
-	ctx context.Context, current *View, request *seguepb.ReadRequest,
-) (*retainedView, error) {
-	iterationID := request.GetIteration().GetId()
+// AcquireIterationView returns the view that has answered the earlier pages of a search iterator, and its
+// fingerprint. A replica that has no such view retains v. The caller must release the result.
+func (v *View) AcquireIterationView(
+	iterationID uint64, computeFingerprint func() (uint32, error),
+) (*View, uint32, error) {
+	r := v.replica
 	if entry := r.iterations.acquireEntry(iterationID); entry != nil {
-		return entry, nil
+		return entry.view, entry.fingerprint, nil
 	}
-	fingerprint, err := computeFingerprint(ctx, current, request.GetSearch().GetFieldId(), request.GetIteration().GetFilter())
+	fingerprint, err := computeFingerprint()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	// A page is an exact search, so it does not need to keep the merged indexes alive.
-	view := *current
-	view.merged = nil
+	view := *v
+	view.attachment = nil
 	entry := &retainedView{iterationID: iterationID, view: &view, fingerprint: fingerprint, useTime: time.Now()}
-	// One reference is the cache's, and one the caller's. The caller's reference to current keeps the count positive.
+	// One reference is the cache's, and one the caller's. The caller's reference to v keeps the count positive.
 	view.files.references.Add(2)
 
 	r.iterations.mutex.Lock()
@@ -86,7 +61,7 @@ func (r *Replica) acquireIterationView(
 		time.AfterFunc(iterationSweepPeriod, r.sweepIterations)
 	}
 	r.iterations.evictOldestLocked(len(r.iterations.entries) - maxIterationCount)
-	return entry, nil
+	return &view, fingerprint, nil
 }
 
 func (c *iterationCache) acquireEntry(iterationID uint64) *retainedView {
@@ -152,41 +127,9 @@ func (c *byteCounter) addView(view *View) int {
 			c.totalBytes += len(file.Data)
 		}
 	}
-	unflushed := view.getUnflushedPart()
-	for _, values := range unflushed.table.Columns {
-		c.totalBytes += max(len(values.Data), values.Width*unflushed.rowCount)
+	unflushed := view.GetUnflushedPart()
+	for _, values := range unflushed.Table.Columns {
+		c.totalBytes += max(len(values.Data), values.Width*unflushed.RowCount)
 	}
 	return c.totalBytes
-}
-
-// computeFingerprint returns the sum of the hashes of the keys and vectors that match expression. The sum over
-// all shards does not depend on segments, formats or splits.
-func computeFingerprint(
-	ctx context.Context, view *View, fieldID uint32, expression *seguepb.Expression,
-) (fingerprint uint32, err error) {
-	collectionSchema := view.replica.config.Schema
-	if !schema.IsVector(schema.FindField(collectionSchema, fieldID)) {
-		return 0, newInvalidError("field %d is not a vector field", fieldID)
-	}
-	program, err := filter.Compile(collectionSchema, expression)
-	if err != nil {
-		return 0, err
-	}
-	columnIndex := filter.GetColumnIndex(collectionSchema, fieldID)
-	hasher := xxhash.New()
-	for index := range view.parts {
-		part := &view.parts[index]
-		if err := ctx.Err(); err != nil {
-			return 0, err
-		}
-		rows := source{part: part, rowCount: part.rowCount, liveRowCount: part.countLiveRows()}
-		rows.selection.Bind(program, &part.table, part.rowCount)
-		for _, row := range rows.findRows() {
-			hasher.Reset()
-			_, _ = hasher.Write(part.getValue(columnIndex, int(row)))
-			_, _ = hasher.Write(part.getKeys().Bytes(int(row)))
-			fingerprint += uint32(hasher.Sum64())
-		}
-	}
-	return fingerprint, nil
 }

@@ -1,4 +1,4 @@
-package shard
+package shard_test
 
 import (
 	"testing"
@@ -11,14 +11,15 @@ import (
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
 // readIterationPage returns every row that matches text, and the fingerprint of these rows.
 func (c *testCluster) readIterationPage(
-	iterationID uint64, text string, replicas ...*Replica,
+	iterationID uint64, text string, replicas ...*shard.Replica,
 ) (serials []int64, fingerprint uint32) {
-	var views []*View
+	var views []*shard.View
 	for _, replica := range replicas {
 		view, _ := replica.AcquireView()
 		defer view.Release()
@@ -78,16 +79,16 @@ func TestFingerprintDependsOnlyOnTheMatchingKeysAndVectors(t *testing.T) {
 func TestIterationReleasesItsViewWhenIdleOrClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, replica := newFlushedCluster(t)
-		files := replica.view.Load().files
+		view := replica.PeekView()
 		c.readIterationPage(1, "", replica)
 		c.readIterationPage(2, "", replica)
-		time.Sleep(iterationIdleTimeout / 2)
+		time.Sleep(shard.IterationIdleTimeout / 2)
 		c.readIterationPage(1, "", replica)
-		require.EqualValues(t, 3, files.references.Load())
-		time.Sleep(iterationIdleTimeout/2 + 2*iterationSweepPeriod)
-		require.EqualValues(t, 2, files.references.Load())
+		require.EqualValues(t, 3, view.CountReferences())
+		time.Sleep(shard.IterationIdleTimeout/2 + 2*shard.IterationSweepPeriod)
+		require.EqualValues(t, 2, view.CountReferences())
 		replica.Close()
-		time.Sleep(2 * iterationSweepPeriod)
-		require.Zero(t, files.references.Load())
+		time.Sleep(2 * shard.IterationSweepPeriod)
+		require.Zero(t, view.CountReferences())
 	})
 }

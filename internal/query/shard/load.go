@@ -31,7 +31,7 @@ const maxReplayRounds = 8
 // than the loaded one is ignored. Neither may be modified afterwards.
 //
 // Reads and Apply continue during the load. If the flush sequence is above GetEndSequence, the end
-// sequence advances to it. After an error the replica is unchanged. A file that this binary cannot
+// sequence advances to it. After an error the replica is unchanged, or has all of manifest. A file that this binary cannot
 // read gives format.ErrUnsupportedVersion or format.ErrCorrupt.
 func (r *Replica) LoadManifest(ctx context.Context, collection *seguepb.CollectionRecord, manifest *seguepb.Manifest) error {
 	r.loadMutex.Lock()
@@ -52,13 +52,9 @@ func (r *Replica) LoadManifest(ctx context.Context, collection *seguepb.Collecti
 	}
 	err := r.runGuarded(func() error { return l.load(ctx) })
 	if err == nil {
-		if l.previous == nil {
-			// A restarted replica takes its full share of the searches as soon as it serves.
-			r.mergeIndexesGuarded()
-		}
 		return nil
 	}
-	if l.next.files != nil {
+	if l.next.files != nil && !l.isSwapped {
 		l.next.files.release()
 	}
 	return fmt.Errorf("shard %d: load manifest revision %d: %w", r.config.Shard.GetId(), l.next.manifest.GetHeader().GetRevision(), err)
@@ -80,6 +76,7 @@ type loader struct {
 	privateTail     *tail
 	// replayedCount is the number of history steps of previous that have been replayed or skipped.
 	replayedCount int
+	isSwapped     bool
 }
 
 func (l *loader) getFlushSequence() uint64 { return l.next.manifest.GetContents().GetFlushSequence() }
@@ -119,7 +116,16 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	l.prepareTail()
-	return l.replayAndSwap(ctx)
+	if err := l.replayLog(ctx); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	next := l.next.takeSnapshot(l.Replica)
+	l.mutex.Unlock()
+	return l.config.Indexer.InstallView(ctx, next, func(attachment any) error {
+		l.next.attachment = attachment
+		return l.replayAndSwap(ctx)
+	})
 }
 
 // listCodebooks returns the active codebooks and those that the segments use.
@@ -231,7 +237,6 @@ func (l *loader) loadSegments(ctx context.Context) error {
 		tombstoneEnd = max(tombstoneEnd, file.GetEndSequence())
 	}
 
-	l.indexer.expireTargets()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(l.getConcurrency())
 	for index, metadata := range contents.GetSegments() {
@@ -244,7 +249,7 @@ func (l *loader) loadSegments(ctx context.Context) error {
 				source = nil
 			}
 			err = l.runGuarded(func() (err error) {
-				segments[index], err = l.loadSegment(metadata, segments[index], source)
+				segments[index], err = l.loadSegment(ctx, metadata, segments[index], source)
 				return err
 			})
 			if err != nil {
@@ -266,7 +271,10 @@ func (l *loader) loadSegments(ctx context.Context) error {
 }
 
 // loadSegment opens a segment unless loaded is set, and applies tombstones unless getTombstones is nil.
-func (l *loader) loadSegment(metadata *seguepb.Segment, loaded liveSegment, getTombstones func() (*keyindex.Tombstones, error)) (result liveSegment, err error) {
+func (l *loader) loadSegment(
+	ctx context.Context, metadata *seguepb.Segment, loaded liveSegment,
+	getTombstones func() (*keyindex.Tombstones, error),
+) (result liveSegment, err error) {
 	if result = loaded; loaded.openSegment == nil {
 		if result.openSegment, err = l.decodeSegment(metadata); err != nil {
 			return result, err
@@ -296,7 +304,9 @@ func (l *loader) loadSegment(metadata *seguepb.Segment, loaded liveSegment, getT
 	if loaded.openSegment != nil {
 		return result, nil
 	}
-	l.indexer.buildIndexes(&result.table)
+	if err := l.config.Indexer.IndexTable(ctx, &result.Table); err != nil {
+		return result, err
+	}
 	l.advisePaging(result)
 	return result, result.indexKeys(l.config.Shard.GetRange())
 }
@@ -334,7 +344,7 @@ func (l *loader) prepareTail() {
 	}
 	if l.start != nil && l.start.endSequence >= l.getFlushSequence() {
 		steps := l.start.history.steps
-		hasCodebooks := slices.EqualFunc(l.start.getUnflushedPart().vectors, codebooks, func(source ivf.Source, active *ivf.Codebook) bool {
+		hasCodebooks := slices.EqualFunc(l.start.GetUnflushedPart().Vectors, codebooks, func(source ivf.Source, active *ivf.Codebook) bool {
 			return source.Buffer == nil && active == nil || source.Buffer != nil && source.Buffer.Codebook() == active
 		})
 		if hasCodebooks && (len(steps) == 0 || steps[0].sequence >= l.getFlushSequence()) {
@@ -364,15 +374,22 @@ func (l *loader) replay(view *View) {
 	}
 }
 
+// replayLog replays the steps so far, and indexes the rows that they add.
+func (l *loader) replayLog(ctx context.Context) error {
+	l.replay(l.view.Load())
+	if l.privateTail != nil {
+		if err := l.config.Indexer.IndexTable(ctx, &l.privateTail.takeSnapshot().Table); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
 // replayAndSwap replays until it finds, under the mutex, that Apply has added nothing. It then
 // installs the next state.
 func (l *loader) replayAndSwap(ctx context.Context) error {
 	for round := 1; ; round++ {
-		l.replay(l.view.Load())
-		if l.privateTail != nil {
-			l.indexer.buildIndexes(&l.privateTail.takeSnapshot().table)
-		}
-		if err := ctx.Err(); err != nil {
+		if err := l.replayLog(ctx); err != nil {
 			return err
 		}
 		if isSwapped, err := l.trySwap(round == maxReplayRounds); isSwapped || err != nil {
@@ -394,11 +411,9 @@ func (l *loader) trySwap(mustSwap bool) (bool, error) {
 		}
 		l.replay(current)
 		l.next.endSequence = max(l.next.endSequence, current.endSequence)
-		l.next.merged = bindIndexes(current.listMergedIndexes(-1), l.next.segments)
 		defer current.Release()
 	}
-	l.state = l.next
+	l.state, l.isSwapped = l.next, true
 	l.publishLocked()
-	l.merger.scheduleMerge(len(l.next.merged) == 0)
 	return true, nil
 }

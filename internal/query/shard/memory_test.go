@@ -1,4 +1,4 @@
-package shard
+package shard_test
 
 import (
 	"bytes"
@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/format/segment"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -26,7 +27,7 @@ const (
 
 // measureLoad returns the heap bytes that a load of the latest manifest allocates, which bound both its peak and
 // what it retains. It takes the least of several loads, because background work of other tests only adds bytes.
-func (c *testCluster) measureLoad(check func(*View)) uint64 {
+func (c *testCluster) measureLoad(check func(*shard.View)) uint64 {
 	leastBytes := uint64(math.MaxUint64)
 	for range 3 {
 		c.cache = newTestCache(c.t, c.store)
@@ -97,8 +98,8 @@ func TestVersion2ColumnsLoadWithNoMoreHeapThanVersion1(t *testing.T) {
 					c := newTestCluster(t, seguepb.DataType_DATA_TYPE_INT64)
 					c.version = version
 					expected := c.commitScalarSegment(field)
-					return c.measureLoad(func(view *View) {
-						loaded, actual := &view.parts[0].table.Columns[1], schema.NewColumn(field)
+					return c.measureLoad(func(view *shard.View) {
+						loaded, actual := &view.Parts[0].Table.Columns[1], schema.NewColumn(field)
 						for row := range loaded.Len() {
 							actual.AppendRow(loaded, row)
 						}
@@ -123,7 +124,7 @@ func TestVersion2KeysTombstonesAndIndexesLoadWithNoMoreHeapThanVersion1(t *testi
 					c.flushLog(c.getEndSequence())
 				}
 				require.NotEmpty(t, c.getLatest().manifest.GetContents().GetTombstoneFiles())
-				return c.measureLoad(func(view *View) { require.Equal(t, 10_000+memoryTestRowCount/2, view.CountLiveRows()) })
+				return c.measureLoad(func(view *shard.View) { require.Equal(t, 10_000+memoryTestRowCount/2, view.CountLiveRows()) })
 			})
 		})
 	}

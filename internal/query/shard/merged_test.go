@@ -1,8 +1,10 @@
-package shard
+package shard_test
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +12,8 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/query/nodeindex"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
@@ -27,50 +31,74 @@ func newSegmentedCluster(t *testing.T) *testCluster {
 	return c
 }
 
-// loadWithoutMerger returns a replica without initial columns. After its load, it merges only when the test calls MergeIndexes.
-func (c *testCluster) loadWithoutMerger() *Replica {
-	replica := c.newReplica(wholeRange)
-	replica.merger.isRunning, replica.merger.initialColumns = true, 0
+// loadWithoutUpdates returns a replica that does no background work.
+func (c *testCluster) loadWithoutUpdates() *shard.Replica {
+	canceled, cancel := context.WithCancel(c.t.Context())
+	cancel()
+	replica := c.addReplica(canceled, nodeindex.New(c.schema), wholeRange)
 	c.loadRecords(replica, c.getLatest())
 	return replica
 }
 
-func getMergedIndex(replica *Replica) *boundIndex {
-	return replica.view.Load().findMergedIndex(vectorColumnIndex)
+// listMerged returns the merged indexes that serve a search with a filter on filteredColumns.
+func listMerged(replica *shard.Replica, filteredColumns filter.ColumnSet) []nodeindex.BoundIndex {
+	if field := nodeindex.GetBinding(replica.PeekView()).FindField(vectorColumnIndex, filteredColumns); field != nil {
+		return field.Indexes
+	}
+	return nil
 }
 
-func (c *testCluster) checkReads(replica *Replica) {
+func listRowCounts(replica *shard.Replica) (rowCounts []int) {
+	for _, bound := range listMerged(replica, 0) {
+		rowCounts = append(rowCounts, bound.Source.RowCount)
+	}
+	return rowCounts
+}
+
+func (c *testCluster) getColumn(fieldID uint32) filter.ColumnSet {
+	return filter.GetFieldTarget(c.schema, fieldID).GetColumns()
+}
+
+func (c *testCluster) searchWithFilter(replica *shard.Replica, text string) {
+	view, _ := replica.AcquireView()
+	defer view.Release()
+	search := &seguepb.Search{
+		FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: make([]byte, 4*testDimension),
+	}
+	c.executeRead([]*shard.View{view}, text, &seguepb.ReadRequest{Limit: 1, Search: search})
+}
+
+func (c *testCluster) checkReads(replica *shard.Replica) {
 	view, _ := replica.AcquireView()
 	defer view.Release()
 	random := rand.New(rand.NewPCG(view.GetRevision(), 4))
 	for range 12 {
-		c.checkRandomReads(random, []*View{view})
+		c.checkRandomReads(random, []*shard.View{view})
 	}
 }
 
 func TestMergedIndexServesAfterItsSegmentsAreReplacedAndTheirRowsDeleted(t *testing.T) {
 	c := newSegmentedCluster(t)
-	replica := c.loadWithoutMerger()
+	replica := c.loadWithoutUpdates()
 	c.checkReads(replica)
-	replica.MergeIndexes()
-	merged := getMergedIndex(replica).mergedIndex
-	require.Equal(t, 6*segmentKeyCount, merged.index.RowCount())
+	codes := listMerged(replica, 0)[0].Source.Index
+	require.Equal(t, []int{6 * segmentKeyCount}, listRowCounts(replica))
 
 	c.writeChunk(testWrite{record.Delete, makeKeyRange(300, 500)}, testWrite{record.Upsert, makeKeyRange(1000, 1100)})
 	c.flushLog(c.getEndSequence())
 	segment := 0
 	// The manifest is ahead of the log, so the load also replaces the deletes of the remaining members.
 	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { segment++; return segment == 2 || segment == 5 }))
-	require.Same(t, merged, getMergedIndex(replica).mergedIndex)
-	require.Contains(t, getMergedIndex(replica).partIndexes, int32(-1))
+	require.Same(t, codes, listMerged(replica, 0)[0].Source.Index)
+	require.Len(t, listMerged(replica, 0)[0].Parts, 4)
 	c.checkReads(replica)
 
-	replica.MergeIndexes()
-	require.Equal(t, 6*segmentKeyCount-200, getMergedIndex(replica).index.RowCount())
+	c.updateIndex(replica)
+	require.Equal(t, []int{6*segmentKeyCount - 200}, listRowCounts(replica))
 	c.checkReads(replica)
 
 	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { return true }))
-	require.Nil(t, getMergedIndex(replica))
+	require.Empty(t, listMerged(replica, 0))
 	c.checkReads(replica)
 }
 
@@ -83,55 +111,71 @@ func TestSearchAmongIdenticalVectorsSkipsTheRowsOfReplacedSegments(t *testing.T)
 			c.writeChunk(testWrite{record.Insert, makeKeyRange(segment*segmentKeyCount, (segment+1)*segmentKeyCount)})
 			c.flushLog(c.getEndSequence())
 		}
-		replica := c.loadWithoutMerger()
-		replica.MergeIndexes()
+		replica := c.loadWithoutUpdates()
 		segment := 0
 		c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { segment++; return segment == replaced }))
-		require.Contains(t, getMergedIndex(replica).partIndexes, int32(-1))
+		require.Len(t, listMerged(replica, 0)[0].Parts, 3)
 
 		view, _ := replica.AcquireView()
 		search := &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(firstDuplicateSerial))}
-		c.checkColumns(c.getExpectedRows(view)[:10], c.executeRead([]*View{view}, "", &seguepb.ReadRequest{Limit: 10, Search: search}), "lowest keys")
+		c.checkColumns(c.getExpectedRows(view)[:10], c.executeRead([]*shard.View{view}, "", &seguepb.ReadRequest{Limit: 10, Search: search}), "lowest keys")
 		view.Release()
 	}
 }
 
-func TestFirstLoadMergesTheInitialColumnsUntilASearchHasAFilter(t *testing.T) {
+func TestMergedIndexHasTheInitialColumnsUntilASearchHasAFilter(t *testing.T) {
 	c := newSegmentedCluster(t)
-	replica := c.newReplica(wholeRange)
-	replica.merger.isRunning = true
-	c.loadRecords(replica, c.getLatest())
-	labelColumn := filter.GetColumnSet(filter.GetColumnIndex(c.schema, labelFieldID))
-	require.Equal(t, filter.GetColumnSet(filter.GetColumnIndex(c.schema, serialFieldID)), getMergedIndex(replica).copiedColumns)
+	replica := c.loadWithoutUpdates()
+	require.NotEmpty(t, listMerged(replica, c.getColumn(serialFieldID)))
 
-	replica.merger.recordUse(labelColumn)
-	require.Equal(t, labelColumn, replica.merger.getUsedColumnsLocked())
-}
+	c.executeRead([]*shard.View{acquireView(t, replica)}, "label > 'a'", &seguepb.ReadRequest{Count: true})
+	c.updateIndex(replica)
+	require.Empty(t, listMerged(replica, c.getColumn(labelFieldID)), "only a search needs the copy")
 
-func TestMergedIndexCopiesOnlyTheColumnsThatSearchesFilterOn(t *testing.T) {
-	c := newSegmentedCluster(t)
-	replica := c.loadWithoutMerger()
-	replica.MergeIndexes()
-	codes := getMergedIndex(replica).index
-	require.Zero(t, getMergedIndex(replica).copiedColumns)
-
-	view, _ := replica.AcquireView()
-	defer view.Release()
-	c.executeRead([]*View{view}, "serial > 5", &seguepb.ReadRequest{Count: true})
-	search := &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: make([]byte, 4*testDimension)}
-	c.executeRead([]*View{view}, "label == 'label3'", &seguepb.ReadRequest{Limit: 1, Search: search})
-	replica.MergeIndexes()
-	require.Equal(t, filter.GetColumnSet(filter.GetColumnIndex(c.schema, labelFieldID)), getMergedIndex(replica).copiedColumns)
-	require.Same(t, codes, getMergedIndex(replica).index)
-	require.Equal(t, codes.RowCount(), getMergedIndex(replica).table.CountIndexedRows(filter.GetFieldTarget(c.schema, labelFieldID)))
+	c.searchWithFilter(replica, "label == 'label3'")
+	c.updateIndex(replica)
+	require.Empty(t, listMerged(replica, c.getColumn(serialFieldID)))
+	merged := listMerged(replica, c.getColumn(labelFieldID))[0]
+	require.Equal(t, 6*segmentKeyCount, merged.Table.CountIndexedRows(filter.GetFieldTarget(c.schema, labelFieldID)))
 }
 
 func TestReplicaMergesInTheBackgroundAfterALoad(t *testing.T) {
-	c := newSegmentedCluster(t)
-	replica := c.loadLatest(wholeRange)
-	first := getMergedIndex(replica).mergedIndex
-	c.writeChunk(testWrite{record.Insert, makeKeyRange(6*segmentKeyCount, 7*segmentKeyCount)})
-	c.flushLog(c.getEndSequence())
-	c.loadRecords(replica, c.getLatest())
-	require.Eventually(t, func() bool { return getMergedIndex(replica).mergedIndex != first }, time.Minute, time.Millisecond)
+	synctest.Test(t, func(t *testing.T) {
+		c := newSegmentedCluster(t)
+		replica := c.loadLatest(wholeRange)
+		c.writeChunk(testWrite{record.Insert, makeKeyRange(6*segmentKeyCount, 7*segmentKeyCount)})
+		c.loadRecords(replica, c.flushLog(c.getEndSequence()))
+		synctest.Wait()
+		require.Equal(t, []int{7 * segmentKeyCount}, listRowCounts(replica))
+	})
+}
+
+func TestScalarIndexesFollowTheReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, replica := newFlushedCluster(t)
+		countIndexedRows := func(partIndex int, fieldID uint32) int {
+			return replica.PeekView().Parts[partIndex].Table.CountIndexedRows(filter.GetFieldTarget(c.schema, fieldID))
+		}
+		require.Equal(t, 1000, countIndexedRows(0, serialFieldID))
+		require.Zero(t, countIndexedRows(0, labelFieldID))
+		c.executeRead([]*shard.View{acquireView(t, replica)}, "label == 'label1'", &seguepb.ReadRequest{Count: true})
+		c.writeChunk(testWrite{record.Insert, makeKeyRange(1000, 1600)})
+		c.applyLog(replica, c.getEndSequence())
+		synctest.Wait()
+		require.Equal(t, 1000, countIndexedRows(0, labelFieldID))
+		require.Equal(t, 600, countIndexedRows(1, labelFieldID), "unflushed rows")
+
+		time.Sleep(time.Hour)
+		c.updateIndex(replica)
+		require.Zero(t, countIndexedRows(0, labelFieldID), "an unused index expires")
+	})
+}
+
+func TestNewSegmentHasItsScalarIndexesBeforeItServes(t *testing.T) {
+	c, _ := newFlushedCluster(t)
+	replica := c.loadWithoutUpdates()
+	c.searchWithFilter(replica, "label == 'label1'")
+	c.writeChunk(testWrite{record.Insert, makeKeyRange(1000, 1600)})
+	c.loadRecords(replica, c.flushLog(c.getEndSequence()))
+	require.Equal(t, 600, replica.PeekView().Parts[1].Table.CountIndexedRows(filter.GetFieldTarget(c.schema, labelFieldID)))
 }

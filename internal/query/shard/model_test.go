@@ -1,4 +1,4 @@
-package shard
+package shard_test
 
 import (
 	"cmp"
@@ -20,28 +20,30 @@ import (
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/executor"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
 const modelKeyCount = 2500
 
 // getExpectedRows replays the log up to each view's end sequence, and returns the rows in key order.
-func (c *testCluster) getExpectedRows(views ...*View) (rows []storedRow) {
+func (c *testCluster) getExpectedRows(views ...*shard.View) (rows []storedRow) {
 	for _, view := range views {
 		rows = append(rows, slices.DeleteFunc(c.getLastWrites(1, view.GetEndSequence()), func(row storedRow) bool {
-			return isDelete(row) || !schema.ContainsHash(view.replica.config.Shard.GetRange(), schema.HashKey(c.encodeKey(row.key)))
+			return isDelete(row) || !schema.ContainsHash(view.GetShard().GetRange(), schema.HashKey(c.encodeKey(row.key)))
 		})...)
 	}
 	slices.SortFunc(rows, func(left, right storedRow) int { return left.key - right.key })
 	return rows
 }
 
-func (c *testCluster) executeRead(views []*View, text string, request *seguepb.ReadRequest) *seguepb.ReadResponse {
+func (c *testCluster) executeRead(views []*shard.View, text string, request *seguepb.ReadRequest) *seguepb.ReadResponse {
 	var err error
 	request.Filter, err = filter.Parse(c.schema, text, nil)
 	assert.NoError(c.t, err)
 	request.OutputFieldIds = []uint32{serialFieldID, keyFieldID, labelFieldID, vectorFieldID}
-	response := Execute(c.t.Context(), views, request)
+	response := executor.Execute(c.t.Context(), views, request)
 	assert.Empty(c.t, response.GetErrorMessage())
 	assert.Len(c.t, response.GetRanges(), len(views))
 	return response
@@ -58,17 +60,17 @@ func (c *testCluster) checkColumns(expected []storedRow, response *seguepb.ReadR
 }
 
 // checkReplica compares all rows of the current view with the log.
-func (c *testCluster) checkReplica(replica *Replica) {
+func (c *testCluster) checkReplica(replica *shard.Replica) {
 	view, isLoaded := replica.AcquireView()
 	require.True(c.t, isLoaded)
 	defer view.Release()
 	c.checkAllRows(view)
 }
 
-func (c *testCluster) checkAllRows(view *View) {
+func (c *testCluster) checkAllRows(view *shard.View) {
 	expected := c.getExpectedRows(view)
 	assert.Len(c.t, expected, view.CountLiveRows())
-	c.checkColumns(expected, c.executeRead([]*View{view}, "", &seguepb.ReadRequest{}), "all rows")
+	c.checkColumns(expected, c.executeRead([]*shard.View{view}, "", &seguepb.ReadRequest{}), "all rows")
 }
 
 func (c *testCluster) generateFilter(random *rand.Rand) (string, func(storedRow) bool) {
@@ -94,7 +96,7 @@ func (c *testCluster) generateFilter(random *rand.Rand) (string, func(storedRow)
 }
 
 // checkRandomReads compares a count, a query and a search over views with the log.
-func (c *testCluster) checkRandomReads(random *rand.Rand, views []*View) {
+func (c *testCluster) checkRandomReads(random *rand.Rand, views []*shard.View) {
 	text, matches := c.generateFilter(random)
 	expected := slices.DeleteFunc(c.getExpectedRows(views...), func(row storedRow) bool { return !matches(row) })
 	assert.EqualValues(c.t, len(expected), c.executeRead(views, text, &seguepb.ReadRequest{Count: true}).GetCount(), text)
@@ -176,18 +178,18 @@ func TestReplicaAgreesWithLogInAnyOrderOfAppliesAndLoads(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			c, random := generateHistory(t, seed)
-			replicas, revisions := []*Replica{c.newReplica(wholeRange)}, []int{0}
+			replicas, revisions := []*shard.Replica{c.newReplica(wholeRange)}, []int{0}
 			c.loadRecords(replicas[0], c.history[0])
-			var heldViews []*View
+			var heldViews []*shard.View
 			for step := 0; step < 50 && !t.Failed(); step++ {
 				if step == 25 {
 					// A split: the children load the parent's files and mask half of the rows.
 					replicas[0].Close()
-					replicas, revisions = []*Replica{c.newReplica(halfRanges[0]), c.newReplica(halfRanges[1])}, []int{revisions[0], revisions[0]}
+					replicas, revisions = []*shard.Replica{c.newReplica(halfRanges[0]), c.newReplica(halfRanges[1])}, []int{revisions[0], revisions[0]}
 					c.loadRecords(replicas[0], c.history[revisions[0]])
 					c.loadRecords(replicas[1], c.history[revisions[1]])
 				}
-				var views []*View
+				var views []*shard.View
 				for index, replica := range replicas {
 					applyChunk := func() error {
 						if sequence := replica.GetEndSequence(); sequence < c.getEndSequence() && random.IntN(3) > 0 {
@@ -203,7 +205,7 @@ func TestReplicaAgreesWithLogInAnyOrderOfAppliesAndLoads(t *testing.T) {
 						c.beforeOpen = nil
 					}
 					if random.IntN(3) == 0 {
-						replica.MergeIndexes()
+						c.updateIndex(replica)
 					}
 					view, _ := replica.AcquireView()
 					views = append(views, view)
@@ -214,7 +216,7 @@ func TestReplicaAgreesWithLogInAnyOrderOfAppliesAndLoads(t *testing.T) {
 			// Every view is still the snapshot that it was.
 			for _, view := range heldViews {
 				c.checkAllRows(view)
-				c.checkRandomReads(random, []*View{view})
+				c.checkRandomReads(random, []*shard.View{view})
 				view.Release()
 			}
 		})
@@ -243,7 +245,7 @@ func TestConcurrentReadsSeeWholeChunksDuringAppliesAndLoads(t *testing.T) {
 					<-readStarted
 					<-readStarted
 					assert.NoError(t, replica.LoadManifest(t.Context(), next.collection, next.manifest))
-					replica.MergeIndexes()
+					c.updateIndex(replica)
 				}
 			})
 			for reader := range uint64(3) {
@@ -256,7 +258,7 @@ func TestConcurrentReadsSeeWholeChunksDuringAppliesAndLoads(t *testing.T) {
 						select {
 						case readStarted <- struct{}{}:
 							c.checkAllRows(view)
-							c.checkRandomReads(random, []*View{view})
+							c.checkRandomReads(random, []*shard.View{view})
 						default:
 							runtime.Gosched()
 						}

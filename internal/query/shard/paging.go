@@ -7,8 +7,8 @@ import (
 	"github.com/segue-db/segue/internal/model/column"
 )
 
-// minHugeHeapRows is the shard size from which the memory that huge pages add to the heap is negligible.
-const minHugeHeapRows = 250_000
+// MinHugeHeapRows is the row count from which the memory that huge pages add to the heap is negligible.
+const MinHugeHeapRows = 250_000
 
 // advisePaging tells the kernel how searches read a new segment.
 func (l *loader) advisePaging(segment liveSegment) {
@@ -17,7 +17,7 @@ func (l *loader) advisePaging(segment liveSegment) {
 			paging.RequestHugePages(data)
 		}
 	}
-	for _, source := range segment.vectors {
+	for _, source := range segment.Vectors {
 		for _, page := range source.Vectors.Pages {
 			if data := column.Cast[byte](page); source.Index != nil && source.Index.HasRefiner() {
 				paging.MarkRarelyRead(data)
@@ -30,13 +30,13 @@ func (l *loader) advisePaging(segment liveSegment) {
 	for _, metadata := range l.next.manifest.GetContents().GetSegments() {
 		shardRows += metadata.GetRowCount()
 	}
-	if shardRows < minHugeHeapRows {
+	if shardRows < MinHugeHeapRows {
 		return
 	}
 	bitmap := segment.deletes.bitmap
 	paging.RequestHugePages(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(bitmap))), 8*len(bitmap)))
-	segment.table.VisitIndexMemory(paging.RequestHugePages)
-	for _, source := range segment.vectors {
+	segment.Table.VisitIndexMemory(paging.RequestHugePages)
+	for _, source := range segment.Vectors {
 		if source.Index != nil {
 			source.Index.VisitMemory(paging.RequestHugePages)
 		}

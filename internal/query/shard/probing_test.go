@@ -1,4 +1,4 @@
-package shard
+package shard_test
 
 import (
 	"fmt"
@@ -11,6 +11,8 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/query/executor"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
@@ -18,7 +20,7 @@ import (
 const probedKeyCount = 60_000
 
 // checkProbingSearch requires min(limit, matching rows) distinct matching rows from a random search.
-func (c *testCluster) checkProbingSearch(random *rand.Rand, view *View, liveRows []storedRow) {
+func (c *testCluster) checkProbingSearch(random *rand.Rand, view *shard.View, liveRows []storedRow) {
 	low, width := liveRows[random.IntN(len(liveRows))].serial, 1<<random.IntN(17)
 	text, matches := "", func(int) bool { return true }
 	switch random.IntN(5) {
@@ -44,14 +46,14 @@ func (c *testCluster) checkProbingSearch(random *rand.Rand, view *View, liveRows
 	if random.IntN(2) == 0 {
 		search.Probes = [][]byte{c.codebook.Rank(nil, query, ivf.RankOptions{K: limit, ProbeCount: int(search.ProbeCount), Filtered: text != ""})}
 	}
-	response := c.executeRead([]*View{view}, text, &seguepb.ReadRequest{Limit: uint32(limit), Search: search})
+	response := c.executeRead([]*shard.View{view}, text, &seguepb.ReadRequest{Limit: uint32(limit), Search: search})
 	serials := column.Cast[int64](response.GetColumns()[1].GetData())
 	require.Len(c.t, serials, min(limit, len(unseenSerials)), text)
 	for _, serial := range serials {
 		require.True(c.t, unseenSerials[serial], "serial %d is dead, repeated or does not match %q", serial, text)
 		delete(unseenSerials, serial)
 	}
-	ReleaseResponse(response)
+	executor.ReleaseResponse(response)
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -71,22 +73,22 @@ func TestProbingSearchesAreCompleteWhileTheMergedIndexIsOutdated(t *testing.T) {
 		c.flushLog(c.getEndSequence())
 	}
 	c.lastSerial = 2 * firstDuplicateSerial
-	replica := c.loadWithoutMerger()
-	replica.merger.recordUse(1<<vectorColumnIndex - 1)
-	replica.MergeIndexes()
+	replica := c.loadWithoutUpdates()
+	c.searchWithFilter(replica, "serial > 0 and label > ''")
+	c.updateIndex(replica)
 	compactEveryFourthSegment := func() {
 		segment := 0
 		c.compactSegments(c.flushLog(c.getEndSequence()).manifest.GetContents().GetFlushSequence(), func() bool { segment++; return segment%4 == 0 })
 	}
 	for _, change := range []func(){
-		func() {}, compactEveryFourthSegment, func() { c.trainCodebook(probedKeyCount / 4) }, func() { replica.MergeIndexes() }, compactEveryFourthSegment,
+		func() {}, compactEveryFourthSegment, func() { c.trainCodebook(probedKeyCount / 4) }, func() { c.updateIndex(replica) }, compactEveryFourthSegment,
 	} {
 		key := random.IntN(probedKeyCount)
 		c.writeChunk(testWrite{record.Delete, makeKeyRange(key, key+3000)}, testWrite{record.Upsert, makeKeyRange(key/2, key/2+1000)})
 		c.applyLog(replica, c.getEndSequence())
 		change()
 		c.loadRecords(replica, c.getLatest())
-		require.NotNil(t, getMergedIndex(replica))
+		require.NotEmpty(t, listMerged(replica, 0))
 		view, _ := replica.AcquireView()
 		liveRows := c.getExpectedRows(view)
 		for range 60 {

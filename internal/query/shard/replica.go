@@ -1,4 +1,4 @@
-// Package shard holds the rows of one shard on a query node and executes reads on them.
+// Package shard holds the rows of one shard on a query node.
 //
 // A Replica combines a manifest with the log records after its flush sequence. One goroutine calls
 // Apply, another calls LoadManifest, and any number read immutable Views without locks.
@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/format/codec"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -37,14 +38,26 @@ type Config struct {
 	// Codebooks is shared by the replicas of a node, so that each codebook is decoded once and a
 	// search ranks it once.
 	Codebooks *CodebookCache
+	Indexer   Indexer
+}
+
+// Indexer derives search structures from the rows of a replica.
+type Indexer interface {
+	// IndexTable prepares a table that no view has yet.
+	IndexTable(ctx context.Context, table *filter.Table) error
+	// InstallView ends a load. next has the new segments, and is valid during the call. Unless it fails before,
+	// InstallView calls install once, which makes those segments current. Each later view has the deletes of next.
+	InstallView(ctx context.Context, next *View, install func(attachment any) error) error
+	// ObserveAppend receives each view that follows a log record. It must not block or read files.
+	ObserveAppend(view *View)
+	// ObserveClose follows the replica's last view.
+	ObserveClose()
 }
 
 // Replica is one shard's rows. Its methods are safe for concurrent use.
 type Replica struct {
-	config  Config
-	files   *filecache.Group
-	indexer *indexer
-	merger  *merger
+	config Config
+	files  *filecache.Group
 	// view is nil before the first load and after Close.
 	view atomic.Pointer[View]
 
@@ -68,15 +81,16 @@ func NewReplica(config Config) (*Replica, error) {
 		return nil, errors.New("replica config: Schema has no primary key")
 	case hashRange.GetStart() >= hashRange.GetEnd():
 		return nil, fmt.Errorf("replica config: hash range [%d, %d) is empty", hashRange.GetStart(), hashRange.GetEnd())
-	case config.Files == nil || config.Codebooks == nil:
-		return nil, errors.New("replica config: Files and Codebooks must be set")
+	case config.Files == nil || config.Codebooks == nil || config.Indexer == nil:
+		return nil, errors.New("replica config: Files, Codebooks and Indexer must be set")
 	case len(config.Codecs.Segments) == 0 || len(config.Codecs.Records) == 0 || len(config.Codecs.Indexes) == 0 || len(config.Codecs.Tombstones) == 0:
 		return nil, errors.New("replica config: Codecs must have a codec of each kind")
 	}
-	r := &Replica{config: config, files: filecache.NewGroup(config.Files, config.OnDamage)}
-	r.indexer, r.merger = newIndexer(r), newMerger(r)
-	return r, nil
+	return &Replica{config: config, files: filecache.NewGroup(config.Files, config.OnDamage)}, nil
 }
+
+// runGuarded must enclose every goroutine's access to the replica's files, since any of them can be unreadable.
+func (r *Replica) runGuarded(job func() error) error { return filecache.RunGuarded(job, r.files) }
 
 // Apply makes a batch of log records visible, all at once. It skips the records below
 // GetEndSequence, which a manifest or an earlier batch has supplied. The caller must leave no gap
@@ -113,6 +127,7 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 	}
 	current.endSequence = batch.EndSequence
 	r.publishLocked()
+	r.config.Indexer.ObserveAppend(r.view.Load())
 	return nil
 }
 
@@ -135,7 +150,16 @@ func (r *Replica) publishLocked() {
 	if previous := r.view.Swap(view); previous != nil {
 		close(previous.replaced)
 	}
-	r.indexer.scheduleBuild(view)
+}
+
+// Attach replaces the attachment of the later views. The Indexer must not let it overlap the installation of a view.
+func (r *Replica) Attach(attachment any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.state != nil {
+		r.state.attachment = attachment
+		r.publishLocked()
+	}
 }
 
 // AcquireView returns the current view, which the caller must release. It returns false before the
@@ -190,7 +214,9 @@ func (r *Replica) GetSearchStatistics() ivf.Statistics {
 	}
 }
 
-func (r *Replica) addSearchStatistics(work ivf.Statistics) {
+// AddSearchStatistics adds the work of a search to the view's replica.
+func (v *View) AddSearchStatistics(work ivf.Statistics) {
+	r := v.replica
 	r.probedLists.Add(int64(work.ProbedLists))
 	r.scannedCodes.Add(int64(work.ScannedCodes))
 	r.refinedRows.Add(int64(work.RefinedRows))
@@ -208,12 +234,13 @@ func (r *Replica) FillReport(report *seguepb.ReplicaReport) {
 	report.LiveRowCount = uint64(view.CountLiveRows())
 	report.DeadRowCounts = map[string]uint64{}
 	for index, segment := range view.manifest.GetContents().GetSegments() {
-		report.DeadRowCounts[segment.GetId()] = uint64(view.parts[index].deletes.count)
+		report.DeadRowCounts[segment.GetId()] = uint64(view.Parts[index].deletes.count)
 	}
 }
 
 // Close drops the rows. The files are unmapped after the last acquired view is released.
 func (r *Replica) Close() {
+	defer r.config.Indexer.ObserveClose()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClosed, r.state = true, nil

@@ -1,9 +1,8 @@
-package shard
+package shard_test
 
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -17,7 +16,8 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
-	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/query/executor"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -26,7 +26,7 @@ import (
 func selectAll() bool { return true }
 
 // newFlushedCluster returns a replica that serves keys [0, 1000) from one indexed segment.
-func newFlushedCluster(t *testing.T) (*testCluster, *Replica) {
+func newFlushedCluster(t *testing.T) (*testCluster, *shard.Replica) {
 	c := newTestCluster(t, seguepb.DataType_DATA_TYPE_INT64)
 	c.trainCodebook(1000)
 	c.writeChunk(testWrite{record.Insert, makeKeyRange(0, 1000)})
@@ -34,7 +34,7 @@ func newFlushedCluster(t *testing.T) (*testCluster, *Replica) {
 	return c, c.loadLatest(wholeRange)
 }
 
-func acquireView(t testing.TB, replica *Replica) *View {
+func acquireView(t testing.TB, replica *shard.Replica) *shard.View {
 	view, isLoaded := replica.AcquireView()
 	require.True(t, isLoaded)
 	t.Cleanup(view.Release)
@@ -61,7 +61,7 @@ func TestWritesDuringConversionAndLoadReachTheNewSegment(t *testing.T) {
 		ShardId: 1, ServingRevision: 4, LiveRowCount: 997,
 		DeadRowCounts: map[string]uint64{segments[0].Id: 1, segments[1].Id: 3, segments[2].Id: 3},
 	}, report), report.String())
-	assert.Equal(t, 3, acquireView(t, replica).getUnflushedPart().rowCount, "flushed rows leave the tail")
+	assert.Equal(t, 3, acquireView(t, replica).GetUnflushedPart().RowCount, "flushed rows leave the tail")
 }
 
 func TestManifestAheadOfLogLeavesEarlierViewsWhole(t *testing.T) {
@@ -78,7 +78,7 @@ func TestManifestAheadOfLogLeavesEarlierViewsWhole(t *testing.T) {
 	// The log reader still delivers the flushed chunk, here in one batch with the next.
 	require.NoError(t, replica.Apply(wal.Batch{Entries: slices.Concat(c.chunks[2].Entries, c.chunks[3].Entries), EndSequence: 4}))
 	c.checkReplica(replica)
-	assert.Zero(t, acquireView(t, replica).getUnflushedPart().rowCount)
+	assert.Zero(t, acquireView(t, replica).GetUnflushedPart().RowCount)
 }
 
 // hookContext runs a function at each check for cancellation. A load's last check precedes its swap.
@@ -97,7 +97,7 @@ func TestManifestAheadOfLogDeletesNothingBeforeItsSwap(t *testing.T) {
 	c.writeChunk(testWrite{record.Delete, []int{500}})
 	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 10)})
 	ahead := c.flushLog(c.getEndSequence())
-	var beforeSwap *View
+	var beforeSwap *shard.View
 	ctx := hookContext{context.Background(), func() {
 		c.applyLog(replica, 3)
 		beforeSwap = acquireView(t, replica)
@@ -119,7 +119,7 @@ func TestNewCodebookReindexesUnflushedRows(t *testing.T) {
 	c := newTestCluster(t, seguepb.DataType_DATA_TYPE_STRING)
 	c.writeChunk(testWrite{record.Insert, makeKeyRange(0, 300)})
 	replica := c.loadLatest(wholeRange)
-	getVectors := func() ivf.Source { return acquireView(t, replica).getUnflushedPart().vectors[3] }
+	getVectors := func() ivf.Source { return acquireView(t, replica).GetUnflushedPart().Vectors[3] }
 	require.Nil(t, getVectors().Buffer)
 	c.loadRecords(replica, c.trainCodebook(500))
 	first := getVectors().Buffer
@@ -206,7 +206,7 @@ func TestFileThatDisagreesWithTheManifestIsRefused(t *testing.T) {
 		} {
 			manifest := proto.CloneOf(next.manifest)
 			modify(manifest.Contents.Segments[2], manifest.Contents.TombstoneFiles[1])
-			for _, loading := range []*Replica{replica, c.newReplica(wholeRange)} {
+			for _, loading := range []*shard.Replica{replica, c.newReplica(wholeRange)} {
 				err := loading.LoadManifest(t.Context(), next.collection, manifest)
 				require.True(t, errors.Is(err, format.ErrCorrupt) || errors.Is(err, format.ErrUnsupportedVersion), "version %d, %s: %v", version, name, err)
 			}
@@ -236,26 +236,26 @@ func TestUnreadableRecordAppliesNothingOfItsBatch(t *testing.T) {
 func TestFilesOpenOnceAndCloseAfterTheLastView(t *testing.T) {
 	c, replica := newFlushedCluster(t)
 	slowView, _ := replica.AcquireView()
-	retired := slowView.files.byKey[c.getLatest().manifest.Contents.Segments[0].Files[0].Key]
+	fileCount := slowView.CountOpenFiles()
 	c.writeChunk(testWrite{record.Insert, []int{5000}})
 	c.loadRecords(replica, c.flushLog(c.getEndSequence()))
 	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), selectAll))
 	for key, files := range c.opened {
 		assert.Len(t, files, 1, key)
 	}
-	current := replica.view.Load().files
+	current := replica.PeekView()
 	replica.Close()
 
 	c.checkAllRows(slowView)
-	require.Positive(t, retired.references.Load())
+	require.Equal(t, fileCount, slowView.CountOpenFiles())
 	slowView.Release()
 	require.Eventually(t, func() bool {
-		return retired.references.Load() == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(current.byKey)), func(file *sharedFile) bool { return file.references.Load() > 0 })
+		return slowView.CountOpenFiles() == 0 && current.CountOpenFiles() == 0
 	}, 10*time.Second, time.Millisecond)
 	_, isLoaded := replica.AcquireView()
 	assert.False(t, isLoaded)
-	assert.ErrorIs(t, replica.Apply(c.chunks[1]), ErrNotLoaded)
-	assert.ErrorIs(t, replica.LoadManifest(t.Context(), c.getLatest().collection, c.getLatest().manifest), ErrNotLoaded)
+	assert.ErrorIs(t, replica.Apply(c.chunks[1]), shard.ErrNotLoaded)
+	assert.ErrorIs(t, replica.LoadManifest(t.Context(), c.getLatest().collection, c.getLatest().manifest), shard.ErrNotLoaded)
 }
 
 func TestFailedOpenCanBeRetried(t *testing.T) {
@@ -283,37 +283,13 @@ func TestWaitForSequenceEndsOnApplyCancellationAndClose(t *testing.T) {
 	require.NoError(t, replica.Apply(wal.Batch{EndSequence: 5}))
 	require.NoError(t, <-results)
 	replica.Close()
-	require.ErrorIs(t, <-results, ErrNotLoaded)
-}
-
-func TestNewSegmentsHaveTheScalarIndexesThatReadsUsed(t *testing.T) {
-	c, replica := newFlushedCluster(t)
-	label, view := filter.GetFieldTarget(c.schema, labelFieldID), acquireView(t, replica)
-	require.Equal(t, 1000, view.parts[0].table.CountIndexedRows(filter.GetFieldTarget(c.schema, serialFieldID)))
-	require.Zero(t, view.parts[0].table.CountIndexedRows(label))
-	c.executeRead([]*View{view}, "label == 'label1'", &seguepb.ReadRequest{Count: true})
-	c.writeChunk(testWrite{record.Insert, makeKeyRange(1000, 1600)})
-	c.applyLog(replica, c.getEndSequence())
-	unflushed := acquireView(t, replica).getUnflushedPart()
-	require.Eventually(t, func() bool {
-		return view.parts[0].table.CountIndexedRows(label) == 1000 && unflushed.table.CountIndexedRows(label) == 600
-	}, 10*time.Second, time.Millisecond)
-
-	// With the background builder held off, only the load can build the new segment's index.
-	require.Eventually(t, func() bool { return replica.indexer.isBuilding.CompareAndSwap(false, true) }, 10*time.Second, time.Millisecond)
-	c.loadRecords(replica, c.flushLog(c.getEndSequence()))
-	assert.Equal(t, 600, acquireView(t, replica).parts[1].table.CountIndexedRows(label))
-
-	target := replica.indexer.findTarget(label)
-	target.lastUsed = target.lastUsed.Add(-targetTimeout)
-	c.loadRecords(replica, c.getLatest())
-	assert.Zero(t, acquireView(t, replica).parts[1].table.CountIndexedRows(label), "an unused index expires")
+	require.ErrorIs(t, <-results, shard.ErrNotLoaded)
 }
 
 func TestRangeSearchReturnsOnlyRowsInItsBounds(t *testing.T) {
 	c, replica := newFlushedCluster(t)
 	search := &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Exact: true, Vectors: column.Cast[byte](makeVector(1))}
-	views := []*View{acquireView(t, replica)}
+	views := []*shard.View{acquireView(t, replica)}
 	all := c.executeRead(views, "", &seguepb.ReadRequest{Limit: 1000, Search: search}).GetDistances()
 	search.MinDistance, search.MaxDistance = &all[10], &all[100]
 	expected := all[slices.Index(all, all[10]):slices.Index(all, all[100])]
@@ -322,7 +298,7 @@ func TestRangeSearchReturnsOnlyRowsInItsBounds(t *testing.T) {
 
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	_, replica := newFlushedCluster(t)
-	views := []*View{acquireView(t, replica)}
+	views := []*shard.View{acquireView(t, replica)}
 	makeRequest := func() *seguepb.ReadRequest {
 		return &seguepb.ReadRequest{RequestId: 7, Limit: 3, Search: &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(1))}}
 	}
@@ -340,14 +316,14 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	} {
 		request := makeRequest()
 		modify(request)
-		response := Execute(t.Context(), views, request)
+		response := executor.Execute(t.Context(), views, request)
 		assert.Equal(t, seguepb.ReadError_READ_ERROR_INVALID, response.GetError(), expected)
 		assert.Contains(t, response.GetErrorMessage(), expected)
 		assert.EqualValues(t, 7, response.GetRequestId())
 		assert.Empty(t, response.GetRanges())
 	}
-	assert.Contains(t, Execute(t.Context(), append(views, views...), makeRequest()).GetErrorMessage(), "overlaps")
+	assert.Contains(t, executor.Execute(t.Context(), append(views, views...), makeRequest()).GetErrorMessage(), "overlaps")
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	assert.Equal(t, seguepb.ReadError_READ_ERROR_UNAVAILABLE, Execute(cancelled, views, makeRequest()).GetError())
+	assert.Equal(t, seguepb.ReadError_READ_ERROR_UNAVAILABLE, executor.Execute(cancelled, views, makeRequest()).GetError())
 }

@@ -20,7 +20,7 @@ import (
 // openSegment is a decoded segment. It aliases its files. Its key index omits the rows that were
 // already dead when it was opened.
 type openSegment struct {
-	rowSet
+	RowSet
 	metadata *seguepb.Segment
 	reader   segment.Reader
 	scratch  segment.Scratch
@@ -55,11 +55,11 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 	columns := schema.NewBatch(l.config.Schema)
 	result := &openSegment{metadata: metadata, reader: reader}
 	result.scratch = l.next.files.byKey[metadata.GetFiles()[0].GetKey()].Derive
-	result.table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}}
-	result.vectors = make([]ivf.Source, len(columns))
+	result.Table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}}
+	result.Vectors = make([]ivf.Source, len(columns))
 	for index, layout := range columns {
 		if schema.IsVector(schema.FindField(l.config.Schema, layout.FieldID)) {
-			result.vectors[index].Vectors, err = reader.ReadVectors(layout.FieldID)
+			result.Vectors[index].Vectors, err = reader.ReadVectors(layout.FieldID)
 		} else {
 			columns[index], err = result.readColumn(layout)
 		}
@@ -98,7 +98,7 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 	if index.RowCount() != target.reader.RowCount() {
 		return format.NewCorruptError(format.KindIndex, "the file has %d rows, its segment has %d", index.RowCount(), target.reader.RowCount())
 	}
-	source := &target.vectors[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())]
+	source := &target.Vectors[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())]
 	source.Index = ivf.NewIndex(codebook, index, source.Vectors)
 	return nil
 }
@@ -109,7 +109,7 @@ func (s *openSegment) forEachCoveredRow(tombstones *keyindex.Tombstones, visit f
 	if err != nil {
 		return err
 	}
-	keys := s.getKeys()
+	keys := s.GetKeys()
 	for row := range keys.Len() {
 		if tombstones.CoversRow(keys.Bytes(row), schema.Position(positions.Int64(row))) {
 			visit(uint32(row))
@@ -120,7 +120,7 @@ func (s *openSegment) forEachCoveredRow(tombstones *keyindex.Tombstones, visit f
 
 // indexKeys deletes the rows outside hashRange and indexes the remaining live rows.
 func (s liveSegment) indexKeys(hashRange *seguepb.HashRange) error {
-	keys := s.getKeys()
+	keys := s.GetKeys()
 	if stored := s.metadata.GetRange(); stored == nil || !schema.ContainsRange(hashRange, stored) {
 		for row := range keys.Len() {
 			if !schema.ContainsHash(hashRange, schema.HashKey(keys.Bytes(row))) {

@@ -22,14 +22,14 @@ const (
 // tail holds the unflushed rows. Everything in it is append-only, so a copy of the slice headers is
 // a snapshot. When a structure grows, earlier snapshots keep its old storage.
 type tail struct {
-	rowSet
+	RowSet
 	deletes  *deleteSet
 	rowCount int
 	// capacity is the row capacity of keyIndex and deletes.
 	capacity int
 	history  history
-	// snapshot is the last copy of rowSet, or nil if a row was appended since.
-	snapshot *rowSet
+	// snapshot is the last copy of RowSet, or nil if a row was appended since.
+	snapshot *RowSet
 }
 
 // history lists a tail's operations in log order, so that a load can replay them on new segments.
@@ -50,22 +50,22 @@ type historyStep struct {
 func newTail(collection *seguepb.Schema, codebooks []*ivf.Codebook) *tail {
 	columns := schema.NewBatch(collection)
 	t := &tail{deletes: newDeleteSet(0), history: history{deletedKeys: columns[0]}}
-	t.table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}}
-	t.vectors = make([]ivf.Source, len(columns))
+	t.Table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}}
+	t.Vectors = make([]ivf.Source, len(columns))
 	for index, values := range columns {
 		if field := schema.FindField(collection, values.FieldID); schema.IsVector(field) {
 			pageShift := bits.Len(uint(max(vectorPageBytes/values.Width, 1))) - 1
-			t.vectors[index].Vectors = column.Vectors{Dimension: int(field.GetDimension()), PageShift: uint(pageShift)}
+			t.Vectors[index].Vectors = column.Vectors{Dimension: int(field.GetDimension()), PageShift: uint(pageShift)}
 		}
 		if codebooks[index] != nil {
-			t.vectors[index].Buffer = ivf.NewBuffer(codebooks[index])
+			t.Vectors[index].Buffer = ivf.NewBuffer(codebooks[index])
 		}
 	}
 	return t
 }
 
 func (t *tail) deleteKey(sequence uint64, key []byte, hash keyindex.Hash) {
-	if row := t.keyIndex.Find(t.getKeys(), key, hash); row >= 0 {
+	if row := t.keyIndex.Find(t.GetKeys(), key, hash); row >= 0 {
 		t.deletes.markDeleted(uint32(row))
 	}
 	t.history.steps = append(t.history.steps, historyStep{sequence, uint32(t.history.deletedKeys.Len()), true})
@@ -78,9 +78,9 @@ func (t *tail) putRow(sequence uint64, source column.Batch, row int, hash keyind
 		t.grow()
 	}
 	for index := range source {
-		vectors := &t.vectors[index].Vectors
+		vectors := &t.Vectors[index].Vectors
 		if vectors.Dimension == 0 {
-			t.table.Columns[index].AppendRow(&source[index], row)
+			t.Table.Columns[index].AppendRow(&source[index], row)
 			continue
 		}
 		if t.rowCount>>vectors.PageShift == len(vectors.Pages) {
@@ -88,7 +88,7 @@ func (t *tail) putRow(sequence uint64, source column.Batch, row int, hash keyind
 		}
 		copy(column.Cast[byte](vectors.Row(t.rowCount)), source[index].Bytes(row))
 	}
-	if older := t.keyIndex.Insert(t.getKeys(), t.rowCount, hash); older >= 0 {
+	if older := t.keyIndex.Insert(t.GetKeys(), t.rowCount, hash); older >= 0 {
 		t.deletes.markDeleted(uint32(older))
 	}
 	t.history.steps = append(t.history.steps, historyStep{sequence, uint32(t.rowCount), false})
@@ -101,22 +101,22 @@ func (t *tail) grow() {
 	t.deletes = t.deletes.clone(t.capacity)
 	t.keyIndex = keyindex.NewVersioned(t.capacity)
 	for row := range t.rowCount {
-		t.keyIndex.Insert(t.getKeys(), row, keyindex.HashKey(t.getKeys().Bytes(row)))
+		t.keyIndex.Insert(t.GetKeys(), row, keyindex.HashKey(t.GetKeys().Bytes(row)))
 	}
 }
 
 // takeSnapshot indexes the new vectors and returns the current rows.
-func (t *tail) takeSnapshot() part {
+func (t *tail) takeSnapshot() Part {
 	if t.snapshot == nil {
-		for _, source := range t.vectors {
+		for _, source := range t.Vectors {
 			if source.Buffer != nil && source.Buffer.RowCount() < t.rowCount {
 				source.Buffer.Append(source.Vectors, t.rowCount)
 			}
 		}
-		table := filter.Table{Columns: slices.Clone(t.table.Columns), Indexes: t.table.Indexes}
-		t.snapshot = &rowSet{table: table, vectors: slices.Clone(t.vectors), keyIndex: t.keyIndex}
+		table := filter.Table{Columns: slices.Clone(t.Table.Columns), Indexes: t.Table.Indexes}
+		t.snapshot = &RowSet{Table: table, Vectors: slices.Clone(t.Vectors), keyIndex: t.keyIndex}
 	}
-	return part{t.snapshot, t.rowCount, *t.deletes}
+	return Part{t.snapshot, t.rowCount, *t.deletes}
 }
 
 // maxReplayRows bounds the copy that readMutation makes.
@@ -140,7 +140,7 @@ func (v *View) readMutation(steps []historyStep, keysOnly bool) record.Mutation 
 			if step.isDelete {
 				values.AppendRow(&v.history.deletedKeys, int(step.row))
 			} else {
-				v.getUnflushedPart().copyValue(values, index, int(step.row))
+				v.GetUnflushedPart().CopyValue(values, index, int(step.row))
 			}
 		}
 	}

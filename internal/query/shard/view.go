@@ -2,60 +2,62 @@ package shard
 
 import (
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/search/keyindex"
+	"github.com/segue-db/segue/internal/storage/filecache"
 )
 
-// rowSet is the immutable rows of a segment, or a prefix of the unflushed rows.
-type rowSet struct {
-	// table has the columns of schema.NewBatch. Its vector columns are empty.
-	table filter.Table
-	// vectors has the same indexes as the columns. Only the entries of vector fields are set, and
+// RowSet is the immutable rows of a segment, or a prefix of the unflushed rows.
+type RowSet struct {
+	// Table has the columns of schema.NewBatch. Its vector columns are empty.
+	Table filter.Table
+	// Vectors has the same indexes as the columns. Only the entries of vector fields are set, and
 	// their RowCount and Filter are not.
-	vectors  []ivf.Source
+	Vectors  []ivf.Source
 	keyIndex keyindex.Index
 }
 
-func (s *rowSet) getKeys() *column.Column { return s.table.Columns.Keys() }
+// GetKeys returns the primary key column.
+func (s *RowSet) GetKeys() *column.Column { return s.Table.Columns.Keys() }
 
-// getValue returns the column encoding of one value.
-func (s *rowSet) getValue(columnIndex, row int) []byte {
+// GetValue returns the column encoding of one value.
+func (s *RowSet) GetValue(columnIndex, row int) []byte {
 	// The test of Data saves a cache miss for most scalar columns.
-	if values := &s.table.Columns[columnIndex]; len(values.Data) > 0 || s.vectors[columnIndex].Vectors.Dimension == 0 {
+	if values := &s.Table.Columns[columnIndex]; len(values.Data) > 0 || s.Vectors[columnIndex].Vectors.Dimension == 0 {
 		return values.Bytes(row)
 	}
-	return column.Cast[byte](s.vectors[columnIndex].Vectors.Row(row))
+	return column.Cast[byte](s.Vectors[columnIndex].Vectors.Row(row))
 }
 
-// copyValue appends one value to destination.
-func (s *rowSet) copyValue(destination *column.Column, columnIndex, row int) {
-	if s.table.Columns[columnIndex].IsNull(row) {
+// CopyValue appends one value to destination.
+func (s *RowSet) CopyValue(destination *column.Column, columnIndex, row int) {
+	if s.Table.Columns[columnIndex].IsNull(row) {
 		destination.AppendNull()
 		return
 	}
-	destination.Append(s.getValue(columnIndex, row))
+	destination.Append(s.GetValue(columnIndex, row))
 }
 
-// part is a rowSet with its deletes as of one view.
-type part struct {
-	*rowSet
-	rowCount int
+// Part is a RowSet with its deletes as of one view.
+type Part struct {
+	*RowSet
+	RowCount int
 	deletes  deleteSet
 }
 
-func (p *part) countLiveRows() int { return p.rowCount - int(p.deletes.count) }
+// CountLiveRows returns the number of rows that are not deleted.
+func (p *Part) CountLiveRows() int { return p.RowCount - int(p.deletes.count) }
 
-// findLiveRow returns the live row of key, or -1.
-func (p *part) findLiveRow(key []byte, hash keyindex.Hash) int {
-	if row := p.keyIndex.Find(p.getKeys(), key, hash); row >= 0 && !p.deletes.isDeleted(uint32(row)) {
-		return row
-	}
-	return -1
-}
+// IsDeleted reports whether row is deleted in the part's view.
+func (p *Part) IsDeleted(row uint32) bool { return p.deletes.isDeleted(row) }
+
+// PrefetchDelete starts loading what IsDeleted reads.
+func (p *Part) PrefetchDelete(row uint32) { simd.PrefetchValue(&p.deletes.bitmap[row/64]) }
 
 // version is what one LoadManifest installs.
 type version struct {
@@ -66,8 +68,8 @@ type version struct {
 	codebookReferences map[uint64]*seguepb.CodebookReference
 	// segments is in the manifest's order. A view reads their deletes through its parts only.
 	segments []liveSegment
-	// merged has at most one index per vector field. MergeIndexes replaces it between loads.
-	merged []*boundIndex
+	// attachment belongs to the Indexer, which can replace it between loads.
+	attachment any
 }
 
 // state is the mutable form of a view. Replica.mutex guards it once it is installed.
@@ -99,7 +101,7 @@ func applyMutation(hashRange *seguepb.HashRange, segments []liveSegment, unflush
 		}
 		// Segment rows are below the flush sequence, so no position is needed to know that they are older.
 		for _, segment := range segments {
-			if older := segment.keyIndex.Find(segment.getKeys(), key, hash); older >= 0 {
+			if older := segment.keyIndex.Find(segment.GetKeys(), key, hash); older >= 0 {
 				segment.deletes.markDeleted(uint32(older))
 			}
 		}
@@ -118,12 +120,12 @@ func applyMutation(hashRange *seguepb.HashRange, segments []liveSegment, unflush
 func (s *state) takeSnapshot(replica *Replica) *View {
 	view := &View{
 		replica: replica, version: s.version, endSequence: s.endSequence,
-		parts: make([]part, 0, len(s.segments)+1), replaced: make(chan struct{}),
+		Parts: make([]Part, 0, len(s.segments)+1), replaced: make(chan struct{}),
 	}
 	for _, segment := range s.segments {
-		view.parts = append(view.parts, part{&segment.rowSet, segment.table.Columns.Len(), *segment.deletes})
+		view.Parts = append(view.Parts, Part{&segment.RowSet, segment.Table.Columns.Len(), *segment.deletes})
 	}
-	view.parts = append(view.parts, s.tail.takeSnapshot())
+	view.Parts = append(view.Parts, s.tail.takeSnapshot())
 	view.history = s.tail.history
 	return view
 }
@@ -133,8 +135,8 @@ type View struct {
 	replica *Replica
 	version
 	endSequence uint64
-	// parts has the manifest's segments in order, then the unflushed rows.
-	parts   []part
+	// Parts has the manifest's segments in order, then the unflushed rows.
+	Parts   []Part
 	history history
 	// replaced is closed when the view is no longer the replica's current one.
 	replaced chan struct{}
@@ -152,24 +154,35 @@ func (v *View) GetRevision() uint64 { return v.manifest.GetHeader().GetRevision(
 // CountLiveRows returns the number of rows that a read without a filter matches.
 func (v *View) CountLiveRows() int {
 	count := 0
-	for index := range v.parts {
-		count += v.parts[index].countLiveRows()
+	for index := range v.Parts {
+		count += v.Parts[index].CountLiveRows()
 	}
 	return count
 }
 
-func (v *View) getUnflushedPart() *part { return &v.parts[len(v.parts)-1] }
+// GetUnflushedPart returns the last of Parts.
+func (v *View) GetUnflushedPart() *Part { return &v.Parts[len(v.Parts)-1] }
 
-// listTables yields every table that can have scalar indexes.
-func (v *View) listTables(yield func(*filter.Table) bool) {
-	for index := range v.parts {
-		if !yield(&v.parts[index].table) {
-			return
+// FindRow returns the live row of key, and the index of its part. That is -1 if there is no such row.
+func (v *View) FindRow(key []byte) (partIndex int, row uint32) {
+	hash := keyindex.HashKey(key)
+	for index := range v.Parts {
+		part := &v.Parts[index]
+		if row := part.keyIndex.Find(part.GetKeys(), key, hash); row >= 0 && !part.IsDeleted(uint32(row)) {
+			return index, uint32(row)
 		}
 	}
-	for _, bound := range v.merged {
-		if !yield(&bound.table) {
-			return
-		}
-	}
+	return -1, 0
 }
+
+// GetSchema returns the schema of the view's collection.
+func (v *View) GetSchema() *seguepb.Schema { return v.replica.config.Schema }
+
+// GetShard returns the description of the view's shard.
+func (v *View) GetShard() *seguepb.Shard { return v.replica.config.Shard }
+
+// GetFiles returns the group for filecache.RunGuarded, which must enclose each access to the rows of segments.
+func (v *View) GetFiles() *filecache.Group { return v.replica.files }
+
+// GetAttachment returns what the Indexer has attached to the view's segments, or nil.
+func (v *View) GetAttachment() any { return v.attachment }

@@ -3,6 +3,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -17,6 +18,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/query/nodeindex"
 	"github.com/segue-db/segue/internal/query/scheduler"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -33,9 +35,11 @@ type component struct {
 	seguepb.UnimplementedQueryServer
 	env       *node.Env
 	codebooks *shard.CodebookCache
-	// directiveMutex guards directive and the stores to replicas.
+	// directiveMutex guards directive, indexes and the stores to replicas.
 	directiveMutex sync.Mutex
 	directive      *seguepb.NodeDirective
+	// indexes is keyed by collection ID.
+	indexes map[uint64]*nodeindex.Index
 	// replicas is replaced, never modified.
 	replicas atomic.Pointer[map[replicaKey]*replica]
 	// ctx ends when Run's context does.
@@ -87,13 +91,15 @@ func (c *component) reloadReplica(discarded *replica) {
 func (c *component) updateReplicasLocked(discarded *replica) {
 	previous := *c.replicas.Load()
 	replicas := make(map[replicaKey]*replica, len(c.directive.GetReplicas()))
+	c.updateIndexesLocked()
 	for index, assignment := range c.directive.GetReplicas() {
 		key := replicaKey{assignment.GetCollection().GetId(), assignment.GetShardId()}
 		held := previous[key]
 		if held == nil || held == discarded {
 			var err error
 			background := c.scheduler.NewBackground()
-			held, err = startReplica(background.WrapContext(c.ctx), c.env, c.codebooks, assignment, c.reloadReplica)
+			ctx := background.WrapContext(c.ctx)
+			held, err = startReplica(ctx, c.env, c.codebooks, c.indexes[key.collectionID], assignment, c.reloadReplica)
 			if err != nil {
 				c.env.Logger.Error("invalid replica assignment", "collection", key.collectionID, "shard", key.shardID, "error", err)
 				continue
@@ -114,6 +120,20 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			held.stop()
 		}
 	}
+}
+
+// updateIndexesLocked leaves one index for each collection of the directive.
+func (c *component) updateIndexesLocked() {
+	indexes := map[uint64]*nodeindex.Index{}
+	for _, assignment := range c.directive.GetReplicas() {
+		collection := assignment.GetCollection()
+		index := cmp.Or(indexes[collection.GetId()], c.indexes[collection.GetId()])
+		if index == nil {
+			index = nodeindex.New(collection.GetSchema())
+		}
+		indexes[collection.GetId()] = index
+	}
+	c.indexes = indexes
 }
 
 func (c *component) FillReport(report *seguepb.NodeReport) {

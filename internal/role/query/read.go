@@ -11,6 +11,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/query/executor"
 	"github.com/segue-db/segue/internal/query/scheduler"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/transport/readcodec"
@@ -85,7 +86,7 @@ func (r *read) Execute() {
 	duration := r.connection.component.scheduler.ReadClock() - startTime + r.readIndexWait
 	response.ExecutionUs = uint32(min(duration.Microseconds(), math.MaxUint32))
 	r.queueResponse(response)
-	shard.ReleaseResponse(response)
+	executor.ReleaseResponse(response)
 }
 
 func (r *read) acquireViews() error {
@@ -112,7 +113,7 @@ func (r *read) computeResponse() (response *seguepb.ReadResponse) {
 			response = r.newErrorResponse(seguepb.ReadError_READ_ERROR_INVALID, "internal error: %v", cause)
 		}
 	}()
-	return shard.Execute(r, r.views, r.request)
+	return executor.Execute(r, r.views, r.request)
 }
 
 func (r *read) newErrorResponse(code seguepb.ReadError, message string, arguments ...any) *seguepb.ReadResponse {

@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/nodeindex"
 	"github.com/segue-db/segue/internal/query/scheduler"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -63,8 +64,8 @@ type replica struct {
 }
 
 func startReplica(
-	ctx context.Context, env *node.Env, codebooks *shard.CodebookCache, assignment *seguepb.ReplicaAssignment,
-	reload func(*replica),
+	ctx context.Context, env *node.Env, codebooks *shard.CodebookCache, index *nodeindex.Index,
+	assignment *seguepb.ReplicaAssignment, reload func(*replica),
 ) (*replica, error) {
 	collection := assignment.GetCollection()
 	if err := feature.CheckKnown(collection.GetSchema()); err != nil {
@@ -72,7 +73,8 @@ func startReplica(
 	}
 	description := schema.FindShard(collection, assignment.GetShardId())
 	var r *replica
-	rows, err := shard.NewReplica(shard.Config{
+	ctx, stop := context.WithCancel(ctx)
+	rows, err := index.NewReplica(ctx, shard.Config{
 		Schema: collection.GetSchema(), Shard: description, Codecs: env.Codecs, Files: env.Cache, Codebooks: codebooks,
 		OnDamage: func(err error) {
 			r.logger.Warn("loading the replica again", "error", err)
@@ -81,9 +83,9 @@ func startReplica(
 		},
 	})
 	if err != nil {
+		stop()
 		return nil, err
 	}
-	ctx, stop := context.WithCancel(ctx)
 	r = &replica{
 		env: env, logger: env.Logger.With("collection", collection.GetId(), "shard", description.GetId()),
 		shardID: description.GetId(), schema: collection.GetSchema(),

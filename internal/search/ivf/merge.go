@@ -3,8 +3,10 @@ package ivf
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/segue-db/segue/internal/base/paging"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
@@ -51,7 +53,8 @@ func CountMergeable(inputs []MergeInput) int {
 
 // MergeIndexes copies the codes of the live rows of inputs into one index, in which each list is
 // contiguous. The inputs share a codebook and pass CountMergeable. The result aliases none of them.
-func MergeIndexes(inputs []MergeInput) *Index {
+// It is nil if checkpoint stops.
+func MergeIndexes(inputs []MergeInput, checkpoint *preempt.Checkpoint) *Index {
 	codebook, rowCount, shift := inputs[0].Index.codebook, 0, 0
 	for _, input := range inputs {
 		rowCount, shift = rowCount+input.LiveRowCount, max(shift, bits.Len(uint(input.Index.RowCount())))
@@ -63,6 +66,9 @@ func MergeIndexes(inputs []MergeInput) *Index {
 		for member, input := range inputs {
 			source := &input.Index.layout
 			start, end := source.GetListRange(list)
+			if checkpoint.ShouldStop(time.Duration(1 + int(end-start)*2*rowWords)) {
+				return nil
+			}
 			for position := start; position < end; position++ {
 				row := source.GetRow(position)
 				if input.IsDeleted(row) {

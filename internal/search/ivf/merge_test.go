@@ -22,7 +22,7 @@ func mergeSources(sources []ivf.Source) ivf.Source {
 		})
 		merged.Members = append(merged.Members, ivf.NewMember(&sources[index]))
 	}
-	merged.Index = ivf.MergeIndexes(inputs)
+	merged.Index = ivf.MergeIndexes(inputs, nil)
 	merged.RowCount = merged.Index.RowCount()
 	return merged
 }

@@ -1,4 +1,4 @@
-package shard_test
+package executor_test
 
 import (
 	"cmp"
@@ -20,6 +20,8 @@ import (
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/executor"
+	"github.com/segue-db/segue/internal/query/nodeindex"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -63,6 +65,7 @@ type collection struct {
 	schema   *seguepb.Schema
 	store    objstore.Store
 	replicas []*shard.Replica
+	indexes  []*nodeindex.Index
 	// distanceLimits caches findDistanceLimit.
 	distanceLimits map[distanceLimitKey]float64
 }
@@ -208,7 +211,8 @@ func (c *collection) loadShard(collectionRecord *seguepb.CollectionRecord, loade
 	}
 	files, err := filecache.New(c.t.TempDir(), c.store, slog.New(slog.DiscardHandler))
 	require.NoError(c.t, err)
-	replica, err := shard.NewReplica(shard.Config{
+	index := nodeindex.New(c.schema)
+	replica, err := index.NewReplica(c.t.Context(), shard.Config{
 		Schema: c.schema, Shard: loaded, Codecs: codecs, Files: files, Codebooks: shard.NewCodebookCache(),
 	})
 	require.NoError(c.t, err)
@@ -216,7 +220,7 @@ func (c *collection) loadShard(collectionRecord *seguepb.CollectionRecord, loade
 	require.NoError(c.t, replica.LoadManifest(c.t.Context(), collectionRecord, &seguepb.Manifest{Contents: contents}))
 	c.applyRecord(replica, record.Insert, rows[start:])
 	c.applyRecord(replica, record.Delete, slices.DeleteFunc(rows, func(row int) bool { return !c.isDeleted(row) }))
-	c.replicas = append(c.replicas, replica)
+	c.replicas, c.indexes = append(c.replicas, replica), append(c.indexes, index)
 }
 
 // searchCase is the requests of one measurement. Its zero value is an unfiltered search with default parameters.
@@ -273,7 +277,7 @@ func (c *collection) searchShards(
 	for _, replica := range c.replicas {
 		view, _ := replica.AcquireView()
 		request := &seguepb.ReadRequest{Limit: resultCount, Filter: expression, Search: search}
-		response := shard.Execute(c.t.Context(), []*shard.View{view}, request)
+		response := executor.Execute(c.t.Context(), []*shard.View{view}, request)
 		view.Release()
 		require.Empty(c.t, response.GetErrorMessage())
 		for _, key := range column.Cast[int64](response.GetColumns()[0].GetData()) {
@@ -305,8 +309,8 @@ func (c *collection) measureSearches(queries [][]float32, s searchCase) measurem
 	}
 	// The first search names the columns that the merged indexes need.
 	c.searchShards(queries[0], expression, s.adjust)
-	for _, replica := range c.replicas {
-		replica.MergeIndexes()
+	for _, index := range c.indexes {
+		require.NoError(c.t, index.Update(c.t.Context()))
 	}
 	result, earlierBytes := measurement{minRecall: 1}, c.countReadBytes()
 	for _, query := range queries {

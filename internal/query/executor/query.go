@@ -1,8 +1,8 @@
-package shard
+package executor
 
 import (
-	"context"
 	"slices"
+	"time"
 
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
@@ -12,20 +12,23 @@ import (
 // maxResultRows bounds the hits of a request, each of which takes at least 8 bytes of the response.
 const maxResultRows = MaxResponseBytes / 8
 
+// rowTime is about the time in which a query tests or compares one row.
+const rowTime = 50 * time.Nanosecond
+
 // executeQuery sets hits to the matching rows with the lowest keys, in ascending key order.
-func (e *executor) executeQuery(ctx context.Context) error {
+func (e *executor) executeQuery() error {
 	limit := int(e.request.GetLimit())
 	keyTarget := filter.GetFieldTarget(e.schema, schema.FindPrimaryKey(e.schema).GetId())
 	if limit > 0 {
-		e.requestIndex(keyTarget)
+		e.binding.RecordUse([]filter.IndexTarget{keyTarget}, 0)
 	}
 	collector := keyCollector{executor: e, limit: limit}
 	for index := range e.sources {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
 		if limit == 0 || !collector.addSortedRows(uint32(index), keyTarget) {
 			for _, row := range e.sources[index].findRows() {
+				if e.checkpoint.ShouldStop(rowTime) {
+					return e.checkpoint.Err()
+				}
 				collector.addHit(ivf.Hit{Source: uint32(index), Row: row})
 			}
 		}
@@ -33,9 +36,19 @@ func (e *executor) executeQuery(ctx context.Context) error {
 			return newTooLargeError(len(e.hits))
 		}
 	}
-	slices.SortFunc(e.hits, e.compareHits)
+	e.sortHits()
 	e.truncateHits()
 	return nil
+}
+
+// sortHits orders hits by key. Once the checkpoint has stopped, all hits are equal, which ends the sort.
+func (e *executor) sortHits() {
+	slices.SortFunc(e.hits, func(left, right ivf.Hit) int {
+		if e.checkpoint.ShouldStop(rowTime) {
+			return 0
+		}
+		return e.compareKeys(left, right)
+	})
 }
 
 func (e *executor) truncateHits() {
@@ -58,7 +71,7 @@ func (c *keyCollector) addHit(hit ivf.Hit) bool {
 		return false
 	}
 	if c.hits = append(c.hits, hit); len(c.hits) == 2*c.limit {
-		slices.SortFunc(c.hits, c.compareHits)
+		c.sortHits()
 		c.hits, c.hasCutoff = c.hits[:c.limit], true
 	}
 	return true
@@ -75,13 +88,16 @@ func (c *keyCollector) addSortedRows(sourceIndex uint32, keyTarget filter.IndexT
 	}
 	remaining := c.limit
 	for _, row := range candidates {
+		if c.checkpoint.ShouldStop(rowTime) {
+			break
+		}
 		if rows.Matches(row) {
 			if remaining--; !c.addHit(ivf.Hit{Source: sourceIndex, Row: row}) || remaining == 0 {
 				break
 			}
 		}
 	}
-	for row := uint32(indexedRowCount); int(row) < rows.rowCount; row++ {
+	for row := uint32(indexedRowCount); int(row) < rows.rowCount && !c.checkpoint.ShouldStop(rowTime); row++ {
 		if rows.Matches(row) {
 			c.addHit(ivf.Hit{Source: sourceIndex, Row: row})
 		}

@@ -1,4 +1,4 @@
-package shard_test
+package executor_test
 
 import (
 	"fmt"

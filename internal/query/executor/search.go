@@ -1,9 +1,9 @@
-package shard
+package executor
 
 import (
-	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
@@ -55,7 +55,7 @@ func (e *executor) validateSearch() (int, error) {
 
 // executeSearch sets hits to one top-k over all sources for each query vector. If hasKeys is set,
 // hits holds the rows to search when it is called.
-func (e *executor) executeSearch(ctx context.Context, hasKeys bool) error {
+func (e *executor) executeSearch(hasKeys bool) error {
 	dimension, err := e.validateSearch()
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func (e *executor) executeSearch(ctx context.Context, hasKeys bool) error {
 		slices.Sort(rows.rows)
 		vectorSource := *rows.getVectors(columnIndex)
 		vectorSource.RowCount = rows.rowCount
-		if hasKeys || e.program != nil || rows.liveRowCount < rows.rowCount {
+		if hasKeys || e.program != nil || rows.hasDeadRows {
 			vectorSource.Filter = rows
 		}
 		e.vectorSources = append(e.vectorSources, vectorSource)
@@ -94,15 +94,15 @@ func (e *executor) executeSearch(ctx context.Context, hasKeys bool) error {
 	vectors := column.Cast[float32](search.GetVectors())
 	e.response.HitCounts = slices.Grow(e.response.HitCounts, len(vectors)/dimension)[:len(vectors)/dimension]
 	for index := range e.response.HitCounts {
-		if err := ctx.Err(); err != nil {
-			return err
+		if index > 0 && e.checkpoint.ShouldStop(100*time.Microsecond) {
+			return e.checkpoint.Err()
 		}
 		e.query.Vector = vectors[index*dimension : (index+1)*dimension]
 		if len(search.GetProbes()) > 0 {
 			e.query.Probes = search.GetProbes()[index]
 		}
 		hits := searcher.Search(&e.query, e.vectorSources)
-		e.views[0].replica.addSearchStatistics(searcher.GetStatistics())
+		e.views[0].AddSearchStatistics(searcher.GetStatistics())
 		e.response.HitCounts[index] = uint32(len(hits))
 		if e.hits = append(e.hits, hits...); len(e.hits) > maxResultRows {
 			return newTooLargeError(len(e.hits))

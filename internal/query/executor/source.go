@@ -1,21 +1,24 @@
-package shard
+package executor
 
 import (
 	"slices"
 
-	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/query/nodeindex"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // source is the live rows of one part, or of one merged index, that match one request.
 type source struct {
-	// Either part is set, or merged, its origins and the parts of its view.
-	part                   *part
-	merged                 *boundIndex
-	origins                *ivf.Origins
-	parts                  []part
+	// Either part is set, or merged, its origins, and the part of each of its members that the request reads.
+	part        *shard.Part
+	merged      *nodeindex.Merged
+	origins     *ivf.Origins
+	memberParts []*shard.Part
+	// liveRowCount is an estimate for a merged index.
 	rowCount, liveRowCount int
+	hasDeadRows            bool
 
 	selection filter.Selection
 	// rows caches the matching rows if hasRows is set. They are in ascending order if hasKeys is set.
@@ -43,32 +46,30 @@ func (s *source) reset() {
 	if cap(s.rows) > maxPooledRows {
 		s.rows = nil
 	}
-	*s = source{selection: s.selection, rows: s.rows[:0]}
+	clear(s.memberParts)
+	*s = source{selection: s.selection, rows: s.rows[:0], memberParts: s.memberParts[:0]}
 }
 
 // locateRow returns the part that stores row, and the row in it. The part is nil if the row's
-// segment has left the manifest.
-func (s *source) locateRow(row uint32) (*part, uint32) {
+// segment is in no view of the request.
+func (s *source) locateRow(row uint32) (*shard.Part, uint32) {
 	if s.part != nil {
 		return s.part, row
 	}
 	member, memberRow := s.origins.Locate(row)
-	if index := s.merged.partIndexes[member]; index >= 0 {
-		return &s.parts[index], memberRow
-	}
-	return nil, 0
+	return s.memberParts[member], memberRow
 }
 
 func (s *source) getVectors(columnIndex int) *ivf.Source {
 	if s.merged != nil {
-		return &s.merged.source
+		return &s.merged.Source
 	}
-	return &s.part.vectors[columnIndex]
+	return &s.part.Vectors[columnIndex]
 }
 
 func (s *source) isLive(row uint32) bool {
 	part, partRow := s.locateRow(row)
-	return part != nil && !part.deletes.isDeleted(partRow)
+	return part != nil && !part.IsDeleted(partRow)
 }
 
 // Matches reports whether row is live and matches the filter.
@@ -88,7 +89,7 @@ func (s *source) PrefetchRow(row uint32) {
 
 func (s *source) prefetchDelete(row uint32) {
 	if part, partRow := s.locateRow(row); part != nil {
-		simd.PrefetchValue(&part.deletes.bitmap[partRow/64])
+		part.PrefetchDelete(partRow)
 	}
 }
 
@@ -148,7 +149,7 @@ func (s *source) findRows() []uint32 {
 // appendLiveRows evaluates the filter into buffer, which is empty.
 func (s *source) appendLiveRows(buffer []uint32) []uint32 {
 	rows, liveCount := s.selection.AppendRows(buffer), 0
-	if s.liveRowCount == s.rowCount {
+	if !s.hasDeadRows {
 		return rows
 	}
 	if s.merged != nil && len(rows) <= maxPrefetchedRows {

@@ -1,0 +1,64 @@
+package nodeindex
+
+import (
+	"context"
+	"slices"
+
+	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/query/shard"
+	"github.com/segue-db/segue/internal/search/filter"
+)
+
+// minIndexedRows is the number of rows below which a scan is as fast as an index.
+const minIndexedRows = 512
+
+// needsIndex reports whether enough rows are outside the index of target. The threshold grows with
+// the table, so that a growing table is sorted a bounded number of times per row.
+func needsIndex(table *filter.Table, target filter.IndexTarget) bool {
+	rowCount := table.CountRows(target)
+	return rowCount-table.CountIndexedRows(target) >= max(minIndexedRows, rowCount/16)
+}
+
+// buildScalarIndexes builds the indexes that table lacks, and drops those that are no longer needed.
+func buildScalarIndexes(ctx context.Context, table *filter.Table, needed *needs) error {
+	table.Indexes.Retain(needed.scalarTargets)
+	for _, target := range needed.scalarTargets {
+		if !needsIndex(table, target) {
+			continue
+		}
+		if err := preempt.Yield(ctx); err != nil {
+			return err
+		}
+		table.BuildIndex(target)
+	}
+	return nil
+}
+
+// ObserveAppend implements shard.Indexer.
+func (r *indexedReplica) ObserveAppend(view *shard.View) {
+	table, needed := &view.GetUnflushedPart().Table, r.index.uses.getNeeds()
+	isDue := slices.ContainsFunc(needed.scalarTargets, func(target filter.IndexTarget) bool {
+		return needsIndex(table, target)
+	})
+	if isDue && r.isIndexingUnflushed.CompareAndSwap(false, true) {
+		go r.indexUnflushedRows()
+	}
+}
+
+// indexUnflushedRows reads no file.
+func (r *indexedReplica) indexUnflushedRows() {
+	view, isLoaded := r.replica.AcquireView()
+	if !isLoaded {
+		return
+	}
+	err := r.IndexTable(r.ctx, &view.GetUnflushedPart().Table)
+	view.Release()
+	r.isIndexingUnflushed.Store(false)
+	if err != nil {
+		return
+	}
+	if view, isLoaded := r.replica.AcquireView(); isLoaded {
+		r.ObserveAppend(view)
+		view.Release()
+	}
+}
