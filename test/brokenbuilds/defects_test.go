@@ -81,9 +81,10 @@ var defects = []defect{
 	},
 	{
 		name: "trim-passes-flush-sequence", path: "internal/control/compaction/flush.go",
-		original:      "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence())",
-		replacement:   "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence()+1<<20)",
-		expectedRules: lostWriteRules,
+		original:    "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence())",
+		replacement: "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence()+1<<20)",
+		// The audit reports the manifests, and no replica skips the trimmed rows.
+		expectedRules: []history.Rule{history.RuleBucket},
 		faults:        []string{"kill"}, faultRoles: []string{"data", "stream"},
 	},
 	{
