@@ -395,6 +395,9 @@ type Search struct {
 	IsProbeCountFixed bool    `protobuf:"varint,11,opt,name=is_probe_count_fixed,json=isProbeCountFixed,proto3" json:"is_probe_count_fixed,omitempty"`
 	// Raises the calibrated number of lists. A node that predates it uses the calibrated number.
 	MinProbeCount uint32 `protobuf:"varint,12,opt,name=min_probe_count,json=minProbeCount,proto3" json:"min_probe_count,omitempty"`
+	// The node may return only ivf.GetShareCount(limit, hash_fraction) hits per vector. If the merged hits are then
+	// fewer than limit, the caller repeats the search without it. A node that predates it returns limit hits.
+	ReturnsShare  bool `protobuf:"varint,13,opt,name=returns_share,json=returnsShare,proto3" json:"returns_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +514,13 @@ func (x *Search) GetMinProbeCount() uint32 {
 		return x.MinProbeCount
 	}
 	return 0
+}
+
+func (x *Search) GetReturnsShare() bool {
+	if x != nil {
+		return x.ReturnsShare
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -755,7 +765,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\titeration\x18\x10 \x01(\v2\x10.segue.IterationR\titeration\"F\n" +
 	"\tIteration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
-	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\"\xc4\x03\n" +
+	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\"\xe9\x03\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +
@@ -771,7 +781,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\rhash_fraction\x18\n" +
 	" \x01(\x02R\fhashFraction\x12/\n" +
 	"\x14is_probe_count_fixed\x18\v \x01(\bR\x11isProbeCountFixed\x12&\n" +
-	"\x0fmin_probe_count\x18\f \x01(\rR\rminProbeCountB\x0f\n" +
+	"\x0fmin_probe_count\x18\f \x01(\rR\rminProbeCount\x12#\n" +
+	"\rreturns_share\x18\r \x01(\bR\freturnsShareB\x0f\n" +
 	"\r_min_distanceB\x0f\n" +
 	"\r_max_distance\"\xfe\x02\n" +
 	"\fReadResponse\x12\x1d\n" +

@@ -70,6 +70,7 @@ func (c *collection) makeRequest(s *searchCase, index int) (*seguepb.ReadRequest
 	}
 	request := &seguepb.ReadRequest{Limit: 10, OutputFieldIds: s.outputFieldIDs, Search: &seguepb.Search{
 		FieldId: vectorFieldID, Metric: c.metric, Vectors: column.Cast[byte](vectors), HashFraction: 1 / float32(c.shardCount),
+		ReturnsShare: true,
 	}}
 	if s.k > 0 {
 		request.Limit = uint32(s.k)

@@ -2,18 +2,22 @@ package main
 
 import (
 	"fmt"
+	"sync"
 
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
 )
 
-// The layout of simd.CodeBlock and of its codes.
+// The layout of simd.CodeSlice, of its codes and of simd.ScanOutput.
 const (
-	blockBaseOffset, blockMarginOffset, blockRowsOffset = 8, 12, 16
-	blockSize                                           = 32
-	columnBytes                                         = 16
+	sliceLastOffset, sliceBaseOffset, sliceMarginOffset = 8, 16, 20
+	sliceStartOffset, sliceEndOffset                    = 24, 28
+	sliceSize                                           = 40
+	columnBytes, groupRows, blockRows                   = 16, 4, 16
 	scaleBits                                           = 13
+	outputRowsOffset                                    = 4 * (4096 + 64)
+	rowOffsetBits                                       = 16
 )
 
 // blockCursor addresses one column of each of a block's four groups.
@@ -22,23 +26,29 @@ type blockCursor struct {
 	offset reg.Register
 }
 
-// newBlockCursor starts at the first column. The first group stands in for one without a selected row.
-func newBlockCursor(block Mem, groupBytes reg.Register) blockCursor {
-	first, next, rows, cursor := GP64(), GP64(), GP32(), blockCursor{offset: GP64()}
-	MOVQ(block, first)
-	MOVQ(first, next)
-	MOVWLZX(block.Offset(blockRowsOffset), rows)
+// newBlockCursor starts at the first column of the block at first. The first group stands in for those after
+// the slice.
+func newBlockCursor(slice Mem, first, groupBytes reg.Register) blockCursor {
+	cursor, previous := blockCursor{offset: GP64()}, first
 	cursor.groups[0] = Mem{Base: first}.Idx(cursor.offset, 1)
 	for index := 1; index < len(cursor.groups); index++ {
 		group := GP64()
-		ADDQ(groupBytes, next)
-		MOVQ(first, group)
-		TESTL(U32(15<<(4*index)), rows)
-		CMOVQNE(next, group)
-		cursor.groups[index] = Mem{Base: group}.Idx(cursor.offset, 1)
+		LEAQ(Mem{Base: previous}.Idx(groupBytes, 1), group)
+		CMPQ(group, slice.Offset(sliceLastOffset))
+		CMOVQHI(first, group)
+		cursor.groups[index], previous = Mem{Base: group}.Idx(cursor.offset, 1), group
 	}
 	XORQ(cursor.offset, cursor.offset)
 	return cursor
+}
+
+// getTable returns the tables of the cursor's column.
+func (c blockCursor) getTable(table Mem) Mem { return table.Idx(c.offset, 128/columnBytes) }
+
+// advanceColumn moves to the next column, and sets the zero flag if that holds the factors.
+func (c blockCursor) advanceColumn(factorsOffset Mem) {
+	ADDQ(U8(columnBytes), c.offset)
+	CMPQ(c.offset, factorsOffset)
 }
 
 // loadColumn returns vector number index of the current column.
@@ -53,22 +63,44 @@ func (t target) loadColumn(cursor blockCursor, index int) reg.VecVirtual {
 	return vector
 }
 
-// prefetchBlock touches each cache line of the selected groups, which are aligned to a column.
-func prefetchBlock(label string, block Mem, groupBytes reg.Register) {
-	cursor := newBlockCursor(block, groupBytes)
-	prefetchColumn := func() {
-		for _, group := range cursor.groups {
-			PREFETCHT0(group.Offset(-columnBytes))
-		}
-	}
-	ADDQ(U8(columnBytes), cursor.offset)
+// prefetchCursor visits the same blocks as the scan, a fixed number ahead of it. It loads them into the
+// second-level cache, which can wait for more lines at once than the first.
+type prefetchCursor struct {
+	slice, line Mem
+	sliceEnd    Mem
+	groupBytes  reg.Register
+}
+
+// prefetchBlock touches the cache lines of the next block, if there is one. Only a slice's end is a branch
+// that depends on the data.
+func (c prefetchCursor) prefetchBlock(label string) {
+	CMPQ(c.slice.Base, c.sliceEnd)
+	JAE(LabelRef(label + "Done"))
+	last, end := GP64(), GP64()
+	MOVQ(c.slice.Offset(sliceLastOffset), last)
+	LEAQ(c.line.Idx(c.groupBytes, blockRows/groupRows), end)
+	CMPQ(end, last)
+	JA(LabelRef(label + "Last"))
 	Label(label)
-	prefetchColumn()
-	ADDQ(U8(64), cursor.offset)
-	CMPQ(cursor.offset, groupBytes)
+	PREFETCHT1(c.line)
+	ADDQ(U8(64), c.line.Base)
+	CMPQ(c.line.Base, end)
 	JB(LabelRef(label))
-	MOVQ(groupBytes, cursor.offset)
-	prefetchColumn()
+	JMP(LabelRef(label + "Done"))
+	Label(label + "Last")
+	clamped := GP64()
+	MOVQ(c.line.Base, clamped)
+	CMPQ(clamped, last)
+	CMOVQHI(last, clamped)
+	PREFETCHT1(Mem{Base: clamped})
+	ADDQ(U8(64), c.line.Base)
+	CMPQ(c.line.Base, end)
+	JBE(LabelRef(label + "Last"))
+	ADDQ(U8(sliceSize), c.slice.Base)
+	CMPQ(c.slice.Base, c.sliceEnd)
+	JAE(LabelRef(label + "Done"))
+	MOVQ(c.slice, c.line.Base)
+	Label(label + "Done")
 }
 
 func (t target) broadcastMemory(address Mem) reg.VecVirtual {
@@ -77,81 +109,153 @@ func (t target) broadcastMemory(address Mem) reg.VecVirtual {
 	return vector
 }
 
-// emitScanCodes emits the loop over blocks. sumWords adds the table entries of one block, advances
-// the cursor past the block's code words, and returns the int32 sums of its 16 rows.
-func (t target) emitScanCodes(prepare func(), sumWords func(cursor blockCursor, table Mem, wordCount reg.Register) []reg.VecVirtual) {
-	declareFunction("scanCodes"+t.suffix,
-		"func(blocks, table *byte, blockCount, lookahead, wordCount int, multiplier, total float32, bounds *float32) float32")
-	limits := GLOBL("boundLimits"+t.suffix, RODATA|NOPTR)
-	for index, value := range []U32{0xff7fffff, 0x7f7fffff, 0x7f800000} {
-		DATA(4*index, value)
+// hoistBroadcast returns an emitter of a broadcast value. AVX-512 has enough registers to load it only here.
+func (t target) hoistBroadcast(address Mem) func() reg.VecVirtual {
+	if t == avx2 {
+		return func() reg.VecVirtual { return t.broadcastMemory(address) }
 	}
-	lowest, highest, infinity := limits, limits.Offset(4), limits.Offset(8)
+	vector := t.broadcastMemory(address)
+	return func() reg.VecVirtual { return vector }
+}
+
+// sumWordsEmitter adds the table entries of one block, advances the cursor to the block's factors, and returns
+// the int32 sums of its 16 rows.
+type sumWordsEmitter func(cursor blockCursor, table, factorsOffset Mem) []reg.VecVirtual
+
+// emitScanCodes emits the loops over slices and their blocks.
+func (t target) emitScanCodes(prepare func(), sumWords sumWordsEmitter) {
+	declareFunction("scanCodes"+t.suffix, "func(slices, table *byte, sliceCount, lookahead, wordCount int, "+
+		"multiplier, total, cutoff float32, output *float32) int")
+	constants := GLOBL("scanConstants"+t.suffix, RODATA|NOPTR)
+	for lane := range blockRows {
+		DATA(4*lane, U32(lane))
+	}
+	for index, value := range []U32{0xff7fffff, 0x7f7fffff, U32(t.width / 4)} {
+		DATA(4*(blockRows+index), value)
+	}
+	lowest, highest, laneCount := constants.Offset(64), t.hoistBroadcast(constants.Offset(68)), t.hoistBroadcast(constants.Offset(72))
+	multiplier, cutoff := t.hoistBroadcast(getParameter("multiplier")), t.hoistBroadcast(getParameter("cutoff"))
+	total := t.hoistBroadcast(getParameter("total"))
 	prepare()
-	block, bounds, end, groupBytes := loadPointer("blocks"), loadPointer("bounds"), loadInteger("blockCount"), loadInteger("wordCount")
-	INCQ(groupBytes)
+
+	sliceEnd, factorsOffset, sliceTag := AllocLocal(8), AllocLocal(8), AllocLocal(8)
+	slice, groupBytes, end := loadPointer("slices"), loadInteger("wordCount"), loadInteger("sliceCount")
 	IMUL3Q(U8(columnBytes), groupBytes, groupBytes)
-	upcoming, firstEnd := loadPointer("blocks"), loadInteger("lookahead")
-	for _, count := range []reg.Register{end, firstEnd} {
-		IMUL3Q(U8(blockSize), count, count)
-		ADDQ(block.Base, count)
-	}
-	Label("first")
-	prefetchBlock("firstLine", upcoming, groupBytes)
-	ADDQ(U8(blockSize), upcoming.Base)
-	CMPQ(upcoming.Base, firstEnd)
-	JB(LabelRef("first"))
-	minimum := t.broadcastMemory(infinity)
+	MOVQ(groupBytes, factorsOffset)
+	ADDQ(U8(columnBytes), groupBytes)
+	IMUL3Q(U8(sliceSize), end, end)
+	ADDQ(slice.Base, end)
+	MOVQ(end, sliceEnd)
+	MOVQ(U32(0), sliceTag)
+	upcoming := prefetchCursor{loadPointer("slices"), Mem{Base: GP64()}, sliceEnd, groupBytes}
+	MOVQ(slice, upcoming.line.Base)
+	lookahead := loadInteger("lookahead")
+	Label("lookahead")
+	upcoming.prefetchBlock("firstLine")
+	DECQ(lookahead)
+	JNZ(LabelRef("lookahead"))
+
+	output, block, offsets, rowCount := loadPointer("output"), GP64(), t.newVector(), t.newVector()
+	Label("slice")
+	MOVQ(slice, block)
+	Comment("A lane's offset is negative before the slice's first row.")
+	skipped := t.broadcastMemory(slice.Offset(sliceStartOffset))
+	VPBROADCASTD(slice.Offset(sliceEndOffset), rowCount)
+	VPSUBD(skipped, rowCount, rowCount)
+	VPSLLD(U8(30), skipped, skipped)
+	VPSRLD(U8(30), skipped, skipped)
+	VMOVUPS(constants, offsets)
+	VPSUBD(skipped, offsets, offsets)
+	base, margin := t.hoistBroadcast(slice.Offset(sliceBaseOffset)), t.hoistBroadcast(slice.Offset(sliceMarginOffset))
 	Label("block")
-	CMPQ(upcoming.Base, end)
-	JAE(LabelRef("scan"))
-	prefetchBlock("line", upcoming, groupBytes)
-	ADDQ(U8(blockSize), upcoming.Base)
-	Label("scan")
-	cursor := newBlockCursor(block, groupBytes)
-	for index, sum := range sumWords(cursor, loadPointer("table"), loadInteger("wordCount")) {
-		offset, addend, bound := index*t.width, t.broadcastFloat("total"), t.broadcastMemory(block.Offset(blockBaseOffset))
-		VSUBPS(t.broadcastMemory(block.Offset(blockMarginOffset)), addend, addend)
+	upcoming.prefetchBlock("line")
+	cursor := newBlockCursor(slice, block, groupBytes)
+	sums := sumWords(cursor, loadPointer("table"), factorsOffset)
+	for index, sum := range sums {
+		bound, factors, next := t.newVector(), t.loadColumn(cursor, index), fmt.Sprint("next", index)
 		VCVTDQ2PS(sum, sum)
-		VFMADD132PS(t.broadcastFloat("multiplier"), addend, sum)
-		factors := t.loadColumn(cursor, index)
-		VADDPS(factors, bound, bound)
+		VSUBPS(margin(), total(), bound)
+		VFMADD132PS(multiplier(), bound, sum)
+		VADDPS(factors, base(), bound)
 		VPSLLD(U8(32-scaleBits), factors, factors)
 		VPSRLD(U8(1), factors, factors)
 		VFMADD231PS(factors, sum, bound)
+		VMINPS(bound, highest(), bound)
+		selected, compress := t.selectRows(offsets, rowCount, bound, cutoff())
+		TESTL(selected.As32(), selected.As32())
+		JZ(LabelRef(next))
 		Comment("NaN becomes the lowest value.")
 		VMAXPS(t.broadcastMemory(lowest), bound, bound)
-		VMINPS(t.broadcastMemory(highest), bound, bound)
-		t.blendRows(block.Offset(blockRowsOffset), index, t.broadcastMemory(infinity), bound)
-		VMOVUPS(bound, bounds.Offset(offset))
-		VMINPS(bound, minimum, minimum)
+		rows := t.broadcastMemory(sliceTag)
+		VPADDD(offsets, rows, rows)
+		compress(bound, rows)
+		VMOVUPS(bound, output)
+		VMOVUPS(rows, output.Offset(outputRowsOffset))
+		POPCNTL(selected.As32(), selected.As32())
+		LEAQ(output.Idx(selected, 4), output.Base)
+		Label(next)
+		VPADDD(laneCount(), offsets, offsets)
 	}
-	ADDQ(U8(64), bounds.Base)
-	ADDQ(U8(blockSize), block.Base)
-	CMPQ(block.Base, end)
+	LEAQ(Mem{Base: block}.Idx(groupBytes, blockRows/groupRows), block)
+	CMPQ(block, slice.Offset(sliceLastOffset))
 	JB(LabelRef("block"))
-	storeFloat(t.reduceLanes(minimum, VMINPS), 0)
+	ADDQ(U32(1<<rowOffsetBits), sliceTag)
+	ADDQ(U8(sliceSize), slice.Base)
+	CMPQ(slice.Base, sliceEnd)
+	JB(LabelRef("slice"))
+
+	SUBQ(loadPointer("output").Base, output.Base)
+	SHRQ(U8(2), output.Base)
+	Store(output.Base, ReturnIndex(0))
 	emitReturn()
 }
 
-// blendRows sets the lanes of values to those of fallback where their bit in the 16-bit mask at rows
-// is clear. values is vector number index of a block.
-func (t target) blendRows(rows Mem, index int, fallback, values reg.VecVirtual) {
+// selectRows returns the bit mask of the lanes whose offset is in [0, rowCount), and whose bound is not greater
+// than cutoff. compress moves those lanes to the front.
+func (t target) selectRows(offsets, rowCount, bounds, cutoff reg.VecVirtual) (selected reg.GPVirtual, compress func(...reg.VecVirtual)) {
+	const lessThan = U8(1)
+	selected = GP64()
 	if t == avx512 {
 		mask := K()
-		KMOVW(rows, mask)
-		VBLENDMPS(values, fallback, mask, values)
-		return
+		VPCMPUD(lessThan, rowCount, offsets, mask)
+		VCMPPS(notGreater, cutoff, bounds, mask, mask)
+		KMOVW(mask, selected.As32())
+		return selected, func(vectors ...reg.VecVirtual) {
+			for _, vector := range vectors {
+				VCOMPRESSPS(vector, mask, vector)
+			}
+		}
 	}
-	shifts := GLOBL(fmt.Sprint("rowShifts", index), RODATA|NOPTR)
-	for lane := range 8 {
-		DATA(4*lane, U32(31-8*index-lane))
+	passed, inRange := YMM(), YMM()
+	VCMPPS(notGreater, cutoff, bounds, passed)
+	VPCMPGTD(offsets, rowCount, inRange)
+	VPANDN(inRange, offsets, inRange)
+	VPAND(inRange, passed, passed)
+	VMOVMSKPS(passed, selected.As32())
+	return selected, func(vectors ...reg.VecVirtual) {
+		orders, order := GP64(), YMM()
+		LEAQ(declareLaneOrders(), orders)
+		VPMOVZXBD(Mem{Base: orders}.Idx(selected, 8), order)
+		for _, vector := range vectors {
+			VPERMPS(vector, order, vector)
+		}
 	}
-	signs := YMM()
-	VPBROADCASTW(rows, signs)
-	VPSLLVD(shifts, signs, signs)
-	VBLENDVPS(signs, values, fallback, values)
 }
+
+// declareLaneOrders returns a table with the indexes of the set bits of each byte value, in 8 bytes.
+var declareLaneOrders = sync.OnceValue(func() Mem {
+	table := GLOBL("laneOrders", RODATA|NOPTR)
+	for mask := range 256 {
+		var order U64
+		for lane := 7; lane >= 0; lane-- {
+			if mask>>lane&1 != 0 {
+				order = order<<8 | U64(lane)
+			}
+		}
+		DATA(8*mask, order)
+	}
+	return table
+})
 
 // emitScanCodesAVX512 looks up the 8 nibbles of each row's word with two VPERMB. Bits 4 and 5 of an
 // index select the table of the byte's position in the word.
@@ -159,7 +263,7 @@ func emitScanCodesAVX512() {
 	var nibbleMask, positions, ones reg.VecVirtual
 	avx512.emitScanCodes(func() {
 		nibbleMask, positions, ones = avx512.broadcastConstant(0x0f0f0f0f), avx512.broadcastConstant(0x30201000), avx512.broadcastConstant(0x01010101)
-	}, func(cursor blockCursor, table Mem, wordCount reg.Register) []reg.VecVirtual {
+	}, func(cursor blockCursor, table, factorsOffset Mem) []reg.VecVirtual {
 		const andThenOr = U8(0xea)
 		sum, high := avx512.newZero(), ZMM()
 		Label("word")
@@ -167,13 +271,11 @@ func emitScanCodesAVX512() {
 		VPSRLD(U8(4), low, high)
 		VPTERNLOGD(andThenOr, positions, nibbleMask, low)
 		VPTERNLOGD(andThenOr, positions, nibbleMask, high)
-		VPERMB(table, low, low)
-		VPERMB(table.Offset(64), high, high)
+		VPERMB(cursor.getTable(table), low, low)
+		VPERMB(cursor.getTable(table).Offset(64), high, high)
 		VPADDB(low, high, low)
 		VPDPBUSD(ones, low, sum)
-		ADDQ(U8(columnBytes), cursor.offset)
-		SUBQ(I8(-128), table.Base)
-		DECQ(wordCount)
+		cursor.advanceColumn(factorsOffset)
 		JNZ(LabelRef("word"))
 		return []reg.VecVirtual{sum}
 	})
@@ -192,7 +294,7 @@ func emitScanCodesAVX2() {
 		VBROADCASTI128(transpose, byteOrder)
 		VPMOVZXBD(transpose.Offset(16), wordOrder)
 		nibbleMask, ones = avx2.broadcastConstant(0x0f0f0f0f), avx2.broadcastConstant(0x01010101)
-	}, func(cursor blockCursor, table Mem, wordCount reg.Register) []reg.VecVirtual {
+	}, func(cursor blockCursor, table, factorsOffset Mem) []reg.VecVirtual {
 		sums := []reg.VecVirtual{avx2.newZero(), avx2.newZero()}
 		Label("group")
 		partialSums := []reg.VecVirtual{avx2.newZero(), avx2.newZero()}
@@ -210,7 +312,7 @@ func emitScanCodesAVX2() {
 			VPSRLW(U8(4), low, high)
 			for nibble, indexes := range []reg.VecVirtual{low, high} {
 				VPAND(nibbleMask, indexes, indexes)
-				VMOVDQU(table.Offset(nibble*64+index*32), lookup)
+				VMOVDQU(cursor.getTable(table).Offset(nibble*64+index*32), lookup)
 				VPSHUFB(indexes, lookup, indexes)
 			}
 			VPADDB(high, low, low)
@@ -221,12 +323,12 @@ func emitScanCodesAVX2() {
 			VPMADDUBSW(ones, half, half)
 			VPADDW(half, partialSums[index], partialSums[index])
 		}
-		ADDQ(U8(columnBytes), cursor.offset)
-		SUBQ(I8(-128), table.Base)
-		DECQ(wordCount)
+		cursor.advanceColumn(factorsOffset)
+		JZ(LabelRef("widen"))
 		Comment("The 16-bit sums hold at most 64 words.")
-		TESTQ(U32(63), wordCount)
+		TESTQ(U32(63*columnBytes), cursor.offset)
 		JNZ(LabelRef("word"))
+		Label("widen")
 		for index, partialSum := range partialSums {
 			upper := YMM()
 			VEXTRACTI128(U8(1), partialSum, upper.AsX())
@@ -234,7 +336,7 @@ func emitScanCodesAVX2() {
 			VPMOVZXWD(upper.AsX(), upper)
 			VPADDD(upper, sums[index], sums[index])
 		}
-		TESTQ(wordCount, wordCount)
+		CMPQ(cursor.offset, factorsOffset)
 		JNZ(LabelRef("group"))
 		return sums
 	})

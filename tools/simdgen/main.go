@@ -66,14 +66,16 @@ func (t target) newZero() reg.VecVirtual {
 	return vector
 }
 
-func (t target) broadcastFloat(name string) reg.VecVirtual {
+func getParameter(name string) Mem {
 	parameter, err := Param(name).Resolve()
 	if err != nil {
 		panic(err)
 	}
-	vector := t.newVector()
-	VBROADCASTSS(parameter.Addr, vector)
-	return vector
+	return parameter.Addr
+}
+
+func (t target) broadcastFloat(name string) reg.VecVirtual {
+	return t.broadcastMemory(getParameter(name))
 }
 
 func (t target) broadcastConstant(value uint32) reg.VecVirtual {

@@ -2,8 +2,8 @@ package simd
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
-	"math/bits"
 	"unsafe"
 )
 
@@ -12,8 +12,12 @@ import (
 const (
 	// GroupRows is the number of rows in a group.
 	GroupRows = 4
-	// BlockRows is the number of consecutive rows that a kernel scans at once.
-	BlockRows = 16
+	// blockRows is the number of consecutive rows that a kernel scans at once.
+	blockRows = 16
+	// MaxScanRows bounds the rows of one Scan, which keeps its output in the first-level cache.
+	MaxScanRows = 4096
+	// rowOffsetBits hold a row's offset in its slice.
+	rowOffsetBits = 16
 	// prefetchBytes is how far the prefetch of Scan runs ahead.
 	prefetchBytes = 8192
 	// A factor word, read as a float32, is the bias. Its low scaleBits are the exponent and the highest
@@ -46,22 +50,36 @@ func GetRowOffset(row uint32, rowWords int) int {
 	return int(row-row%GroupRows)*rowWords + int(row%GroupRows)
 }
 
-// CodeBlock selects rows for Scan. The kernels depend on the offsets of its fields.
-type CodeBlock struct {
-	data         *byte
+// CodeSlice is consecutive rows for Scan. The kernels depend on the offsets of its fields.
+type CodeSlice struct {
+	// first and last are the first and the last byte of the rows' groups.
+	first, last  *byte
 	Base, Margin float32
-	// Rows has a bit for each selected row from Position on. Scan reads only their groups.
-	Rows     uint16
-	Position uint32
-	// These identify the block to the caller of Scan.
+	start, end   uint32
+	// These identify the slice to the caller of Scan.
 	Source, List uint32
 }
 
-// SetRows selects at least one row of codes. position is a multiple of GroupRows, and rowSize is the
-// bytes per row of the table that scans the block.
-func (b *CodeBlock) SetRows(codes []byte, rowSize int, position uint32, rows uint16) {
-	rowCount := (bits.Len16(rows) + GroupRows - 1) &^ (GroupRows - 1)
-	b.data, b.Position, b.Rows = &codes[int(position)*rowSize:][:rowCount*rowSize][0], position, rows
+// SetRows selects the positions [start, end) of codes, at least one. rowSize is the bytes per row of the table
+// that scans the slice.
+func (s *CodeSlice) SetRows(codes []byte, rowSize int, start, end uint32) {
+	s.first, s.last = &codes[int(start&^(GroupRows-1))*rowSize], &codes[(int((end-1)|(GroupRows-1))+1)*rowSize-1]
+	s.start, s.end = start, end
+}
+
+// ScanOutput holds the rows that have passed a Scan. The kernels depend on the offsets of its fields.
+type ScanOutput struct {
+	// The padding lets a kernel store whole vectors, and MaskAtMost read whole masks.
+	Bounds [MaxScanRows + 64]float32
+	// An entry is the index of the slice << rowOffsetBits | the offset of the row in it.
+	rows [MaxScanRows + 64]uint32
+}
+
+// LocateRow returns the slice and the position of the row of Bounds[index]. slices is the argument of Scan.
+func (o *ScanOutput) LocateRow(slices []CodeSlice, index int) (slice *CodeSlice, position uint32) {
+	row := o.rows[index]
+	slice = &slices[row>>rowOffsetBits]
+	return slice, slice.start + row%(1<<rowOffsetBits)
 }
 
 // CodeTable is a quantized query, as one 16-entry lookup table for each 4 dimensions.
@@ -122,24 +140,27 @@ func (t *CodeTable) GetErrorVariance() float32 {
 	return t.step * t.step * float32(len(t.entries)/4) / 12
 }
 
-// Scan sets bounds[BlockRows*i + row] to Base + bias - scale * (<s, query> + Margin) for each
-// selected row of blocks[i], and returns the lowest bound. A bound is clamped to the finite range,
-// and NaN becomes its lower end. The other rows get +Inf. blocks is not empty.
-func (t *CodeTable) Scan(blocks []CodeBlock, bounds []float32) (minimum float32) {
-	return activeLevel.scanCodes(t, blocks, bounds[:BlockRows*len(blocks)])
+// Scan computes Base + bias - scale * (<s, query> + Margin) for each row of slices, stores the rows whose bound is
+// at most cutoff in output, in order, and returns their count. A bound is clamped to the finite range, and NaN
+// becomes its lower end. slices holds 1 to MaxScanRows rows.
+func (t *CodeTable) Scan(slices []CodeSlice, cutoff float32, output *ScanOutput) (count int) {
+	rowCount := 0
+	for index := range slices {
+		rowCount += int(slices[index].end - slices[index].start)
+	}
+	if rowCount > MaxScanRows {
+		panic(fmt.Sprintf("the slices have %d rows, expected at most %d", rowCount, MaxScanRows))
+	}
+	return activeLevel.scanCodes(t, slices, cutoff, output)
 }
 
-func scanCodesPortable(table *CodeTable, blocks []CodeBlock, bounds []float32) float32 {
-	wordCount, minimum := len(table.entries)/128, float32(math.Inf(1))
-	for index := range bounds {
-		bounds[index] = minimum
-	}
-	for index, block := range blocks {
-		for rows := block.Rows; rows != 0; rows &= rows - 1 {
+func scanCodesPortable(table *CodeTable, slices []CodeSlice, cutoff float32, output *ScanOutput) (count int) {
+	wordCount := len(table.entries) / 128
+	for index, slice := range slices {
+		for row := range slice.end - slice.start {
 			const stride = 4 * GroupRows
-			row, sum := bits.TrailingZeros16(rows), int32(0)
-			offset := 4 * GetRowOffset(uint32(row), wordCount+1)
-			data := unsafe.Slice(block.data, offset+wordCount*stride+4)[offset:]
+			offset, sum := 4*GetRowOffset(slice.start%GroupRows+row, wordCount+1), int32(0)
+			data := unsafe.Slice(slice.first, offset+wordCount*stride+4)[offset:]
 			for word := range wordCount {
 				entries, code := (*[128]byte)(table.entries[word*128:]), binary.LittleEndian.Uint32(data[word*stride:])
 				sum += int32(entries[code&15]+entries[64+code>>4&15]) + int32(entries[16+code>>8&15]+entries[80+code>>12&15]) +
@@ -147,13 +168,15 @@ func scanCodesPortable(table *CodeTable, blocks []CodeBlock, bounds []float32) f
 			}
 			factors := binary.LittleEndian.Uint32(data[wordCount*stride:])
 			bias, scale := math.Float32frombits(factors), math.Float32frombits(factors%(1<<scaleBits)<<scaleShift)
-			bound := block.Base + bias + scale*(-2*table.step*float32(sum)+(table.total-block.Margin))
+			bound := slice.Base + bias + scale*(-2*table.step*float32(sum)+(table.total-slice.Margin))
 			if !(bound > -math.MaxFloat32) {
 				bound = -math.MaxFloat32
 			}
-			bounds[BlockRows*index+row] = min(bound, math.MaxFloat32)
-			minimum = min(minimum, bound, math.MaxFloat32)
+			if bound = min(bound, math.MaxFloat32); !(bound > cutoff) {
+				output.Bounds[count], output.rows[count] = bound, uint32(index)<<rowOffsetBits|row
+				count++
+			}
 		}
 	}
-	return minimum
+	return count
 }

@@ -125,17 +125,17 @@ func (l level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[
 	}
 }
 
-func (l level) scanCodes(table *CodeTable, blocks []CodeBlock, bounds []float32) float32 {
+func (l level) scanCodes(table *CodeTable, slices []CodeSlice, cutoff float32, output *ScanOutput) int {
 	if l == levelPortable {
-		return scanCodesPortable(table, blocks, bounds)
+		return scanCodesPortable(table, slices, cutoff, output)
 	}
 	wordCount := len(table.entries) / 128
-	lookahead := min(prefetchBytes/(4*BlockRows*(wordCount+1))+1, len(blocks))
-	first := (*byte)(unsafe.Pointer(&blocks[0]))
+	lookahead := prefetchBytes/(4*blockRows*(wordCount+1)) + 1
+	first, entries, bounds := (*byte)(unsafe.Pointer(&slices[0])), &table.entries[0], &output.Bounds[0]
 	if l == levelAVX512 {
-		return scanCodesAVX512(first, &table.entries[0], len(blocks), lookahead, wordCount, -2*table.step, table.total, &bounds[0])
+		return scanCodesAVX512(first, entries, len(slices), lookahead, wordCount, -2*table.step, table.total, cutoff, bounds)
 	}
-	return scanCodesAVX2(first, &table.entries[0], len(blocks), lookahead, wordCount, -2*table.step, table.total, &bounds[0])
+	return scanCodesAVX2(first, entries, len(slices), lookahead, wordCount, -2*table.step, table.total, cutoff, bounds)
 }
 
 func (l level) maskRange(values []byte, masks []uint64, low, width byte) int {

@@ -31,8 +31,8 @@ func (level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[Ti
 	return scoreTilePortable(tile, query, multiplier, scores)
 }
 
-func (level) scanCodes(table *CodeTable, blocks []CodeBlock, bounds []float32) float32 {
-	return scanCodesPortable(table, blocks, bounds)
+func (level) scanCodes(table *CodeTable, slices []CodeSlice, cutoff float32, output *ScanOutput) int {
+	return scanCodesPortable(table, slices, cutoff, output)
 }
 
 func (level) maskRange(values []byte, masks []uint64, low, width byte) int {

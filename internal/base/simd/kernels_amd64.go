@@ -45,10 +45,10 @@ func scoreNibblesAVX512(blocks *byte, query *int8, dimension int, blockCount int
 func maskAtMostAVX512(values *float32, masks *uint64, maskCount int, threshold float32) int
 
 //go:noescape
-func scanCodesAVX2(blocks *byte, table *byte, blockCount int, lookahead int, wordCount int, multiplier float32, total float32, bounds *float32) float32
+func scanCodesAVX2(slices *byte, table *byte, sliceCount int, lookahead int, wordCount int, multiplier float32, total float32, cutoff float32, output *float32) int
 
 //go:noescape
-func scanCodesAVX512(blocks *byte, table *byte, blockCount int, lookahead int, wordCount int, multiplier float32, total float32, bounds *float32) float32
+func scanCodesAVX512(slices *byte, table *byte, sliceCount int, lookahead int, wordCount int, multiplier float32, total float32, cutoff float32, output *float32) int
 
 //go:noescape
 func transformHadamardAVX2(values *float32, factors *float32, count int)

@@ -1180,9 +1180,9 @@ DATA transposeIndexes<>+8(SB)/8, $0x0f0b07030e0a0602
 DATA transposeIndexes<>+16(SB)/8, $0x0703050106020400
 GLOBL transposeIndexes<>(SB), RODATA|NOPTR, $24
 
-// func scanCodesAVX2(blocks *byte, table *byte, blockCount int, lookahead int, wordCount int, multiplier float32, total float32, bounds *float32) float32
-// Requires: AVX, AVX2, CMOV, FMA3, MMX+
-TEXT ·scanCodesAVX2(SB), NOSPLIT, $0-60
+// func scanCodesAVX2(slices *byte, table *byte, sliceCount int, lookahead int, wordCount int, multiplier float32, total float32, cutoff float32, output *float32) int
+// Requires: AVX, AVX2, CMOV, FMA3, MMX+, POPCNT
+TEXT ·scanCodesAVX2(SB), NOSPLIT, $24-72
 	VBROADCASTI128 transposeIndexes<>+0(SB), Y0
 	VPMOVZXBD      transposeIndexes<>+16(SB), Y1
 	MOVL           $0x0f0f0f0f, AX
@@ -1191,440 +1191,742 @@ TEXT ·scanCodesAVX2(SB), NOSPLIT, $0-60
 	MOVL           $0x01010101, AX
 	VMOVD          AX, X3
 	VPBROADCASTD   X3, Y3
-	MOVQ           blocks+0(FP), AX
-	MOVQ           bounds+48(FP), CX
-	MOVQ           blockCount+16(FP), DX
-	MOVQ           wordCount+32(FP), BX
-	INCQ           BX
-	IMUL3Q         $0x10, BX, BX
-	MOVQ           blocks+0(FP), SI
-	MOVQ           lookahead+24(FP), DI
-	IMUL3Q         $0x20, DX, DX
+	MOVQ           slices+0(FP), AX
+	MOVQ           wordCount+32(FP), CX
+	MOVQ           sliceCount+16(FP), DX
+	IMUL3Q         $0x10, CX, CX
+	MOVQ           CX, 8(SP)
+	ADDQ           $0x10, CX
+	IMUL3Q         $0x28, DX, DX
 	ADDQ           AX, DX
-	IMUL3Q         $0x20, DI, DI
-	ADDQ           AX, DI
+	MOVQ           DX, (SP)
+	MOVQ           $0x00000000, 16(SP)
+	MOVQ           slices+0(FP), DX
+	MOVQ           (AX), BX
+	MOVQ           lookahead+24(FP), SI
 
-first:
-	MOVQ    (SI), R8
-	MOVQ    R8, R9
-	MOVWLZX 16(SI), R10
-	ADDQ    BX, R9
-	MOVQ    R8, R11
-	TESTL   $0x000000f0, R10
-	CMOVQNE R9, R11
-	ADDQ    BX, R9
-	MOVQ    R8, R12
-	TESTL   $0x00000f00, R10
-	CMOVQNE R9, R12
-	ADDQ    BX, R9
-	MOVQ    R8, R13
-	TESTL   $0x0000f000, R10
-	CMOVQNE R9, R13
-	XORQ    R9, R9
-	ADDQ    $0x10, R9
+lookahead:
+	CMPQ DX, (SP)
+	JAE  firstLineDone
+	MOVQ 8(DX), DI
+	LEAQ (BX)(CX*4), R8
+	CMPQ R8, DI
+	JA   firstLineLast
 
 firstLine:
-	PREFETCHT0   -16(R8)(R9*1)
-	PREFETCHT0   -16(R11)(R9*1)
-	PREFETCHT0   -16(R12)(R9*1)
-	PREFETCHT0   -16(R13)(R9*1)
-	ADDQ         $0x40, R9
-	CMPQ         R9, BX
-	JB           firstLine
-	MOVQ         BX, R9
-	PREFETCHT0   -16(R8)(R9*1)
-	PREFETCHT0   -16(R11)(R9*1)
-	PREFETCHT0   -16(R12)(R9*1)
-	PREFETCHT0   -16(R13)(R9*1)
-	ADDQ         $0x20, SI
-	CMPQ         SI, DI
-	JB           first
-	VBROADCASTSS boundLimitsAVX2<>+8(SB), Y4
+	PREFETCHT1 (BX)
+	ADDQ       $0x40, BX
+	CMPQ       BX, R8
+	JB         firstLine
+	JMP        firstLineDone
+
+firstLineLast:
+	MOVQ       BX, R9
+	CMPQ       R9, DI
+	CMOVQHI    DI, R9
+	PREFETCHT1 (R9)
+	ADDQ       $0x40, BX
+	CMPQ       BX, R8
+	JBE        firstLineLast
+	ADDQ       $0x28, DX
+	CMPQ       DX, (SP)
+	JAE        firstLineDone
+	MOVQ       (DX), BX
+
+firstLineDone:
+	DECQ SI
+	JNZ  lookahead
+	MOVQ output+56(FP), SI
+
+slice:
+	MOVQ (AX), DI
+
+	// A lane's offset is negative before the slice's first row.
+	VBROADCASTSS 24(AX), Y6
+	VPBROADCASTD 28(AX), Y5
+	VPSUBD       Y6, Y5, Y5
+	VPSLLD       $0x1e, Y6, Y6
+	VPSRLD       $0x1e, Y6, Y6
+	VMOVUPS      scanConstantsAVX2<>+0(SB), Y4
+	VPSUBD       Y6, Y4, Y4
 
 block:
-	CMPQ    SI, DX
-	JAE     scan
-	MOVQ    (SI), DI
-	MOVQ    DI, R8
-	MOVWLZX 16(SI), R9
-	ADDQ    BX, R8
-	MOVQ    DI, R10
-	TESTL   $0x000000f0, R9
-	CMOVQNE R8, R10
-	ADDQ    BX, R8
-	MOVQ    DI, R11
-	TESTL   $0x00000f00, R9
-	CMOVQNE R8, R11
-	ADDQ    BX, R8
-	MOVQ    DI, R12
-	TESTL   $0x0000f000, R9
-	CMOVQNE R8, R12
-	XORQ    R8, R8
-	ADDQ    $0x10, R8
+	CMPQ DX, (SP)
+	JAE  lineDone
+	MOVQ 8(DX), R8
+	LEAQ (BX)(CX*4), R9
+	CMPQ R9, R8
+	JA   lineLast
 
 line:
-	PREFETCHT0 -16(DI)(R8*1)
-	PREFETCHT0 -16(R10)(R8*1)
-	PREFETCHT0 -16(R11)(R8*1)
-	PREFETCHT0 -16(R12)(R8*1)
-	ADDQ       $0x40, R8
-	CMPQ       R8, BX
+	PREFETCHT1 (BX)
+	ADDQ       $0x40, BX
+	CMPQ       BX, R9
 	JB         line
-	MOVQ       BX, R8
-	PREFETCHT0 -16(DI)(R8*1)
-	PREFETCHT0 -16(R10)(R8*1)
-	PREFETCHT0 -16(R11)(R8*1)
-	PREFETCHT0 -16(R12)(R8*1)
-	ADDQ       $0x20, SI
+	JMP        lineDone
 
-scan:
-	MOVQ    (AX), DI
-	MOVQ    DI, R8
-	MOVWLZX 16(AX), R9
-	ADDQ    BX, R8
-	MOVQ    DI, R10
-	TESTL   $0x000000f0, R9
-	CMOVQNE R8, R10
-	ADDQ    BX, R8
-	MOVQ    DI, R11
-	TESTL   $0x00000f00, R9
-	CMOVQNE R8, R11
-	ADDQ    BX, R8
-	MOVQ    DI, R12
-	TESTL   $0x0000f000, R9
-	CMOVQNE R8, R12
+lineLast:
+	MOVQ       BX, R10
+	CMPQ       R10, R8
+	CMOVQHI    R8, R10
+	PREFETCHT1 (R10)
+	ADDQ       $0x40, BX
+	CMPQ       BX, R9
+	JBE        lineLast
+	ADDQ       $0x28, DX
+	CMPQ       DX, (SP)
+	JAE        lineDone
+	MOVQ       (DX), BX
+
+lineDone:
+	LEAQ    (DI)(CX*1), R9
+	CMPQ    R9, 8(AX)
+	CMOVQHI DI, R9
+	LEAQ    (R9)(CX*1), R10
+	CMPQ    R10, 8(AX)
+	CMOVQHI DI, R10
+	LEAQ    (R10)(CX*1), R11
+	CMPQ    R11, 8(AX)
+	CMOVQHI DI, R11
 	XORQ    R8, R8
-	MOVQ    table+8(FP), R9
-	MOVQ    wordCount+32(FP), R13
-	VXORPS  Y5, Y5, Y5
+	MOVQ    table+8(FP), R12
 	VXORPS  Y6, Y6, Y6
+	VXORPS  Y11, Y11, Y11
 
 group:
-	VXORPS Y7, Y7, Y7
-	VXORPS Y8, Y8, Y8
+	VXORPS Y12, Y12, Y12
+	VXORPS Y13, Y13, Y13
 
 word:
-	VMOVDQU     (DI)(R8*1), X9
-	VINSERTI128 $0x01, (R10)(R8*1), Y9, Y9
-	VMOVDQU     (R11)(R8*1), X10
-	VINSERTI128 $0x01, (R12)(R8*1), Y10, Y10
-	VPSHUFB     Y0, Y9, Y9
-	VPERMD      Y9, Y1, Y9
-	VPSHUFB     Y0, Y10, Y10
-	VPERMD      Y10, Y1, Y10
+	VMOVDQU     (DI)(R8*1), X7
+	VINSERTI128 $0x01, (R9)(R8*1), Y7, Y7
+	VMOVDQU     (R10)(R8*1), X8
+	VINSERTI128 $0x01, (R11)(R8*1), Y8, Y8
+	VPSHUFB     Y0, Y7, Y7
+	VPERMD      Y7, Y1, Y7
+	VPSHUFB     Y0, Y8, Y8
+	VPERMD      Y8, Y1, Y8
 
 	// The lanes become bytes 0 and 1 of the word, and bytes 2 and 3.
-	VPUNPCKLQDQ Y10, Y9, Y11
-	VPUNPCKHQDQ Y10, Y9, Y10
-	VPSRLW      $0x04, Y11, Y9
-	VPAND       Y2, Y11, Y11
-	VMOVDQU     (R9), Y14
-	VPSHUFB     Y11, Y14, Y11
-	VPAND       Y2, Y9, Y9
-	VMOVDQU     64(R9), Y14
-	VPSHUFB     Y9, Y14, Y9
-	VPADDB      Y9, Y11, Y11
-	VPSRLW      $0x04, Y10, Y9
-	VPAND       Y2, Y10, Y10
-	VMOVDQU     32(R9), Y14
-	VPSHUFB     Y10, Y14, Y10
-	VPAND       Y2, Y9, Y9
-	VMOVDQU     96(R9), Y14
-	VPSHUFB     Y9, Y14, Y9
-	VPADDB      Y9, Y10, Y10
-	VPUNPCKLBW  Y10, Y11, Y9
-	VPUNPCKHBW  Y10, Y11, Y10
-	VPMADDUBSW  Y3, Y9, Y9
-	VPADDW      Y9, Y7, Y7
-	VPMADDUBSW  Y3, Y10, Y10
-	VPADDW      Y10, Y8, Y8
+	VPUNPCKLQDQ Y8, Y7, Y14
+	VPUNPCKHQDQ Y8, Y7, Y8
+	VPSRLW      $0x04, Y14, Y7
+	VPAND       Y2, Y14, Y14
+	VMOVDQU     (R12)(R8*8), Y15
+	VPSHUFB     Y14, Y15, Y14
+	VPAND       Y2, Y7, Y7
+	VMOVDQU     64(R12)(R8*8), Y15
+	VPSHUFB     Y7, Y15, Y7
+	VPADDB      Y7, Y14, Y14
+	VPSRLW      $0x04, Y8, Y7
+	VPAND       Y2, Y8, Y8
+	VMOVDQU     32(R12)(R8*8), Y15
+	VPSHUFB     Y8, Y15, Y8
+	VPAND       Y2, Y7, Y7
+	VMOVDQU     96(R12)(R8*8), Y15
+	VPSHUFB     Y7, Y15, Y7
+	VPADDB      Y7, Y8, Y8
+	VPUNPCKLBW  Y8, Y14, Y7
+	VPUNPCKHBW  Y8, Y14, Y8
+	VPMADDUBSW  Y3, Y7, Y7
+	VPADDW      Y7, Y12, Y12
+	VPMADDUBSW  Y3, Y8, Y8
+	VPADDW      Y8, Y13, Y13
 	ADDQ        $0x10, R8
-	SUBQ        $-128, R9
-	DECQ        R13
+	CMPQ        R8, 8(SP)
+	JZ          widen
 
 	// The 16-bit sums hold at most 64 words.
-	TESTQ        $0x0000003f, R13
-	JNZ          word
-	VEXTRACTI128 $0x01, Y7, X11
-	VPADDW       X7, X11, X11
-	VPMOVZXWD    X11, Y11
-	VPADDD       Y11, Y5, Y5
-	VEXTRACTI128 $0x01, Y8, X7
-	VPADDW       X8, X7, X7
-	VPMOVZXWD    X7, Y7
-	VPADDD       Y7, Y6, Y6
-	TESTQ        R13, R13
+	TESTQ $0x000003f0, R8
+	JNZ   word
+
+widen:
+	VEXTRACTI128 $0x01, Y12, X14
+	VPADDW       X12, X14, X14
+	VPMOVZXWD    X14, Y14
+	VPADDD       Y14, Y6, Y6
+	VEXTRACTI128 $0x01, Y13, X12
+	VPADDW       X13, X12, X12
+	VPMOVZXWD    X12, Y12
+	VPADDD       Y12, Y11, Y11
+	CMPQ         R8, 8(SP)
 	JNZ          group
-	VBROADCASTSS total+44(FP), Y7
-	VBROADCASTSS 8(AX), Y8
-	VBROADCASTSS 12(AX), Y11
-	VSUBPS       Y11, Y7, Y7
-	VCVTDQ2PS    Y5, Y5
-	VBROADCASTSS multiplier+40(FP), Y11
-	VFMADD132PS  Y11, Y7, Y5
-	VMOVDQU      (DI)(R8*1), X12
-	VINSERTI128  $0x01, (R10)(R8*1), Y12, Y12
-	VADDPS       Y12, Y8, Y8
-	VPSLLD       $0x13, Y12, Y12
-	VPSRLD       $0x01, Y12, Y12
-	VFMADD231PS  Y12, Y5, Y8
-
-	// NaN becomes the lowest value.
-	VBROADCASTSS boundLimitsAVX2<>+0(SB), Y5
-	VMAXPS       Y5, Y8, Y8
-	VBROADCASTSS boundLimitsAVX2<>+4(SB), Y5
-	VMINPS       Y5, Y8, Y8
-	VBROADCASTSS boundLimitsAVX2<>+8(SB), Y5
-	VPBROADCASTW 16(AX), Y7
-	VPSLLVD      rowShifts0<>+0(SB), Y7, Y7
-	VBLENDVPS    Y7, Y8, Y5, Y8
-	VMOVUPS      Y8, (CX)
-	VMINPS       Y8, Y4, Y4
-	VBROADCASTSS total+44(FP), Y5
-	VBROADCASTSS 8(AX), Y7
-	VBROADCASTSS 12(AX), Y8
-	VSUBPS       Y8, Y5, Y5
+	VMOVDQU      (DI)(R8*1), X9
+	VINSERTI128  $0x01, (R9)(R8*1), Y9, Y9
 	VCVTDQ2PS    Y6, Y6
-	VBROADCASTSS multiplier+40(FP), Y8
-	VFMADD132PS  Y8, Y5, Y6
-	VMOVDQU      (R11)(R8*1), X13
-	VINSERTI128  $0x01, (R12)(R8*1), Y13, Y13
-	VADDPS       Y13, Y7, Y7
-	VPSLLD       $0x13, Y13, Y13
-	VPSRLD       $0x01, Y13, Y13
-	VFMADD231PS  Y13, Y6, Y7
+	VBROADCASTSS 20(AX), Y12
+	VBROADCASTSS total+44(FP), Y13
+	VSUBPS       Y12, Y13, Y12
+	VBROADCASTSS multiplier+40(FP), Y13
+	VFMADD132PS  Y13, Y12, Y6
+	VBROADCASTSS 16(AX), Y12
+	VADDPS       Y9, Y12, Y12
+	VPSLLD       $0x13, Y9, Y9
+	VPSRLD       $0x01, Y9, Y9
+	VFMADD231PS  Y9, Y6, Y12
+	VBROADCASTSS scanConstantsAVX2<>+68(SB), Y6
+	VMINPS       Y12, Y6, Y12
+	VBROADCASTSS cutoff+48(FP), Y6
+	VCMPPS       $0x1a, Y6, Y12, Y6
+	VPCMPGTD     Y4, Y5, Y13
+	VPANDN       Y13, Y4, Y13
+	VPAND        Y13, Y6, Y6
+	VMOVMSKPS    Y6, R9
+	TESTL        R9, R9
+	JZ           next0
 
 	// NaN becomes the lowest value.
-	VBROADCASTSS boundLimitsAVX2<>+0(SB), Y5
-	VMAXPS       Y5, Y7, Y7
-	VBROADCASTSS boundLimitsAVX2<>+4(SB), Y5
-	VMINPS       Y5, Y7, Y7
-	VBROADCASTSS boundLimitsAVX2<>+8(SB), Y5
-	VPBROADCASTW 16(AX), Y6
-	VPSLLVD      rowShifts1<>+0(SB), Y6, Y6
-	VBLENDVPS    Y6, Y7, Y5, Y7
-	VMOVUPS      Y7, 32(CX)
-	VMINPS       Y7, Y4, Y4
-	ADDQ         $0x40, CX
-	ADDQ         $0x20, AX
-	CMPQ         AX, DX
+	VBROADCASTSS scanConstantsAVX2<>+64(SB), Y6
+	VMAXPS       Y6, Y12, Y12
+	VBROADCASTSS 16(SP), Y6
+	VPADDD       Y4, Y6, Y6
+	LEAQ         laneOrders<>+0(SB), R12
+	VPMOVZXBD    (R12)(R9*8), Y13
+	VPERMPS      Y12, Y13, Y12
+	VPERMPS      Y6, Y13, Y6
+	VMOVUPS      Y12, (SI)
+	VMOVUPS      Y6, 16640(SI)
+	POPCNTL      R9, R9
+	LEAQ         (SI)(R9*4), SI
+
+next0:
+	VBROADCASTSS scanConstantsAVX2<>+72(SB), Y6
+	VPADDD       Y6, Y4, Y4
+	VMOVDQU      (R10)(R8*1), X10
+	VINSERTI128  $0x01, (R11)(R8*1), Y10, Y10
+	VCVTDQ2PS    Y11, Y11
+	VBROADCASTSS 20(AX), Y6
+	VBROADCASTSS total+44(FP), Y12
+	VSUBPS       Y6, Y12, Y6
+	VBROADCASTSS multiplier+40(FP), Y12
+	VFMADD132PS  Y12, Y6, Y11
+	VBROADCASTSS 16(AX), Y6
+	VADDPS       Y10, Y6, Y6
+	VPSLLD       $0x13, Y10, Y10
+	VPSRLD       $0x01, Y10, Y10
+	VFMADD231PS  Y10, Y11, Y6
+	VBROADCASTSS scanConstantsAVX2<>+68(SB), Y11
+	VMINPS       Y6, Y11, Y6
+	VBROADCASTSS cutoff+48(FP), Y11
+	VCMPPS       $0x1a, Y11, Y6, Y11
+	VPCMPGTD     Y4, Y5, Y12
+	VPANDN       Y12, Y4, Y12
+	VPAND        Y12, Y11, Y11
+	VMOVMSKPS    Y11, R8
+	TESTL        R8, R8
+	JZ           next1
+
+	// NaN becomes the lowest value.
+	VBROADCASTSS scanConstantsAVX2<>+64(SB), Y11
+	VMAXPS       Y11, Y6, Y6
+	VBROADCASTSS 16(SP), Y11
+	VPADDD       Y4, Y11, Y11
+	LEAQ         laneOrders<>+0(SB), R9
+	VPMOVZXBD    (R9)(R8*8), Y12
+	VPERMPS      Y6, Y12, Y6
+	VPERMPS      Y11, Y12, Y11
+	VMOVUPS      Y6, (SI)
+	VMOVUPS      Y11, 16640(SI)
+	POPCNTL      R8, R8
+	LEAQ         (SI)(R8*4), SI
+
+next1:
+	VBROADCASTSS scanConstantsAVX2<>+72(SB), Y6
+	VPADDD       Y6, Y4, Y4
+	LEAQ         (DI)(CX*4), DI
+	CMPQ         DI, 8(AX)
 	JB           block
-	VEXTRACTF128 $0x01, Y4, X0
-	VMINPS       X0, X4, X4
-	VPERMILPS    $0x4e, X4, X0
-	VMINPS       X0, X4, X4
-	VMOVSHDUP    X4, X0
-	VMINPS       X0, X4, X4
-	VMOVSS       X4, ret+56(FP)
+	ADDQ         $0x00010000, 16(SP)
+	ADDQ         $0x28, AX
+	CMPQ         AX, (SP)
+	JB           slice
+	MOVQ         output+56(FP), AX
+	SUBQ         AX, SI
+	SHRQ         $0x02, SI
+	MOVQ         SI, ret+64(FP)
 	VZEROUPPER
 	RET
 
-DATA boundLimitsAVX2<>+0(SB)/4, $0xff7fffff
-DATA boundLimitsAVX2<>+4(SB)/4, $0x7f7fffff
-DATA boundLimitsAVX2<>+8(SB)/4, $0x7f800000
-GLOBL boundLimitsAVX2<>(SB), RODATA|NOPTR, $12
+DATA scanConstantsAVX2<>+0(SB)/4, $0x00000000
+DATA scanConstantsAVX2<>+4(SB)/4, $0x00000001
+DATA scanConstantsAVX2<>+8(SB)/4, $0x00000002
+DATA scanConstantsAVX2<>+12(SB)/4, $0x00000003
+DATA scanConstantsAVX2<>+16(SB)/4, $0x00000004
+DATA scanConstantsAVX2<>+20(SB)/4, $0x00000005
+DATA scanConstantsAVX2<>+24(SB)/4, $0x00000006
+DATA scanConstantsAVX2<>+28(SB)/4, $0x00000007
+DATA scanConstantsAVX2<>+32(SB)/4, $0x00000008
+DATA scanConstantsAVX2<>+36(SB)/4, $0x00000009
+DATA scanConstantsAVX2<>+40(SB)/4, $0x0000000a
+DATA scanConstantsAVX2<>+44(SB)/4, $0x0000000b
+DATA scanConstantsAVX2<>+48(SB)/4, $0x0000000c
+DATA scanConstantsAVX2<>+52(SB)/4, $0x0000000d
+DATA scanConstantsAVX2<>+56(SB)/4, $0x0000000e
+DATA scanConstantsAVX2<>+60(SB)/4, $0x0000000f
+DATA scanConstantsAVX2<>+64(SB)/4, $0xff7fffff
+DATA scanConstantsAVX2<>+68(SB)/4, $0x7f7fffff
+DATA scanConstantsAVX2<>+72(SB)/4, $0x00000008
+GLOBL scanConstantsAVX2<>(SB), RODATA|NOPTR, $76
 
-DATA rowShifts0<>+0(SB)/4, $0x0000001f
-DATA rowShifts0<>+4(SB)/4, $0x0000001e
-DATA rowShifts0<>+8(SB)/4, $0x0000001d
-DATA rowShifts0<>+12(SB)/4, $0x0000001c
-DATA rowShifts0<>+16(SB)/4, $0x0000001b
-DATA rowShifts0<>+20(SB)/4, $0x0000001a
-DATA rowShifts0<>+24(SB)/4, $0x00000019
-DATA rowShifts0<>+28(SB)/4, $0x00000018
-GLOBL rowShifts0<>(SB), RODATA|NOPTR, $32
+DATA laneOrders<>+0(SB)/8, $0x0000000000000000
+DATA laneOrders<>+8(SB)/8, $0x0000000000000000
+DATA laneOrders<>+16(SB)/8, $0x0000000000000001
+DATA laneOrders<>+24(SB)/8, $0x0000000000000100
+DATA laneOrders<>+32(SB)/8, $0x0000000000000002
+DATA laneOrders<>+40(SB)/8, $0x0000000000000200
+DATA laneOrders<>+48(SB)/8, $0x0000000000000201
+DATA laneOrders<>+56(SB)/8, $0x0000000000020100
+DATA laneOrders<>+64(SB)/8, $0x0000000000000003
+DATA laneOrders<>+72(SB)/8, $0x0000000000000300
+DATA laneOrders<>+80(SB)/8, $0x0000000000000301
+DATA laneOrders<>+88(SB)/8, $0x0000000000030100
+DATA laneOrders<>+96(SB)/8, $0x0000000000000302
+DATA laneOrders<>+104(SB)/8, $0x0000000000030200
+DATA laneOrders<>+112(SB)/8, $0x0000000000030201
+DATA laneOrders<>+120(SB)/8, $0x0000000003020100
+DATA laneOrders<>+128(SB)/8, $0x0000000000000004
+DATA laneOrders<>+136(SB)/8, $0x0000000000000400
+DATA laneOrders<>+144(SB)/8, $0x0000000000000401
+DATA laneOrders<>+152(SB)/8, $0x0000000000040100
+DATA laneOrders<>+160(SB)/8, $0x0000000000000402
+DATA laneOrders<>+168(SB)/8, $0x0000000000040200
+DATA laneOrders<>+176(SB)/8, $0x0000000000040201
+DATA laneOrders<>+184(SB)/8, $0x0000000004020100
+DATA laneOrders<>+192(SB)/8, $0x0000000000000403
+DATA laneOrders<>+200(SB)/8, $0x0000000000040300
+DATA laneOrders<>+208(SB)/8, $0x0000000000040301
+DATA laneOrders<>+216(SB)/8, $0x0000000004030100
+DATA laneOrders<>+224(SB)/8, $0x0000000000040302
+DATA laneOrders<>+232(SB)/8, $0x0000000004030200
+DATA laneOrders<>+240(SB)/8, $0x0000000004030201
+DATA laneOrders<>+248(SB)/8, $0x0000000403020100
+DATA laneOrders<>+256(SB)/8, $0x0000000000000005
+DATA laneOrders<>+264(SB)/8, $0x0000000000000500
+DATA laneOrders<>+272(SB)/8, $0x0000000000000501
+DATA laneOrders<>+280(SB)/8, $0x0000000000050100
+DATA laneOrders<>+288(SB)/8, $0x0000000000000502
+DATA laneOrders<>+296(SB)/8, $0x0000000000050200
+DATA laneOrders<>+304(SB)/8, $0x0000000000050201
+DATA laneOrders<>+312(SB)/8, $0x0000000005020100
+DATA laneOrders<>+320(SB)/8, $0x0000000000000503
+DATA laneOrders<>+328(SB)/8, $0x0000000000050300
+DATA laneOrders<>+336(SB)/8, $0x0000000000050301
+DATA laneOrders<>+344(SB)/8, $0x0000000005030100
+DATA laneOrders<>+352(SB)/8, $0x0000000000050302
+DATA laneOrders<>+360(SB)/8, $0x0000000005030200
+DATA laneOrders<>+368(SB)/8, $0x0000000005030201
+DATA laneOrders<>+376(SB)/8, $0x0000000503020100
+DATA laneOrders<>+384(SB)/8, $0x0000000000000504
+DATA laneOrders<>+392(SB)/8, $0x0000000000050400
+DATA laneOrders<>+400(SB)/8, $0x0000000000050401
+DATA laneOrders<>+408(SB)/8, $0x0000000005040100
+DATA laneOrders<>+416(SB)/8, $0x0000000000050402
+DATA laneOrders<>+424(SB)/8, $0x0000000005040200
+DATA laneOrders<>+432(SB)/8, $0x0000000005040201
+DATA laneOrders<>+440(SB)/8, $0x0000000504020100
+DATA laneOrders<>+448(SB)/8, $0x0000000000050403
+DATA laneOrders<>+456(SB)/8, $0x0000000005040300
+DATA laneOrders<>+464(SB)/8, $0x0000000005040301
+DATA laneOrders<>+472(SB)/8, $0x0000000504030100
+DATA laneOrders<>+480(SB)/8, $0x0000000005040302
+DATA laneOrders<>+488(SB)/8, $0x0000000504030200
+DATA laneOrders<>+496(SB)/8, $0x0000000504030201
+DATA laneOrders<>+504(SB)/8, $0x0000050403020100
+DATA laneOrders<>+512(SB)/8, $0x0000000000000006
+DATA laneOrders<>+520(SB)/8, $0x0000000000000600
+DATA laneOrders<>+528(SB)/8, $0x0000000000000601
+DATA laneOrders<>+536(SB)/8, $0x0000000000060100
+DATA laneOrders<>+544(SB)/8, $0x0000000000000602
+DATA laneOrders<>+552(SB)/8, $0x0000000000060200
+DATA laneOrders<>+560(SB)/8, $0x0000000000060201
+DATA laneOrders<>+568(SB)/8, $0x0000000006020100
+DATA laneOrders<>+576(SB)/8, $0x0000000000000603
+DATA laneOrders<>+584(SB)/8, $0x0000000000060300
+DATA laneOrders<>+592(SB)/8, $0x0000000000060301
+DATA laneOrders<>+600(SB)/8, $0x0000000006030100
+DATA laneOrders<>+608(SB)/8, $0x0000000000060302
+DATA laneOrders<>+616(SB)/8, $0x0000000006030200
+DATA laneOrders<>+624(SB)/8, $0x0000000006030201
+DATA laneOrders<>+632(SB)/8, $0x0000000603020100
+DATA laneOrders<>+640(SB)/8, $0x0000000000000604
+DATA laneOrders<>+648(SB)/8, $0x0000000000060400
+DATA laneOrders<>+656(SB)/8, $0x0000000000060401
+DATA laneOrders<>+664(SB)/8, $0x0000000006040100
+DATA laneOrders<>+672(SB)/8, $0x0000000000060402
+DATA laneOrders<>+680(SB)/8, $0x0000000006040200
+DATA laneOrders<>+688(SB)/8, $0x0000000006040201
+DATA laneOrders<>+696(SB)/8, $0x0000000604020100
+DATA laneOrders<>+704(SB)/8, $0x0000000000060403
+DATA laneOrders<>+712(SB)/8, $0x0000000006040300
+DATA laneOrders<>+720(SB)/8, $0x0000000006040301
+DATA laneOrders<>+728(SB)/8, $0x0000000604030100
+DATA laneOrders<>+736(SB)/8, $0x0000000006040302
+DATA laneOrders<>+744(SB)/8, $0x0000000604030200
+DATA laneOrders<>+752(SB)/8, $0x0000000604030201
+DATA laneOrders<>+760(SB)/8, $0x0000060403020100
+DATA laneOrders<>+768(SB)/8, $0x0000000000000605
+DATA laneOrders<>+776(SB)/8, $0x0000000000060500
+DATA laneOrders<>+784(SB)/8, $0x0000000000060501
+DATA laneOrders<>+792(SB)/8, $0x0000000006050100
+DATA laneOrders<>+800(SB)/8, $0x0000000000060502
+DATA laneOrders<>+808(SB)/8, $0x0000000006050200
+DATA laneOrders<>+816(SB)/8, $0x0000000006050201
+DATA laneOrders<>+824(SB)/8, $0x0000000605020100
+DATA laneOrders<>+832(SB)/8, $0x0000000000060503
+DATA laneOrders<>+840(SB)/8, $0x0000000006050300
+DATA laneOrders<>+848(SB)/8, $0x0000000006050301
+DATA laneOrders<>+856(SB)/8, $0x0000000605030100
+DATA laneOrders<>+864(SB)/8, $0x0000000006050302
+DATA laneOrders<>+872(SB)/8, $0x0000000605030200
+DATA laneOrders<>+880(SB)/8, $0x0000000605030201
+DATA laneOrders<>+888(SB)/8, $0x0000060503020100
+DATA laneOrders<>+896(SB)/8, $0x0000000000060504
+DATA laneOrders<>+904(SB)/8, $0x0000000006050400
+DATA laneOrders<>+912(SB)/8, $0x0000000006050401
+DATA laneOrders<>+920(SB)/8, $0x0000000605040100
+DATA laneOrders<>+928(SB)/8, $0x0000000006050402
+DATA laneOrders<>+936(SB)/8, $0x0000000605040200
+DATA laneOrders<>+944(SB)/8, $0x0000000605040201
+DATA laneOrders<>+952(SB)/8, $0x0000060504020100
+DATA laneOrders<>+960(SB)/8, $0x0000000006050403
+DATA laneOrders<>+968(SB)/8, $0x0000000605040300
+DATA laneOrders<>+976(SB)/8, $0x0000000605040301
+DATA laneOrders<>+984(SB)/8, $0x0000060504030100
+DATA laneOrders<>+992(SB)/8, $0x0000000605040302
+DATA laneOrders<>+1000(SB)/8, $0x0000060504030200
+DATA laneOrders<>+1008(SB)/8, $0x0000060504030201
+DATA laneOrders<>+1016(SB)/8, $0x0006050403020100
+DATA laneOrders<>+1024(SB)/8, $0x0000000000000007
+DATA laneOrders<>+1032(SB)/8, $0x0000000000000700
+DATA laneOrders<>+1040(SB)/8, $0x0000000000000701
+DATA laneOrders<>+1048(SB)/8, $0x0000000000070100
+DATA laneOrders<>+1056(SB)/8, $0x0000000000000702
+DATA laneOrders<>+1064(SB)/8, $0x0000000000070200
+DATA laneOrders<>+1072(SB)/8, $0x0000000000070201
+DATA laneOrders<>+1080(SB)/8, $0x0000000007020100
+DATA laneOrders<>+1088(SB)/8, $0x0000000000000703
+DATA laneOrders<>+1096(SB)/8, $0x0000000000070300
+DATA laneOrders<>+1104(SB)/8, $0x0000000000070301
+DATA laneOrders<>+1112(SB)/8, $0x0000000007030100
+DATA laneOrders<>+1120(SB)/8, $0x0000000000070302
+DATA laneOrders<>+1128(SB)/8, $0x0000000007030200
+DATA laneOrders<>+1136(SB)/8, $0x0000000007030201
+DATA laneOrders<>+1144(SB)/8, $0x0000000703020100
+DATA laneOrders<>+1152(SB)/8, $0x0000000000000704
+DATA laneOrders<>+1160(SB)/8, $0x0000000000070400
+DATA laneOrders<>+1168(SB)/8, $0x0000000000070401
+DATA laneOrders<>+1176(SB)/8, $0x0000000007040100
+DATA laneOrders<>+1184(SB)/8, $0x0000000000070402
+DATA laneOrders<>+1192(SB)/8, $0x0000000007040200
+DATA laneOrders<>+1200(SB)/8, $0x0000000007040201
+DATA laneOrders<>+1208(SB)/8, $0x0000000704020100
+DATA laneOrders<>+1216(SB)/8, $0x0000000000070403
+DATA laneOrders<>+1224(SB)/8, $0x0000000007040300
+DATA laneOrders<>+1232(SB)/8, $0x0000000007040301
+DATA laneOrders<>+1240(SB)/8, $0x0000000704030100
+DATA laneOrders<>+1248(SB)/8, $0x0000000007040302
+DATA laneOrders<>+1256(SB)/8, $0x0000000704030200
+DATA laneOrders<>+1264(SB)/8, $0x0000000704030201
+DATA laneOrders<>+1272(SB)/8, $0x0000070403020100
+DATA laneOrders<>+1280(SB)/8, $0x0000000000000705
+DATA laneOrders<>+1288(SB)/8, $0x0000000000070500
+DATA laneOrders<>+1296(SB)/8, $0x0000000000070501
+DATA laneOrders<>+1304(SB)/8, $0x0000000007050100
+DATA laneOrders<>+1312(SB)/8, $0x0000000000070502
+DATA laneOrders<>+1320(SB)/8, $0x0000000007050200
+DATA laneOrders<>+1328(SB)/8, $0x0000000007050201
+DATA laneOrders<>+1336(SB)/8, $0x0000000705020100
+DATA laneOrders<>+1344(SB)/8, $0x0000000000070503
+DATA laneOrders<>+1352(SB)/8, $0x0000000007050300
+DATA laneOrders<>+1360(SB)/8, $0x0000000007050301
+DATA laneOrders<>+1368(SB)/8, $0x0000000705030100
+DATA laneOrders<>+1376(SB)/8, $0x0000000007050302
+DATA laneOrders<>+1384(SB)/8, $0x0000000705030200
+DATA laneOrders<>+1392(SB)/8, $0x0000000705030201
+DATA laneOrders<>+1400(SB)/8, $0x0000070503020100
+DATA laneOrders<>+1408(SB)/8, $0x0000000000070504
+DATA laneOrders<>+1416(SB)/8, $0x0000000007050400
+DATA laneOrders<>+1424(SB)/8, $0x0000000007050401
+DATA laneOrders<>+1432(SB)/8, $0x0000000705040100
+DATA laneOrders<>+1440(SB)/8, $0x0000000007050402
+DATA laneOrders<>+1448(SB)/8, $0x0000000705040200
+DATA laneOrders<>+1456(SB)/8, $0x0000000705040201
+DATA laneOrders<>+1464(SB)/8, $0x0000070504020100
+DATA laneOrders<>+1472(SB)/8, $0x0000000007050403
+DATA laneOrders<>+1480(SB)/8, $0x0000000705040300
+DATA laneOrders<>+1488(SB)/8, $0x0000000705040301
+DATA laneOrders<>+1496(SB)/8, $0x0000070504030100
+DATA laneOrders<>+1504(SB)/8, $0x0000000705040302
+DATA laneOrders<>+1512(SB)/8, $0x0000070504030200
+DATA laneOrders<>+1520(SB)/8, $0x0000070504030201
+DATA laneOrders<>+1528(SB)/8, $0x0007050403020100
+DATA laneOrders<>+1536(SB)/8, $0x0000000000000706
+DATA laneOrders<>+1544(SB)/8, $0x0000000000070600
+DATA laneOrders<>+1552(SB)/8, $0x0000000000070601
+DATA laneOrders<>+1560(SB)/8, $0x0000000007060100
+DATA laneOrders<>+1568(SB)/8, $0x0000000000070602
+DATA laneOrders<>+1576(SB)/8, $0x0000000007060200
+DATA laneOrders<>+1584(SB)/8, $0x0000000007060201
+DATA laneOrders<>+1592(SB)/8, $0x0000000706020100
+DATA laneOrders<>+1600(SB)/8, $0x0000000000070603
+DATA laneOrders<>+1608(SB)/8, $0x0000000007060300
+DATA laneOrders<>+1616(SB)/8, $0x0000000007060301
+DATA laneOrders<>+1624(SB)/8, $0x0000000706030100
+DATA laneOrders<>+1632(SB)/8, $0x0000000007060302
+DATA laneOrders<>+1640(SB)/8, $0x0000000706030200
+DATA laneOrders<>+1648(SB)/8, $0x0000000706030201
+DATA laneOrders<>+1656(SB)/8, $0x0000070603020100
+DATA laneOrders<>+1664(SB)/8, $0x0000000000070604
+DATA laneOrders<>+1672(SB)/8, $0x0000000007060400
+DATA laneOrders<>+1680(SB)/8, $0x0000000007060401
+DATA laneOrders<>+1688(SB)/8, $0x0000000706040100
+DATA laneOrders<>+1696(SB)/8, $0x0000000007060402
+DATA laneOrders<>+1704(SB)/8, $0x0000000706040200
+DATA laneOrders<>+1712(SB)/8, $0x0000000706040201
+DATA laneOrders<>+1720(SB)/8, $0x0000070604020100
+DATA laneOrders<>+1728(SB)/8, $0x0000000007060403
+DATA laneOrders<>+1736(SB)/8, $0x0000000706040300
+DATA laneOrders<>+1744(SB)/8, $0x0000000706040301
+DATA laneOrders<>+1752(SB)/8, $0x0000070604030100
+DATA laneOrders<>+1760(SB)/8, $0x0000000706040302
+DATA laneOrders<>+1768(SB)/8, $0x0000070604030200
+DATA laneOrders<>+1776(SB)/8, $0x0000070604030201
+DATA laneOrders<>+1784(SB)/8, $0x0007060403020100
+DATA laneOrders<>+1792(SB)/8, $0x0000000000070605
+DATA laneOrders<>+1800(SB)/8, $0x0000000007060500
+DATA laneOrders<>+1808(SB)/8, $0x0000000007060501
+DATA laneOrders<>+1816(SB)/8, $0x0000000706050100
+DATA laneOrders<>+1824(SB)/8, $0x0000000007060502
+DATA laneOrders<>+1832(SB)/8, $0x0000000706050200
+DATA laneOrders<>+1840(SB)/8, $0x0000000706050201
+DATA laneOrders<>+1848(SB)/8, $0x0000070605020100
+DATA laneOrders<>+1856(SB)/8, $0x0000000007060503
+DATA laneOrders<>+1864(SB)/8, $0x0000000706050300
+DATA laneOrders<>+1872(SB)/8, $0x0000000706050301
+DATA laneOrders<>+1880(SB)/8, $0x0000070605030100
+DATA laneOrders<>+1888(SB)/8, $0x0000000706050302
+DATA laneOrders<>+1896(SB)/8, $0x0000070605030200
+DATA laneOrders<>+1904(SB)/8, $0x0000070605030201
+DATA laneOrders<>+1912(SB)/8, $0x0007060503020100
+DATA laneOrders<>+1920(SB)/8, $0x0000000007060504
+DATA laneOrders<>+1928(SB)/8, $0x0000000706050400
+DATA laneOrders<>+1936(SB)/8, $0x0000000706050401
+DATA laneOrders<>+1944(SB)/8, $0x0000070605040100
+DATA laneOrders<>+1952(SB)/8, $0x0000000706050402
+DATA laneOrders<>+1960(SB)/8, $0x0000070605040200
+DATA laneOrders<>+1968(SB)/8, $0x0000070605040201
+DATA laneOrders<>+1976(SB)/8, $0x0007060504020100
+DATA laneOrders<>+1984(SB)/8, $0x0000000706050403
+DATA laneOrders<>+1992(SB)/8, $0x0000070605040300
+DATA laneOrders<>+2000(SB)/8, $0x0000070605040301
+DATA laneOrders<>+2008(SB)/8, $0x0007060504030100
+DATA laneOrders<>+2016(SB)/8, $0x0000070605040302
+DATA laneOrders<>+2024(SB)/8, $0x0007060504030200
+DATA laneOrders<>+2032(SB)/8, $0x0007060504030201
+DATA laneOrders<>+2040(SB)/8, $0x0706050403020100
+GLOBL laneOrders<>(SB), RODATA|NOPTR, $2048
 
-DATA rowShifts1<>+0(SB)/4, $0x00000017
-DATA rowShifts1<>+4(SB)/4, $0x00000016
-DATA rowShifts1<>+8(SB)/4, $0x00000015
-DATA rowShifts1<>+12(SB)/4, $0x00000014
-DATA rowShifts1<>+16(SB)/4, $0x00000013
-DATA rowShifts1<>+20(SB)/4, $0x00000012
-DATA rowShifts1<>+24(SB)/4, $0x00000011
-DATA rowShifts1<>+28(SB)/4, $0x00000010
-GLOBL rowShifts1<>(SB), RODATA|NOPTR, $32
-
-// func scanCodesAVX512(blocks *byte, table *byte, blockCount int, lookahead int, wordCount int, multiplier float32, total float32, bounds *float32) float32
-// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, CMOV, MMX+
-TEXT ·scanCodesAVX512(SB), NOSPLIT, $0-60
+// func scanCodesAVX512(slices *byte, table *byte, sliceCount int, lookahead int, wordCount int, multiplier float32, total float32, cutoff float32, output *float32) int
+// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, CMOV, MMX+, POPCNT
+TEXT ·scanCodesAVX512(SB), NOSPLIT, $24-72
+	VBROADCASTSS scanConstantsAVX512<>+68(SB), Z0
+	VBROADCASTSS scanConstantsAVX512<>+72(SB), Z1
+	VBROADCASTSS multiplier+40(FP), Z2
+	VBROADCASTSS cutoff+48(FP), Z3
+	VBROADCASTSS total+44(FP), Z4
 	MOVL         $0x0f0f0f0f, AX
-	VMOVD        AX, X0
-	VPBROADCASTD X0, Z0
+	VMOVD        AX, X5
+	VPBROADCASTD X5, Z5
 	MOVL         $0x30201000, AX
-	VMOVD        AX, X1
-	VPBROADCASTD X1, Z1
+	VMOVD        AX, X6
+	VPBROADCASTD X6, Z6
 	MOVL         $0x01010101, AX
-	VMOVD        AX, X2
-	VPBROADCASTD X2, Z2
-	MOVQ         blocks+0(FP), AX
-	MOVQ         bounds+48(FP), CX
-	MOVQ         blockCount+16(FP), DX
-	MOVQ         wordCount+32(FP), BX
-	INCQ         BX
-	IMUL3Q       $0x10, BX, BX
-	MOVQ         blocks+0(FP), SI
-	MOVQ         lookahead+24(FP), DI
-	IMUL3Q       $0x20, DX, DX
+	VMOVD        AX, X7
+	VPBROADCASTD X7, Z7
+	MOVQ         slices+0(FP), AX
+	MOVQ         wordCount+32(FP), CX
+	MOVQ         sliceCount+16(FP), DX
+	IMUL3Q       $0x10, CX, CX
+	MOVQ         CX, 8(SP)
+	ADDQ         $0x10, CX
+	IMUL3Q       $0x28, DX, DX
 	ADDQ         AX, DX
-	IMUL3Q       $0x20, DI, DI
-	ADDQ         AX, DI
+	MOVQ         DX, (SP)
+	MOVQ         $0x00000000, 16(SP)
+	MOVQ         slices+0(FP), DX
+	MOVQ         (AX), BX
+	MOVQ         lookahead+24(FP), SI
 
-first:
-	MOVQ    (SI), R8
-	MOVQ    R8, R9
-	MOVWLZX 16(SI), R10
-	ADDQ    BX, R9
-	MOVQ    R8, R11
-	TESTL   $0x000000f0, R10
-	CMOVQNE R9, R11
-	ADDQ    BX, R9
-	MOVQ    R8, R12
-	TESTL   $0x00000f00, R10
-	CMOVQNE R9, R12
-	ADDQ    BX, R9
-	MOVQ    R8, R13
-	TESTL   $0x0000f000, R10
-	CMOVQNE R9, R13
-	XORQ    R9, R9
-	ADDQ    $0x10, R9
+lookahead:
+	CMPQ DX, (SP)
+	JAE  firstLineDone
+	MOVQ 8(DX), DI
+	LEAQ (BX)(CX*4), R8
+	CMPQ R8, DI
+	JA   firstLineLast
 
 firstLine:
-	PREFETCHT0   -16(R8)(R9*1)
-	PREFETCHT0   -16(R11)(R9*1)
-	PREFETCHT0   -16(R12)(R9*1)
-	PREFETCHT0   -16(R13)(R9*1)
-	ADDQ         $0x40, R9
-	CMPQ         R9, BX
-	JB           firstLine
-	MOVQ         BX, R9
-	PREFETCHT0   -16(R8)(R9*1)
-	PREFETCHT0   -16(R11)(R9*1)
-	PREFETCHT0   -16(R12)(R9*1)
-	PREFETCHT0   -16(R13)(R9*1)
-	ADDQ         $0x20, SI
-	CMPQ         SI, DI
-	JB           first
-	VBROADCASTSS boundLimitsAVX512<>+8(SB), Z3
+	PREFETCHT1 (BX)
+	ADDQ       $0x40, BX
+	CMPQ       BX, R8
+	JB         firstLine
+	JMP        firstLineDone
+
+firstLineLast:
+	MOVQ       BX, R9
+	CMPQ       R9, DI
+	CMOVQHI    DI, R9
+	PREFETCHT1 (R9)
+	ADDQ       $0x40, BX
+	CMPQ       BX, R8
+	JBE        firstLineLast
+	ADDQ       $0x28, DX
+	CMPQ       DX, (SP)
+	JAE        firstLineDone
+	MOVQ       (DX), BX
+
+firstLineDone:
+	DECQ SI
+	JNZ  lookahead
+	MOVQ output+56(FP), SI
+
+slice:
+	MOVQ (AX), DI
+
+	// A lane's offset is negative before the slice's first row.
+	VBROADCASTSS 24(AX), Z10
+	VPBROADCASTD 28(AX), Z9
+	VPSUBD       Z10, Z9, Z9
+	VPSLLD       $0x1e, Z10, Z10
+	VPSRLD       $0x1e, Z10, Z10
+	VMOVUPS      scanConstantsAVX512<>+0(SB), Z8
+	VPSUBD       Z10, Z8, Z8
+	VBROADCASTSS 16(AX), Z10
+	VBROADCASTSS 20(AX), Z13
 
 block:
-	CMPQ    SI, DX
-	JAE     scan
-	MOVQ    (SI), DI
-	MOVQ    DI, R8
-	MOVWLZX 16(SI), R9
-	ADDQ    BX, R8
-	MOVQ    DI, R10
-	TESTL   $0x000000f0, R9
-	CMOVQNE R8, R10
-	ADDQ    BX, R8
-	MOVQ    DI, R11
-	TESTL   $0x00000f00, R9
-	CMOVQNE R8, R11
-	ADDQ    BX, R8
-	MOVQ    DI, R12
-	TESTL   $0x0000f000, R9
-	CMOVQNE R8, R12
-	XORQ    R8, R8
-	ADDQ    $0x10, R8
+	CMPQ DX, (SP)
+	JAE  lineDone
+	MOVQ 8(DX), R8
+	LEAQ (BX)(CX*4), R9
+	CMPQ R9, R8
+	JA   lineLast
 
 line:
-	PREFETCHT0 -16(DI)(R8*1)
-	PREFETCHT0 -16(R10)(R8*1)
-	PREFETCHT0 -16(R11)(R8*1)
-	PREFETCHT0 -16(R12)(R8*1)
-	ADDQ       $0x40, R8
-	CMPQ       R8, BX
+	PREFETCHT1 (BX)
+	ADDQ       $0x40, BX
+	CMPQ       BX, R9
 	JB         line
-	MOVQ       BX, R8
-	PREFETCHT0 -16(DI)(R8*1)
-	PREFETCHT0 -16(R10)(R8*1)
-	PREFETCHT0 -16(R11)(R8*1)
-	PREFETCHT0 -16(R12)(R8*1)
-	ADDQ       $0x20, SI
+	JMP        lineDone
 
-scan:
-	MOVQ    (AX), DI
-	MOVQ    DI, R8
-	MOVWLZX 16(AX), R9
-	ADDQ    BX, R8
-	MOVQ    DI, R10
-	TESTL   $0x000000f0, R9
-	CMOVQNE R8, R10
-	ADDQ    BX, R8
-	MOVQ    DI, R11
-	TESTL   $0x00000f00, R9
-	CMOVQNE R8, R11
-	ADDQ    BX, R8
-	MOVQ    DI, R12
-	TESTL   $0x0000f000, R9
-	CMOVQNE R8, R12
+lineLast:
+	MOVQ       BX, R10
+	CMPQ       R10, R8
+	CMOVQHI    R8, R10
+	PREFETCHT1 (R10)
+	ADDQ       $0x40, BX
+	CMPQ       BX, R9
+	JBE        lineLast
+	ADDQ       $0x28, DX
+	CMPQ       DX, (SP)
+	JAE        lineDone
+	MOVQ       (DX), BX
+
+lineDone:
+	LEAQ    (DI)(CX*1), R9
+	CMPQ    R9, 8(AX)
+	CMOVQHI DI, R9
+	LEAQ    (R9)(CX*1), R10
+	CMPQ    R10, 8(AX)
+	CMOVQHI DI, R10
+	LEAQ    (R10)(CX*1), R11
+	CMPQ    R11, 8(AX)
+	CMOVQHI DI, R11
 	XORQ    R8, R8
-	MOVQ    table+8(FP), R9
-	MOVQ    wordCount+32(FP), R13
-	VXORPS  Z4, Z4, Z4
+	MOVQ    table+8(FP), R12
+	VXORPS  Z14, Z14, Z14
 
 word:
-	VMOVDQU      (DI)(R8*1), X6
-	VINSERTI128  $0x01, (R10)(R8*1), Y6, Y6
-	VINSERTI32X4 $0x02, (R11)(R8*1), Z6, Z6
-	VINSERTI32X4 $0x03, (R12)(R8*1), Z6, Z6
-	VPSRLD       $0x04, Z6, Z5
-	VPTERNLOGD   $0xea, Z1, Z0, Z6
-	VPTERNLOGD   $0xea, Z1, Z0, Z5
-	VPERMB       (R9), Z6, Z6
-	VPERMB       64(R9), Z5, Z5
-	VPADDB       Z6, Z5, Z6
-	VPDPBUSD     Z2, Z6, Z4
+	VMOVDQU      (DI)(R8*1), X11
+	VINSERTI128  $0x01, (R9)(R8*1), Y11, Y11
+	VINSERTI32X4 $0x02, (R10)(R8*1), Z11, Z11
+	VINSERTI32X4 $0x03, (R11)(R8*1), Z11, Z11
+	VPSRLD       $0x04, Z11, Z15
+	VPTERNLOGD   $0xea, Z6, Z5, Z11
+	VPTERNLOGD   $0xea, Z6, Z5, Z15
+	VPERMB       (R12)(R8*8), Z11, Z11
+	VPERMB       64(R12)(R8*8), Z15, Z15
+	VPADDB       Z11, Z15, Z11
+	VPDPBUSD     Z7, Z11, Z14
 	ADDQ         $0x10, R8
-	SUBQ         $-128, R9
-	DECQ         R13
+	CMPQ         R8, 8(SP)
 	JNZ          word
-	VBROADCASTSS total+44(FP), Z5
-	VBROADCASTSS 8(AX), Z8
-	VBROADCASTSS 12(AX), Z9
-	VSUBPS       Z9, Z5, Z5
-	VCVTDQ2PS    Z4, Z4
-	VBROADCASTSS multiplier+40(FP), Z9
-	VFMADD132PS  Z9, Z5, Z4
-	VMOVDQU      (DI)(R8*1), X7
-	VINSERTI128  $0x01, (R10)(R8*1), Y7, Y7
-	VINSERTI32X4 $0x02, (R11)(R8*1), Z7, Z7
-	VINSERTI32X4 $0x03, (R12)(R8*1), Z7, Z7
-	VADDPS       Z7, Z8, Z8
-	VPSLLD       $0x13, Z7, Z7
-	VPSRLD       $0x01, Z7, Z7
-	VFMADD231PS  Z7, Z4, Z8
+	VMOVDQU      (DI)(R8*1), X12
+	VINSERTI128  $0x01, (R9)(R8*1), Y12, Y12
+	VINSERTI32X4 $0x02, (R10)(R8*1), Z12, Z12
+	VINSERTI32X4 $0x03, (R11)(R8*1), Z12, Z12
+	VCVTDQ2PS    Z14, Z14
+	VSUBPS       Z13, Z4, Z15
+	VFMADD132PS  Z2, Z15, Z14
+	VADDPS       Z12, Z10, Z15
+	VPSLLD       $0x13, Z12, Z12
+	VPSRLD       $0x01, Z12, Z12
+	VFMADD231PS  Z12, Z14, Z15
+	VMINPS       Z15, Z0, Z15
+	VPCMPUD      $0x01, Z9, Z8, K1
+	VCMPPS       $0x1a, Z3, Z15, K1, K1
+	KMOVW        K1, R8
+	TESTL        R8, R8
+	JZ           next0
 
 	// NaN becomes the lowest value.
-	VBROADCASTSS  boundLimitsAVX512<>+0(SB), Z4
-	VMAXPS        Z4, Z8, Z8
-	VBROADCASTSS  boundLimitsAVX512<>+4(SB), Z4
-	VMINPS        Z4, Z8, Z8
-	VBROADCASTSS  boundLimitsAVX512<>+8(SB), Z4
-	KMOVW         16(AX), K1
-	VBLENDMPS     Z8, Z4, K1, Z8
-	VMOVUPS       Z8, (CX)
-	VMINPS        Z8, Z3, Z3
-	ADDQ          $0x40, CX
-	ADDQ          $0x20, AX
-	CMPQ          AX, DX
-	JB            block
-	VEXTRACTF64X4 $0x01, Z3, Y0
-	VMINPS        Y0, Y3, Y3
-	VEXTRACTF128  $0x01, Y3, X0
-	VMINPS        X0, X3, X3
-	VPERMILPS     $0x4e, X3, X0
-	VMINPS        X0, X3, X3
-	VMOVSHDUP     X3, X0
-	VMINPS        X0, X3, X3
-	VMOVSS        X3, ret+56(FP)
+	VBROADCASTSS scanConstantsAVX512<>+64(SB), Z14
+	VMAXPS       Z14, Z15, Z15
+	VBROADCASTSS 16(SP), Z14
+	VPADDD       Z8, Z14, Z14
+	VCOMPRESSPS  Z15, K1, Z15
+	VCOMPRESSPS  Z14, K1, Z14
+	VMOVUPS      Z15, (SI)
+	VMOVUPS      Z14, 16640(SI)
+	POPCNTL      R8, R8
+	LEAQ         (SI)(R8*4), SI
+
+next0:
+	VPADDD Z1, Z8, Z8
+	LEAQ   (DI)(CX*4), DI
+	CMPQ   DI, 8(AX)
+	JB     block
+	ADDQ   $0x00010000, 16(SP)
+	ADDQ   $0x28, AX
+	CMPQ   AX, (SP)
+	JB     slice
+	MOVQ   output+56(FP), AX
+	SUBQ   AX, SI
+	SHRQ   $0x02, SI
+	MOVQ   SI, ret+64(FP)
 	VZEROUPPER
 	RET
 
-DATA boundLimitsAVX512<>+0(SB)/4, $0xff7fffff
-DATA boundLimitsAVX512<>+4(SB)/4, $0x7f7fffff
-DATA boundLimitsAVX512<>+8(SB)/4, $0x7f800000
-GLOBL boundLimitsAVX512<>(SB), RODATA|NOPTR, $12
+DATA scanConstantsAVX512<>+0(SB)/4, $0x00000000
+DATA scanConstantsAVX512<>+4(SB)/4, $0x00000001
+DATA scanConstantsAVX512<>+8(SB)/4, $0x00000002
+DATA scanConstantsAVX512<>+12(SB)/4, $0x00000003
+DATA scanConstantsAVX512<>+16(SB)/4, $0x00000004
+DATA scanConstantsAVX512<>+20(SB)/4, $0x00000005
+DATA scanConstantsAVX512<>+24(SB)/4, $0x00000006
+DATA scanConstantsAVX512<>+28(SB)/4, $0x00000007
+DATA scanConstantsAVX512<>+32(SB)/4, $0x00000008
+DATA scanConstantsAVX512<>+36(SB)/4, $0x00000009
+DATA scanConstantsAVX512<>+40(SB)/4, $0x0000000a
+DATA scanConstantsAVX512<>+44(SB)/4, $0x0000000b
+DATA scanConstantsAVX512<>+48(SB)/4, $0x0000000c
+DATA scanConstantsAVX512<>+52(SB)/4, $0x0000000d
+DATA scanConstantsAVX512<>+56(SB)/4, $0x0000000e
+DATA scanConstantsAVX512<>+60(SB)/4, $0x0000000f
+DATA scanConstantsAVX512<>+64(SB)/4, $0xff7fffff
+DATA scanConstantsAVX512<>+68(SB)/4, $0x7f7fffff
+DATA scanConstantsAVX512<>+72(SB)/4, $0x00000010
+GLOBL scanConstantsAVX512<>(SB), RODATA|NOPTR, $76
 
 // func transformHadamardAVX2(values *float32, factors *float32, count int)
 // Requires: AVX

@@ -5,11 +5,12 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/base/paging"
 )
 
 func runAtEachLevel(t *testing.T, test func(*testing.T, level, *rand.Rand)) {
@@ -106,12 +107,34 @@ func TestScoreTileMatchesIntegerDotProducts(t *testing.T) {
 	})
 }
 
+// generateSlice returns a slice of random codes, and the exact bounds of its rows.
+func generateSlice(random *rand.Rand, query []float32, base float32) (slice CodeSlice, expected []float64) {
+	wordCount, start := len(query)/32, random.Uint32N(9)
+	end := start + 1 + random.Uint32N(1<<random.IntN(7))
+	data := make([]byte, (int(end)+GroupRows-1)/GroupRows*GroupRows*4*(wordCount+1))
+	slice.Base, slice.Margin = base, 1
+	slice.SetRows(data, 4*(wordCount+1), start, end)
+	for row := start; row < end; row++ {
+		sum, words := 0.0, data[4*GetRowOffset(row, wordCount+1):]
+		for word := range wordCount {
+			code := random.Uint32() | -(row % 2)
+			binary.LittleEndian.PutUint32(words[4*GroupRows*word:], code)
+			for bit := range 32 {
+				sum += float64(query[32*word+bit]) * (2*float64(code>>bit&1) - 1)
+			}
+		}
+		binary.LittleEndian.PutUint32(words[4*GroupRows*wordCount:], PackFactors(float32(row), 2))
+		expected = append(expected, float64(base)+float64(row)-2*(sum+1))
+	}
+	return slice, expected
+}
+
 func TestScanCodesEstimatesSignedSums(t *testing.T) {
-	require.EqualValues(t, 32, unsafe.Sizeof(CodeBlock{}))
+	require.EqualValues(t, 40, unsafe.Sizeof(CodeSlice{}))
 	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
 		for trial := range 100 {
 			wordCount := []int{1, 4, 24, 65, 1024}[trial%5]
-			query, blocks := generateFloats(random, 32*wordCount), make([]CodeBlock, 1+random.IntN(1+200/wordCount))
+			query, scanned := generateFloats(random, 32*wordCount), make([]CodeSlice, 1+random.IntN(1+60/wordCount))
 			if trial%2 == 0 {
 				// Equal magnitudes give the largest table entries.
 				for index := range query {
@@ -120,37 +143,30 @@ func TestScanCodesEstimatesSignedSums(t *testing.T) {
 			}
 			var table CodeTable
 			table.Build(query)
-			expected := make([]float64, BlockRows*len(blocks))
-			for index := range blocks {
-				rowCount := GroupRows * (1 + random.IntN(BlockRows/GroupRows))
-				data := make([]byte, rowCount*4*(wordCount+1))
-				blocks[index] = CodeBlock{Base: float32(index), Margin: 1}
-				blocks[index].SetRows(data, 4*(wordCount+1), 0, max(uint16(random.Uint32()&random.Uint32())>>(BlockRows-rowCount), 1))
-				for row := range rowCount {
-					sum, words := 0.0, data[4*GetRowOffset(uint32(row), wordCount+1):]
-					for word := range wordCount {
-						code := random.Uint32() | uint32(-(row % 2))
-						binary.LittleEndian.PutUint32(words[4*GroupRows*word:], code)
-						for bit := range 32 {
-							sum += float64(query[32*word+bit]) * (2*float64(code>>bit&1) - 1)
-						}
-					}
-					binary.LittleEndian.PutUint32(words[4*GroupRows*wordCount:], PackFactors(float32(row), 2))
-					expected[BlockRows*index+row] = float64(index+row) - 2*(sum+1)
-				}
+			var expected []float64
+			for index := range scanned {
+				slice, bounds := generateSlice(random, query, float32(index))
+				scanned[index], expected = slice, append(expected, bounds...)
 			}
-			bounds, portableBounds := make([]float32, len(expected)), make([]float32, len(expected))
-			minimum := l.scanCodes(&table, blocks, bounds)
-			scanCodesPortable(&table, blocks, portableBounds)
-			require.Equal(t, slices.Min(bounds), minimum)
-			for index, bound := range bounds {
-				if blocks[index/BlockRows].Rows>>(index%BlockRows)&1 == 0 {
-					require.True(t, math.IsInf(float64(bound), 1))
-					continue
-				}
-				require.InDelta(t, portableBounds[index], bound, 1e-4*float64(wordCount))
+			var all, portable, passed ScanOutput
+			require.Len(t, expected, l.scanCodes(&table, scanned, math.MaxFloat32, &all))
+			scanCodesPortable(&table, scanned, math.MaxFloat32, &portable)
+			require.Equal(t, portable.rows[:len(expected)], all.rows[:len(expected)])
+			cutoff, passedCount := all.Bounds[random.IntN(len(expected))], 0
+			count := l.scanCodes(&table, scanned, cutoff, &passed)
+			for index, bound := range all.Bounds[:len(expected)] {
+				require.InDelta(t, portable.Bounds[index], bound, 1e-4*float64(wordCount))
 				require.InDelta(t, expected[index], bound, 10*math.Sqrt(float64(table.GetErrorVariance()))+0.01*math.Abs(expected[index]))
+				if bound <= cutoff {
+					require.Equal(t, bound, passed.Bounds[passedCount])
+					require.Equal(t, all.rows[index], passed.rows[passedCount])
+					passedCount++
+				}
 			}
+			require.Equal(t, passedCount, count)
+			slice, position := all.LocateRow(scanned, len(expected)-1)
+			require.Same(t, &scanned[len(scanned)-1], slice)
+			require.Equal(t, slice.end-1, position)
 		}
 	})
 }
@@ -172,28 +188,50 @@ func TestScanCodesClampsBoundsToTheFiniteRange(t *testing.T) {
 		var table CodeTable
 		table.Build(generateFloats(random, 32))
 		for base, expected := range map[float64]float32{math.NaN(): -math.MaxFloat32, math.Inf(-1): -math.MaxFloat32, math.Inf(1): math.MaxFloat32} {
-			blocks := []CodeBlock{{Base: float32(base)}}
-			blocks[0].SetRows(make([]byte, 8*GroupRows), 8, 0, 1)
-			require.Equal(t, expected, l.scanCodes(&table, blocks, make([]float32, BlockRows)))
+			scanned, output := []CodeSlice{{Base: float32(base)}}, new(ScanOutput)
+			scanned[0].SetRows(make([]byte, 8*GroupRows), 8, 0, 1)
+			require.Equal(t, 1, l.scanCodes(&table, scanned, math.MaxFloat32, output))
+			require.Equal(t, expected, output.Bounds[0])
 		}
 	})
+}
+
+// BenchmarkScanFromMemory scans lists of about 100 rows of 128 dimensions that are not in the cache.
+func BenchmarkScanFromMemory(b *testing.B) {
+	const rowCount, rowSize = 20_000_000, 20
+	random, data := rand.New(rand.NewPCG(1, 2)), paging.Allocate[byte](rowCount*rowSize)
+	for index := 0; index < len(data); index += 4096 {
+		data[index] = 1
+	}
+	var table CodeTable
+	var scanned [25]CodeSlice
+	var output ScanOutput
+	table.Build(generateFloats(random, 128))
+	for b.Loop() {
+		for index := range scanned {
+			start := random.Uint32N(rowCount - 200)
+			scanned[index].SetRows(data, rowSize, start, start+40+random.Uint32N(120))
+		}
+		table.Scan(scanned[:], -1, &output)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*100*len(scanned)), "ns/row")
 }
 
 func BenchmarkKernels(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var table CodeTable
-	var blocks [64]CodeBlock
-	var bounds [BlockRows * len(blocks)]float32
+	var scanned [8]CodeSlice
+	var output ScanOutput
 	var scores [TileRows]float32
 	table.Build(generateFloats(random, 128))
-	data, tile, query := make([]byte, len(bounds)*20), &NewTiles(TileRows, 128)[0], generateInt8(random, 128)
-	for index := range blocks {
-		blocks[index].SetRows(data, 20, uint32(index*BlockRows), math.MaxUint16)
+	data, tile, query := make([]byte, 1024*20), &NewTiles(TileRows, 128)[0], generateInt8(random, 128)
+	for index := range uint32(len(scanned)) {
+		scanned[index].SetRows(data, 20, 128*index, 128*(index+1))
 	}
 	for l := levelPortable; l <= activeLevel; l++ {
 		b.Run("scan1024rows/"+l.String(), func(b *testing.B) {
 			for b.Loop() {
-				l.scanCodes(&table, blocks[:], bounds[:])
+				l.scanCodes(&table, scanned[:], -1, &output)
 			}
 		})
 		b.Run("score128centroids/"+l.String(), func(b *testing.B) {

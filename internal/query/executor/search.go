@@ -83,6 +83,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	e.query = ivf.Query{
 		Metric: search.GetMetric(), K: int(e.request.GetLimit()), Exact: search.GetExact(),
 		MinDistance: search.MinDistance, MaxDistance: search.MaxDistance, HashFraction: search.GetHashFraction(), CompareTies: e.compareHits,
+		ReturnsShare: search.GetReturnsShare(),
 	}
 	if search.GetIsProbeCountFixed() {
 		e.query.ProbeCount = int(search.GetProbeCount())

@@ -1,9 +1,6 @@
 package ivf
 
 import (
-	"math"
-	"math/bits"
-
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/format/rabitq"
 )
@@ -19,38 +16,11 @@ const (
 	sortBuckets          = 32
 )
 
-// candidate is a row whose code passed the threshold. Its position is that of a code block's row.
+// candidate is a row whose code passed the threshold. Its position is that of a listSlice.
 type candidate struct {
 	// bound is a probable lower bound of the metric's distance.
 	bound                  float32
 	source, list, position uint32
-}
-
-// addCandidates moves the scanned rows whose bound passes cutoff and the threshold to the candidates.
-func (s *Searcher) addCandidates(p *plan, cutoff float32) {
-	if threshold := p.intercept + p.slope*s.threshold; threshold < cutoff {
-		cutoff = threshold
-	}
-	if s.maskBounds(min(cutoff, math.MaxFloat32)) == 0 {
-		return
-	}
-	inverseSlope := 1 / p.slope
-	for word, mask := range s.boundMasks[:(s.blockCount*simd.BlockRows+63)/64] {
-		for ; mask != 0; mask &= mask - 1 {
-			row := uint32(64*word + bits.TrailingZeros64(mask))
-			block := &s.blocks[row/simd.BlockRows]
-			bound, position := (s.bounds[row]-p.intercept)*inverseSlope, block.Position+row%simd.BlockRows
-			if s.bounds[row] == -math.MaxFloat32 {
-				// The estimate has overflowed.
-				bound = -infinity
-			}
-			if s.bounds[row] = infinity; p.testsSketches && !s.states[block.Source].positionSketch.mayMatch(position) {
-				s.rejectedBounds = append(s.rejectedBounds, bound)
-			} else {
-				s.candidates = append(s.candidates, candidate{bound, block.Source, block.List, position})
-			}
-		}
-	}
 }
 
 // sortCandidates removes the candidates, and returns those within the threshold roughly ordered by bound.
@@ -160,7 +130,10 @@ func (s *Searcher) rerankCandidates(p *plan, rowLimit int) {
 	var head, tail, locatedCount, prefetchedCount int
 	sorted := s.sortCandidates()
 	for index := range sorted {
-		if tail >= rowLimit && s.foundCount >= s.query.K {
+		if s.query.Checkpoint.ShouldStop(rerankTime) {
+			break
+		}
+		if tail >= rowLimit && s.foundCount >= s.hitCount {
 			s.candidates = append(s.candidates, sorted[index:]...)
 			break
 		}

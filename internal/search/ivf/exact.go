@@ -8,6 +8,9 @@ const exactRowsPerBatch = 4096
 // scanExactSources scores every matching row of exactSources.
 func (s *Searcher) scanExactSources() {
 	for _, sourceIndex := range s.exactSources {
+		if s.isStopped() {
+			break
+		}
 		source := &s.sources[sourceIndex]
 		if source.scansRegionRows() {
 			s.rows = s.rows[:0]
@@ -24,7 +27,7 @@ func (s *Searcher) scanExactSources() {
 			s.queueRows(sourceIndex)
 			continue
 		}
-		for start := 0; start < source.RowCount; start += exactRowsPerBatch {
+		for start := 0; start < source.RowCount && !s.isStopped(); start += exactRowsPerBatch {
 			s.rows = resize(s.rows, min(exactRowsPerBatch, source.RowCount-start))
 			for index := range s.rows {
 				s.rows[index] = uint32(start + index)
@@ -66,7 +69,7 @@ func (s *Searcher) queueRows(sourceIndex uint32) {
 func (s *Searcher) scoreQueuedRows() {
 	const prefetchRows = 2 * rerankPrefetchRows
 	var pending [prefetchRows]pendingRow
-	for index := -2 * prefetchRows; index < len(s.queue); index++ {
+	for index := -2 * prefetchRows; index < len(s.queue) && !s.query.Checkpoint.ShouldStop(rerankTime); index++ {
 		if next := index + 2*prefetchRows; next < len(s.queue) {
 			queued, source := &s.queue[next], &s.sources[s.queue[next].source]
 			if source.prefetchOrigin(queued.row); queued.plan != nil {

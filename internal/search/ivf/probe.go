@@ -2,7 +2,6 @@ package ivf
 
 import (
 	"math"
-	"math/bits"
 
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/format/rabitq"
@@ -20,17 +19,7 @@ const (
 	codeErrorVariance = 1 - 2/math.Pi
 	// listsPerBatch bounds the lists whose locations are prefetched at once.
 	listsPerBatch = 64
-	// blocksPerBatch keeps the blocks and bounds of one scan in the first-level cache.
-	blocksPerBatch = 256
 )
-
-// blockBatch holds the code blocks that await a scan. In a Buffer, a position is a row's offset in its list.
-type blockBatch struct {
-	blocks     [blocksPerBatch]simd.CodeBlock
-	blockCount int
-	bounds     [blocksPerBatch * simd.BlockRows]float32
-	boundMasks [blocksPerBatch * simd.BlockRows / 64]uint64
-}
 
 // probeLists scans each plan's lists up to its target count, and reports whether any plan has
 // sources to probe.
@@ -53,7 +42,7 @@ func (s *Searcher) probeLists() (isProbing bool) {
 				p.nextLevel = level + 1
 			}
 		}
-		s.scanBlocks(p)
+		s.scanSlices(p)
 		s.rerankCandidates(p, math.MaxInt)
 		s.statistics.ProbedLists += p.targetCount - p.probedCount
 		p.probedCount = p.targetCount
@@ -67,7 +56,7 @@ func (s *Searcher) scanProbes(p *plan) {
 		p.extendProbes(end)
 		end = len(p.probes)
 	}
-	for ; p.nextProbe < end; p.nextProbe = min(p.nextProbe+listsPerBatch, end) {
+	for ; p.nextProbe < end && !s.isStopped(); p.nextProbe = min(p.nextProbe+listsPerBatch, end) {
 		s.collectSlices(p, p.probes[p.nextProbe:min(p.nextProbe+listsPerBatch, end)])
 	}
 }
@@ -76,7 +65,7 @@ func (s *Searcher) scanProbes(p *plan) {
 // that of more than k global neighbors, so the results have a margin already. It raises them
 // for a difficult query, whose results are all about as near as the threshold.
 func getCodeDeviations(k int, hashFraction, difficulty float32) float32 {
-	depthRatio := float64(getPruneCount(k, hashFraction)) / (float64(k) * float64(hashFraction))
+	depthRatio := float64(GetShareCount(k, hashFraction)) / (float64(k) * float64(hashFraction))
 	return min(max(codeDeviations-shareDeviations*float32(math.Log(depthRatio)), minCodeDeviations)+difficultyDeviations*float32(math.Log(float64(max(difficulty/highDifficulty, 1)))), maxCodeDeviations)
 }
 
@@ -118,15 +107,6 @@ func (p *plan) prefetchLookups(probes []probe) {
 	}
 }
 
-// listSlice is the positions [start, end) of codes, which are the part of one list in one source.
-type listSlice struct {
-	codes                    []byte
-	rowSize                  int
-	source, list, start, end uint32
-	// base and margin are those of its blocks.
-	base, margin float32
-}
-
 func (p *plan) startSlice(slice *listSlice, list uint32, distance float32) {
 	slice.rowSize = rabitq.GetCodeRowSize(p.codebook.CodeDimension)
 	slice.list, slice.base, slice.margin = list, distance-p.roundingError, p.getListError(distance)
@@ -162,74 +142,10 @@ func (s *Searcher) collectSlices(p *plan, probes []probe) {
 				continue
 			}
 			if probed.locateSlice(&slice); probed.method == scanSketch {
-				s.collectSketchedBlocks(p, &slice, &probed.sketch)
+				s.collectSketchedRows(p, &slice, &probed.sketch)
 				continue
 			}
-			s.statistics.ScannedCodes += int(slice.end - slice.start)
-			for start := slice.start; start < slice.end; {
-				position := start &^ (simd.GroupRows - 1)
-				end := min(position+simd.BlockRows, slice.end)
-				s.addBlock(p, &slice, position, uint16(1<<((end-position)%32)-uint32(1)<<(start%simd.GroupRows)))
-				start = end
-			}
+			s.addSlice(p, &slice)
 		}
 	}
-}
-
-// addBlock queues rows of slice from position on, which is the start of a group.
-func (s *Searcher) addBlock(p *plan, slice *listSlice, position uint32, rows uint16) {
-	if s.blockCount == blocksPerBatch {
-		s.scanBlocks(p)
-	}
-	block := &s.blocks[s.blockCount]
-	s.blockCount++
-	block.SetRows(slice.codes, slice.rowSize, position, rows)
-	block.Base, block.Margin, block.Source, block.List = slice.base, slice.margin, slice.source, slice.list
-}
-
-// scanBlocks turns the queued blocks into candidates.
-func (s *Searcher) scanBlocks(p *plan) {
-	if s.blockCount == 0 {
-		return
-	}
-	minimum := p.table.Scan(s.blocks[:s.blockCount], s.bounds[:])
-	for row := s.blockCount * simd.BlockRows; row%64 != 0; row++ {
-		s.bounds[row] = infinity
-	}
-	roundSize := 2*s.upperBounds.capacity + s.query.K
-	if s.foundCount < s.query.K {
-		// The best rows give a threshold that keeps most of the others from becoming candidates.
-		s.addCandidates(p, s.findCutoff(minimum, float32(roundSize)*p.depth*p.candidateShare/float32(s.query.K)))
-		s.rerankCandidates(p, roundSize)
-	}
-	if s.addCandidates(p, infinity); len(s.candidates) >= s.keptCount+max(s.keptCount, candidatesPerRound, 4*roundSize) {
-		s.rerankCandidates(p, roundSize)
-	}
-	s.isRangeExceeded = s.isRangeExceeded || s.hasMaxDistance && s.maskBounds(math.MaxFloat32) > 0
-	clear(s.blocks[:s.blockCount])
-	s.blockCount = 0
-}
-
-// maskBounds sets boundMasks to the scanned rows whose bound is at most cutoff, and returns their count.
-func (b *blockBatch) maskBounds(cutoff float32) int {
-	maskCount := (b.blockCount*simd.BlockRows + 63) / 64
-	return simd.MaskAtMost(b.bounds[:64*maskCount], b.boundMasks[:maskCount], cutoff)
-}
-
-// findCutoff returns a bound that about rowCount to twice as many of the scanned rows do not exceed.
-func (b *blockBatch) findCutoff(minimum, rowCount float32) float32 {
-	const sampleCount, maxPasses = 16, 10
-	low, high := minimum, minimum
-	for index := 0; index < b.blockCount; index += b.blockCount/sampleCount + 1 {
-		high = max(high, b.bounds[index*simd.BlockRows+bits.TrailingZeros16(b.blocks[index].Rows)])
-	}
-	for range maxPasses {
-		middle := low/2 + high/2
-		if count := float32(b.maskBounds(middle)); count < rowCount {
-			low = middle
-		} else if high = middle; count <= 2*rowCount {
-			break
-		}
-	}
-	return high
 }

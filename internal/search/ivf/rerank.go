@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/model/column"
@@ -17,6 +18,8 @@ const (
 	maxElementDeviations = 220
 	// The hardware prefetcher loads the rest of a longer vector.
 	maxPrefetchElements = 256
+	// rerankTime is about the time to test and score one row.
+	rerankTime = 100 * time.Nanosecond
 )
 
 // noCodeBound marks a row that was not found through its code.
@@ -43,9 +46,9 @@ type collector struct {
 	duplicateBound float32
 }
 
-// resetCollector prepares for query.K hits. Once it has that many, it prunes at the pruneCount-th.
-func (c *collector) resetCollector(query *Query, pruneCount int, threshold float32) {
-	c.hits.reset(query.K, query.CompareTies)
+// resetCollector prepares for hitCount hits. Once it has that many, it prunes at the pruneCount-th.
+func (c *collector) resetCollector(query *Query, hitCount, pruneCount int, threshold float32) {
+	c.hits.reset(hitCount, query.CompareTies)
 	c.upperBounds.reset(pruneCount, nil)
 	c.finalists, c.foundCount, c.isRangeExceeded, c.duplicateBound = c.finalists[:0], 0, false, noCodeBound
 	c.minDistance, c.maxDistance, c.hasMaxDistance = -infinity, infinity, query.MaxDistance != nil
@@ -140,7 +143,7 @@ func (s *Searcher) rerankRow(p *plan, row *pendingRow) {
 	default:
 		s.addUpperBound(upper)
 		row.Distance = lower
-		if s.finalists = append(s.finalists, row.hitEntry); len(s.finalists) >= 8*s.query.K+64 {
+		if s.finalists = append(s.finalists, row.hitEntry); len(s.finalists) >= 8*s.hitCount+64 {
 			s.scoreFinalists()
 		}
 	}

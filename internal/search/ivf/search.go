@@ -12,6 +12,8 @@ type Searcher struct {
 	query   Query
 	sources []Source
 	scorer  exactScorer
+	// hitCount is the number of hits that the search returns if enough rows match.
+	hitCount int
 	collector
 	// statistics counts the work of the current searchSources, and total that of the whole search.
 	statistics, total Statistics
@@ -26,7 +28,7 @@ type Searcher struct {
 	ranker ranker
 
 	regionScratch
-	blockBatch
+	sliceBatch
 	// keptCount is the number of candidates that the last rerank has left.
 	keptCount  int
 	nearRanges []positionRange
@@ -64,13 +66,14 @@ func (s *Searcher) Release() { searcherPool.Put(s) }
 func (s *Searcher) GetStatistics() Statistics { return s.total }
 
 // Search returns min(query.K, matching rows) hits with exact distances, sorted by distance and then
-// by tie order. With MaxDistance, an approximate search may return fewer. The hits are valid until
+// by tie order. With MaxDistance or ReturnsShare, an approximate search may return fewer. The hits are valid until
 // the next call or Release.
 func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 	s.total, s.results = Statistics{}, s.results[:0]
 	if query.K <= 0 {
 		return s.results
 	}
+	s.hitCount = query.K
 	s.scorer = newExactScorer(query.Vector, query.Metric)
 	s.listRegions(query, sources)
 	if len(s.visits) > 0 {
@@ -82,11 +85,14 @@ func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 	return s.results
 }
 
+// isStopped reports whether the query's checkpoint has ended the search.
+func (s *Searcher) isStopped() bool { return s.query.Checkpoint.Err() != nil }
+
 // getResultLimit returns the distance beyond which no row can improve results.
 func (s *Searcher) getResultLimit(query *Query) float32 {
 	switch {
-	case len(s.results) == query.K:
-		return s.results[query.K-1].Distance
+	case len(s.results) >= s.hitCount:
+		return s.results[s.hitCount-1].Distance
 	case query.MaxDistance != nil:
 		return *query.MaxDistance
 	default:
@@ -102,29 +108,36 @@ func (s *Searcher) searchSources(query *Query, sources []Source) {
 	}
 	s.acceptedBounds, s.rejectedBounds = s.acceptedBounds[:0], s.rejectedBounds[:0]
 	s.listedRows, s.listedLists = s.listedRows[:0], s.listedLists[:0]
-	pruneCount := query.K
+	s.candidates, s.keptCount = s.candidates[:0], 0
+	pruneCount := s.hitCount
 	if s.planSearch() {
-		pruneCount = getPruneCount(query.K, s.query.HashFraction)
+		pruneCount = GetShareCount(query.K, query.HashFraction)
+		if query.ReturnsShare {
+			s.hitCount = pruneCount
+		}
 	}
-	s.resetCollector(&s.query, pruneCount, s.getResultLimit(query))
+	s.resetCollector(&s.query, s.hitCount, pruneCount, s.getResultLimit(query))
 	s.scanExactSources()
-	for s.probeLists() && s.widenPlans() {
+	for s.probeLists() && !s.isStopped() && s.widenPlans() {
 		if s.abandonProbing() {
-			s.resetCollector(&s.query, query.K, s.getResultLimit(query))
+			s.resetCollector(&s.query, s.hitCount, s.hitCount, s.getResultLimit(query))
 			s.scanExactSources()
 		}
 	}
 	s.scoreFinalists()
 	// Regions overlap, so a row can be found twice.
 	s.results = slices.Compact(s.hits.appendSorted(s.results))
-	s.results = s.results[:min(len(s.results), query.K)]
+	s.results = s.results[:min(len(s.results), s.hitCount)]
 	s.total.add(s.statistics)
 	s.dropReferences()
 }
 
-// getPruneCount returns how many of the k global results a share of a hash-sharded collection can
+// GetShareCount returns how many of the k global results a share of a hash-sharded collection can
 // practically hold: the binomial mean plus 2.5 standard deviations. That loses under 0.1% recall.
-func getPruneCount(k int, hashFraction float32) int {
+func GetShareCount(k int, hashFraction float32) int {
+	if !(hashFraction > 0 && hashFraction < 1) {
+		return k
+	}
 	mean := float64(k) * float64(hashFraction)
 	return min(k, int(math.Ceil(mean+2.5*math.Sqrt(mean*float64(1-hashFraction))+0.5)))
 }

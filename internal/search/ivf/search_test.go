@@ -2,6 +2,7 @@ package ivf_test
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/dev/dataset"
 	"github.com/segue-db/segue/internal/dev/fuzztest"
 	"github.com/segue-db/segue/internal/model/column"
@@ -209,6 +211,34 @@ func TestHashFractionKeepsTheMergedResult(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, float64(foundCount)/float64(k*len(c.queries)), 0.95)
+}
+
+func TestReturnsShareLimitsOnlyASearchThatProbes(t *testing.T) {
+	c := getCollection(t, metricL2)
+	query := ivf.Query{Vector: c.queries[0], Metric: metricL2, K: 100, HashFraction: 1.0 / 6}
+	expected := searchSources(query, c.sources)[:ivf.GetShareCount(query.K, query.HashFraction)]
+	query.ReturnsShare = true
+	hits := searchSources(query, c.sources)
+	require.Len(t, hits, 27)
+	require.Equal(t, expected[:17], hits[:17])
+	requireReferenceResult(t, query, filterSources(c.sources, matchRandomShare(0.003)))
+}
+
+func TestCheckpointStopsASearch(t *testing.T) {
+	c := getCollection(t, metricL2)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var searcher ivf.Searcher
+	ordinary := ivf.Query{Vector: c.queries[0], Metric: metricL2, K: 10}
+	expected := searchSources(ordinary, c.sources)
+	for _, isExact := range []bool{false, true} {
+		query := ordinary
+		query.K, query.Exact, query.Checkpoint = testRowCount/2, isExact, new(preempt.NewCheckpoint(ctx))
+		searcher.Search(&query, c.sources)
+		require.ErrorIs(t, query.Checkpoint.Err(), context.Canceled)
+		require.Less(t, searcher.GetStatistics().ExactRows+searcher.GetStatistics().RefinedRows, 1000)
+		require.Equal(t, expected, searcher.Search(&ordinary, c.sources))
+	}
 }
 
 func TestDistanceRangeIsHalfOpen(t *testing.T) {

@@ -7,6 +7,7 @@ package ivf
 
 import (
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
@@ -92,6 +93,10 @@ type Query struct {
 	MinDistance, MaxDistance *float32
 	// HashFraction is the share of a hash-sharded collection that the sources hold; 0 means 1.
 	HashFraction float32
+	// ReturnsShare limits a search that probes lists to GetShareCount(K, HashFraction) hits.
+	ReturnsShare bool
+	// Checkpoint may be nil. If its Err is set after a search, the hits are incomplete.
+	Checkpoint *preempt.Checkpoint
 	// CompareTies orders hits of equal distance. Nil orders them by (Source, Row). Filter may reject left.
 	CompareTies func(left, right Hit) int
 }

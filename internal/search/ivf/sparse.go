@@ -63,20 +63,17 @@ func (k *Sketch) prefetchRows(first, end uint32) {
 // getShare returns the share of the rows that the sketch passes.
 func (k *Sketch) getShare() float32 { return (float32(k.High-k.Low) + 1) / 256 }
 
-// collectSketchedBlocks queues the blocks of slice that hold a row that sketch passes.
-func (s *Searcher) collectSketchedBlocks(p *plan, slice *listSlice, sketch *Sketch) {
-	for start := slice.start; start < slice.end; {
-		first := start &^ (simd.GroupRows - 1)
-		end := min(first+64, slice.end)
-		mask := sketch.maskRows(first, end) & (^uint64(0) << (start - first))
-		s.statistics.ScannedCodes += bits.OnesCount64(mask)
-		for mask != 0 {
-			shift := uint32(bits.TrailingZeros64(mask)) &^ (simd.GroupRows - 1)
-			rows := uint16(mask >> shift)
-			mask &^= uint64(rows) << shift
-			s.addBlock(p, slice, first+shift, rows)
+// collectSketchedRows queues the rows of slice that sketch passes.
+func (s *Searcher) collectSketchedRows(p *plan, slice *listSlice, sketch *Sketch) {
+	run := *slice
+	for first := slice.start; first < slice.end; first += 64 {
+		for mask := sketch.maskRows(first, min(first+64, slice.end)); mask != 0; {
+			// Adding the lowest set bit clears its run of rows, and sets the bit after it.
+			carried := mask + mask&-mask
+			run.start, run.end = first+uint32(bits.TrailingZeros64(mask)), first+uint32(bits.TrailingZeros64(carried))
+			s.addSlice(p, &run)
+			mask &= carried
 		}
-		start = end
 	}
 }
 
@@ -211,10 +208,10 @@ func (s *Searcher) scanListedRows(p *plan, level int) {
 		if rows := s.listedRows[probed.listedStart:]; probed.buffer != nil {
 			s.scanBufferedRows(probed.source, rows, selected[:count])
 		} else {
-			s.collectBlocks(p, probed, rows, lists, selected[:count])
+			s.collectListedRows(p, probed, rows, lists, selected[:count])
 		}
 	}
-	s.scanBlocks(p)
+	s.scanSlices(p)
 	s.scoreQueuedRows()
 }
 
@@ -233,16 +230,16 @@ func (s *Searcher) scanBufferedRows(sourceIndex uint32, rows, selected []uint32)
 	s.queueRows(sourceIndex)
 }
 
-// collectBlocks queues the block of each selected row.
-func (s *Searcher) collectBlocks(p *plan, probed *probedSource, rows, lists, selected []uint32) {
+// collectListedRows queues each selected row.
+func (s *Searcher) collectListedRows(p *plan, probed *probedSource, rows, lists, selected []uint32) {
 	for _, offset := range selected {
 		p.prefetchEstimate(lists[offset])
 	}
-	s.statistics.ScannedCodes += len(selected)
 	slice := listSlice{codes: probed.layout.Codes, source: probed.source}
 	for _, offset := range selected {
 		row, list := rows[offset], lists[offset]
 		p.startSlice(&slice, list, p.estimateListDistance(list))
-		s.addBlock(p, &slice, row&^(simd.GroupRows-1), 1<<(row%simd.GroupRows))
+		slice.start, slice.end = row, row+1
+		s.addSlice(p, &slice)
 	}
 }

@@ -161,7 +161,7 @@ func (s *Searcher) areNextListsPromising(p *plan) bool {
 // whether it raised any.
 func (s *Searcher) widenPlans() (isWidened bool) {
 	// With too few results, the other lists hold more unless MaxDistance has excluded a row.
-	isShort := max(s.foundCount, len(s.results)) < s.query.K && !s.isRangeExceeded
+	isShort := max(s.foundCount, len(s.results)) < s.hitCount && !s.isRangeExceeded
 	// The results also lie behind the rows that MinDistance has excluded.
 	depth := s.observeDepth() * (1 + boundaryDepthFactor*float32(s.belowRangeCount)/(s.query.HashFraction*float32(s.query.K)))
 	for index := range s.plans {
