@@ -98,8 +98,10 @@ type LogRequest struct {
 	Log   uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
 	// GetReadIndex: the directory whose names the caller has, if it needs names.
 	KnownDirectory *RecordHeader `protobuf:"bytes,10,opt,name=known_directory,json=knownDirectory,proto3" json:"known_directory,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// WaitForRelease: the caller needs no release chunk if it gets a handover_term.
+	AcceptsHandover bool `protobuf:"varint,11,opt,name=accepts_handover,json=acceptsHandover,proto3" json:"accepts_handover,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogRequest) Reset() {
@@ -146,6 +148,65 @@ func (x *LogRequest) GetKnownDirectory() *RecordHeader {
 	return nil
 }
 
+func (x *LogRequest) GetAcceptsHandover() bool {
+	if x != nil {
+		return x.AcceptsHandover
+	}
+	return false
+}
+
+type FinishHandoverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Log           uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
+	Term          uint64                 `protobuf:"fixed64,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishHandoverRequest) Reset() {
+	*x = FinishHandoverRequest{}
+	mi := &file_seguepb_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishHandoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishHandoverRequest) ProtoMessage() {}
+
+func (x *FinishHandoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishHandoverRequest.ProtoReflect.Descriptor instead.
+func (*FinishHandoverRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FinishHandoverRequest) GetLog() uint32 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *FinishHandoverRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type LogEnd struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	EndSequence uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
@@ -155,13 +216,15 @@ type LogEnd struct {
 	Directory *Directory `protobuf:"bytes,10,opt,name=directory,proto3" json:"directory,omitempty"`
 	// GetReadIndex: unless it is 0, this unflushed chunk is lost, and the caller must refuse reads.
 	DamagedSequence uint64 `protobuf:"varint,11,opt,name=damaged_sequence,json=damagedSequence,proto3" json:"damaged_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// WaitForRelease: unless it is 0, the nonce of an active term that states end_sequence until FinishHandover.
+	HandoverTerm  uint64 `protobuf:"fixed64,12,opt,name=handover_term,json=handoverTerm,proto3" json:"handover_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_seguepb_log_proto_msgTypes[1]
+	mi := &file_seguepb_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -173,7 +236,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[1]
+	mi := &file_seguepb_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -186,7 +249,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{1}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogEnd) GetEndSequence() uint64 {
@@ -217,6 +280,13 @@ func (x *LogEnd) GetDamagedSequence() uint64 {
 	return 0
 }
 
+func (x *LogEnd) GetHandoverTerm() uint64 {
+	if x != nil {
+		return x.HandoverTerm
+	}
+	return 0
+}
+
 type LogRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -232,7 +302,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_seguepb_log_proto_msgTypes[2]
+	mi := &file_seguepb_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +314,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[2]
+	mi := &file_seguepb_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +327,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogRecord) GetCollectionId() uint64 {
@@ -318,7 +388,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[3]
+	mi := &file_seguepb_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +400,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[3]
+	mi := &file_seguepb_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +413,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AppendRequest) GetLog() uint32 {
@@ -393,7 +463,7 @@ type AppendToken struct {
 
 func (x *AppendToken) Reset() {
 	*x = AppendToken{}
-	mi := &file_seguepb_log_proto_msgTypes[4]
+	mi := &file_seguepb_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +475,7 @@ func (x *AppendToken) String() string {
 func (*AppendToken) ProtoMessage() {}
 
 func (x *AppendToken) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[4]
+	mi := &file_seguepb_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +488,7 @@ func (x *AppendToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendToken.ProtoReflect.Descriptor instead.
 func (*AppendToken) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AppendToken) GetTerm() uint64 {
@@ -460,7 +530,7 @@ type AppendIfRequest struct {
 
 func (x *AppendIfRequest) Reset() {
 	*x = AppendIfRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[5]
+	mi := &file_seguepb_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +542,7 @@ func (x *AppendIfRequest) String() string {
 func (*AppendIfRequest) ProtoMessage() {}
 
 func (x *AppendIfRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[5]
+	mi := &file_seguepb_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +555,7 @@ func (x *AppendIfRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendIfRequest.ProtoReflect.Descriptor instead.
 func (*AppendIfRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendIfRequest) GetAppend() *AppendRequest {
@@ -568,7 +638,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[6]
+	mi := &file_seguepb_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +650,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[6]
+	mi := &file_seguepb_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +663,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendResponse) GetSequence() uint64 {
@@ -646,7 +716,7 @@ type AppendStatus struct {
 
 func (x *AppendStatus) Reset() {
 	*x = AppendStatus{}
-	mi := &file_seguepb_log_proto_msgTypes[7]
+	mi := &file_seguepb_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +728,7 @@ func (x *AppendStatus) String() string {
 func (*AppendStatus) ProtoMessage() {}
 
 func (x *AppendStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[7]
+	mi := &file_seguepb_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +741,7 @@ func (x *AppendStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStatus.ProtoReflect.Descriptor instead.
 func (*AppendStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppendStatus) GetEndSequence() uint64 {
@@ -712,7 +782,7 @@ type LogSelector struct {
 
 func (x *LogSelector) Reset() {
 	*x = LogSelector{}
-	mi := &file_seguepb_log_proto_msgTypes[8]
+	mi := &file_seguepb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +794,7 @@ func (x *LogSelector) String() string {
 func (*LogSelector) ProtoMessage() {}
 
 func (x *LogSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[8]
+	mi := &file_seguepb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +807,7 @@ func (x *LogSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSelector.ProtoReflect.Descriptor instead.
 func (*LogSelector) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogSelector) GetCollectionId() uint64 {
@@ -766,7 +836,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[9]
+	mi := &file_seguepb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +848,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[9]
+	mi := &file_seguepb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +861,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FollowRequest) GetLog() uint32 {
@@ -827,7 +897,7 @@ type ReadTailRequest struct {
 
 func (x *ReadTailRequest) Reset() {
 	*x = ReadTailRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[10]
+	mi := &file_seguepb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +909,7 @@ func (x *ReadTailRequest) String() string {
 func (*ReadTailRequest) ProtoMessage() {}
 
 func (x *ReadTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[10]
+	mi := &file_seguepb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +922,7 @@ func (x *ReadTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTailRequest.ProtoReflect.Descriptor instead.
 func (*ReadTailRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadTailRequest) GetLog() uint32 {
@@ -898,7 +968,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_seguepb_log_proto_msgTypes[11]
+	mi := &file_seguepb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +980,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[11]
+	mi := &file_seguepb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +993,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogBatch) GetFromSequence() uint64 {
@@ -974,7 +1044,7 @@ type LogAssignment struct {
 
 func (x *LogAssignment) Reset() {
 	*x = LogAssignment{}
-	mi := &file_seguepb_log_proto_msgTypes[12]
+	mi := &file_seguepb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1056,7 @@ func (x *LogAssignment) String() string {
 func (*LogAssignment) ProtoMessage() {}
 
 func (x *LogAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[12]
+	mi := &file_seguepb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1069,7 @@ func (x *LogAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAssignment.ProtoReflect.Descriptor instead.
 func (*LogAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogAssignment) GetLog() uint32 {
@@ -1067,7 +1137,7 @@ type ShardLogState struct {
 
 func (x *ShardLogState) Reset() {
 	*x = ShardLogState{}
-	mi := &file_seguepb_log_proto_msgTypes[13]
+	mi := &file_seguepb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1149,7 @@ func (x *ShardLogState) String() string {
 func (*ShardLogState) ProtoMessage() {}
 
 func (x *ShardLogState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[13]
+	mi := &file_seguepb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1162,7 @@ func (x *ShardLogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLogState.ProtoReflect.Descriptor instead.
 func (*ShardLogState) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardLogState) GetCollectionId() uint64 {
@@ -1158,7 +1228,7 @@ type LogReport struct {
 
 func (x *LogReport) Reset() {
 	*x = LogReport{}
-	mi := &file_seguepb_log_proto_msgTypes[14]
+	mi := &file_seguepb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1240,7 @@ func (x *LogReport) String() string {
 func (*LogReport) ProtoMessage() {}
 
 func (x *LogReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[14]
+	mi := &file_seguepb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1253,7 @@ func (x *LogReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReport.ProtoReflect.Descriptor instead.
 func (*LogReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogReport) GetLog() uint32 {
@@ -1253,7 +1323,7 @@ type LogRange struct {
 
 func (x *LogRange) Reset() {
 	*x = LogRange{}
-	mi := &file_seguepb_log_proto_msgTypes[15]
+	mi := &file_seguepb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1335,7 @@ func (x *LogRange) String() string {
 func (*LogRange) ProtoMessage() {}
 
 func (x *LogRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[15]
+	mi := &file_seguepb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1348,7 @@ func (x *LogRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
 func (*LogRange) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogRange) GetLog() uint32 {
@@ -1312,7 +1382,7 @@ type RepairLogRequest struct {
 
 func (x *RepairLogRequest) Reset() {
 	*x = RepairLogRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[16]
+	mi := &file_seguepb_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1394,7 @@ func (x *RepairLogRequest) String() string {
 func (*RepairLogRequest) ProtoMessage() {}
 
 func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[16]
+	mi := &file_seguepb_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1407,7 @@ func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLogRequest.ProtoReflect.Descriptor instead.
 func (*RepairLogRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepairLogRequest) GetLog() uint32 {
@@ -1363,7 +1433,7 @@ type RepairLogResponse struct {
 
 func (x *RepairLogResponse) Reset() {
 	*x = RepairLogResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[17]
+	mi := &file_seguepb_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1445,7 @@ func (x *RepairLogResponse) String() string {
 func (*RepairLogResponse) ProtoMessage() {}
 
 func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[17]
+	mi := &file_seguepb_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1458,7 @@ func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLogResponse.ProtoReflect.Descriptor instead.
 func (*RepairLogResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepairLogResponse) GetDamages() []*Damage {
@@ -1402,18 +1472,23 @@ var File_seguepb_log_proto protoreflect.FileDescriptor
 
 const file_seguepb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x11seguepb/log.proto\x12\x05segue\x1a\x14seguepb/damage.proto\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\"\\\n" +
+	"\x11seguepb/log.proto\x12\x05segue\x1a\x14seguepb/damage.proto\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\"\x87\x01\n" +
 	"\n" +
 	"LogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12<\n" +
 	"\x0fknown_directory\x18\n" +
-	" \x01(\v2\x13.segue.RecordHeaderR\x0eknownDirectory\"\xa4\x01\n" +
+	" \x01(\v2\x13.segue.RecordHeaderR\x0eknownDirectory\x12)\n" +
+	"\x10accepts_handover\x18\v \x01(\bR\x0facceptsHandover\"=\n" +
+	"\x15FinishHandoverRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\rR\x03log\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x06R\x04term\"\xc9\x01\n" +
 	"\x06LogEnd\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\x1c\n" +
 	"\treleasing\x18\x02 \x01(\bR\treleasing\x12.\n" +
 	"\tdirectory\x18\n" +
 	" \x01(\v2\x10.segue.DirectoryR\tdirectory\x12)\n" +
-	"\x10damaged_sequence\x18\v \x01(\x04R\x0fdamagedSequence\"\xbf\x01\n" +
+	"\x10damaged_sequence\x18\v \x01(\x04R\x0fdamagedSequence\x12#\n" +
+	"\rhandover_term\x18\f \x01(\x06R\fhandoverTerm\"\xbf\x01\n" +
 	"\tLogRecord\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x1b\n" +
@@ -1516,7 +1591,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
 	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
 	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12\x1d\n" +
-	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\x92\x05\n" +
+	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\xd1\x05\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x129\n" +
@@ -1528,7 +1603,8 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\n" +
 	"RunBarrier\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x124\n" +
 	"\x10RefreshDirectory\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x122\n" +
-	"\x0eWaitForRelease\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x12.\n" +
+	"\x0eWaitForRelease\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x12=\n" +
+	"\x0eFinishHandover\x12\x1c.segue.FinishHandoverRequest\x1a\r.segue.LogEnd\x12.\n" +
 	"\fReportDamage\x12\x0f.segue.LogRange\x1a\r.segue.LogEnd\x12>\n" +
 	"\tRepairLog\x12\x17.segue.RepairLogRequest\x1a\x18.segue.RepairLogResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
@@ -1545,77 +1621,80 @@ func file_seguepb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_seguepb_log_proto_goTypes = []any{
-	(AppendOutcome)(0),        // 0: segue.AppendOutcome
-	(*LogRequest)(nil),        // 1: segue.LogRequest
-	(*LogEnd)(nil),            // 2: segue.LogEnd
-	(*LogRecord)(nil),         // 3: segue.LogRecord
-	(*AppendRequest)(nil),     // 4: segue.AppendRequest
-	(*AppendToken)(nil),       // 5: segue.AppendToken
-	(*AppendIfRequest)(nil),   // 6: segue.AppendIfRequest
-	(*AppendResponse)(nil),    // 7: segue.AppendResponse
-	(*AppendStatus)(nil),      // 8: segue.AppendStatus
-	(*LogSelector)(nil),       // 9: segue.LogSelector
-	(*FollowRequest)(nil),     // 10: segue.FollowRequest
-	(*ReadTailRequest)(nil),   // 11: segue.ReadTailRequest
-	(*LogBatch)(nil),          // 12: segue.LogBatch
-	(*LogAssignment)(nil),     // 13: segue.LogAssignment
-	(*ShardLogState)(nil),     // 14: segue.ShardLogState
-	(*LogReport)(nil),         // 15: segue.LogReport
-	(*LogRange)(nil),          // 16: segue.LogRange
-	(*RepairLogRequest)(nil),  // 17: segue.RepairLogRequest
-	(*RepairLogResponse)(nil), // 18: segue.RepairLogResponse
-	(*RecordHeader)(nil),      // 19: segue.RecordHeader
-	(*Directory)(nil),         // 20: segue.Directory
-	(*HashRange)(nil),         // 21: segue.HashRange
-	(*Damage)(nil),            // 22: segue.Damage
+	(AppendOutcome)(0),            // 0: segue.AppendOutcome
+	(*LogRequest)(nil),            // 1: segue.LogRequest
+	(*FinishHandoverRequest)(nil), // 2: segue.FinishHandoverRequest
+	(*LogEnd)(nil),                // 3: segue.LogEnd
+	(*LogRecord)(nil),             // 4: segue.LogRecord
+	(*AppendRequest)(nil),         // 5: segue.AppendRequest
+	(*AppendToken)(nil),           // 6: segue.AppendToken
+	(*AppendIfRequest)(nil),       // 7: segue.AppendIfRequest
+	(*AppendResponse)(nil),        // 8: segue.AppendResponse
+	(*AppendStatus)(nil),          // 9: segue.AppendStatus
+	(*LogSelector)(nil),           // 10: segue.LogSelector
+	(*FollowRequest)(nil),         // 11: segue.FollowRequest
+	(*ReadTailRequest)(nil),       // 12: segue.ReadTailRequest
+	(*LogBatch)(nil),              // 13: segue.LogBatch
+	(*LogAssignment)(nil),         // 14: segue.LogAssignment
+	(*ShardLogState)(nil),         // 15: segue.ShardLogState
+	(*LogReport)(nil),             // 16: segue.LogReport
+	(*LogRange)(nil),              // 17: segue.LogRange
+	(*RepairLogRequest)(nil),      // 18: segue.RepairLogRequest
+	(*RepairLogResponse)(nil),     // 19: segue.RepairLogResponse
+	(*RecordHeader)(nil),          // 20: segue.RecordHeader
+	(*Directory)(nil),             // 21: segue.Directory
+	(*HashRange)(nil),             // 22: segue.HashRange
+	(*Damage)(nil),                // 23: segue.Damage
 }
 var file_seguepb_log_proto_depIdxs = []int32{
-	19, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
-	20, // 1: segue.LogEnd.directory:type_name -> segue.Directory
-	21, // 2: segue.LogRecord.range:type_name -> segue.HashRange
-	3,  // 3: segue.AppendRequest.records:type_name -> segue.LogRecord
-	4,  // 4: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
-	5,  // 5: segue.AppendIfRequest.token:type_name -> segue.AppendToken
+	20, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
+	21, // 1: segue.LogEnd.directory:type_name -> segue.Directory
+	22, // 2: segue.LogRecord.range:type_name -> segue.HashRange
+	4,  // 3: segue.AppendRequest.records:type_name -> segue.LogRecord
+	5,  // 4: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
+	6,  // 5: segue.AppendIfRequest.token:type_name -> segue.AppendToken
 	0,  // 6: segue.AppendResponse.outcome:type_name -> segue.AppendOutcome
-	8,  // 7: segue.AppendResponse.status:type_name -> segue.AppendStatus
-	5,  // 8: segue.AppendStatus.token:type_name -> segue.AppendToken
-	21, // 9: segue.LogSelector.range:type_name -> segue.HashRange
-	9,  // 10: segue.FollowRequest.selectors:type_name -> segue.LogSelector
-	9,  // 11: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
-	3,  // 12: segue.LogBatch.records:type_name -> segue.LogRecord
-	14, // 13: segue.LogAssignment.shards:type_name -> segue.ShardLogState
-	21, // 14: segue.ShardLogState.range:type_name -> segue.HashRange
-	14, // 15: segue.LogReport.shards:type_name -> segue.ShardLogState
-	22, // 16: segue.LogReport.damages:type_name -> segue.Damage
-	22, // 17: segue.RepairLogResponse.damages:type_name -> segue.Damage
-	4,  // 18: segue.Log.Append:input_type -> segue.AppendRequest
-	6,  // 19: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
+	9,  // 7: segue.AppendResponse.status:type_name -> segue.AppendStatus
+	6,  // 8: segue.AppendStatus.token:type_name -> segue.AppendToken
+	22, // 9: segue.LogSelector.range:type_name -> segue.HashRange
+	10, // 10: segue.FollowRequest.selectors:type_name -> segue.LogSelector
+	10, // 11: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
+	4,  // 12: segue.LogBatch.records:type_name -> segue.LogRecord
+	15, // 13: segue.LogAssignment.shards:type_name -> segue.ShardLogState
+	22, // 14: segue.ShardLogState.range:type_name -> segue.HashRange
+	15, // 15: segue.LogReport.shards:type_name -> segue.ShardLogState
+	23, // 16: segue.LogReport.damages:type_name -> segue.Damage
+	23, // 17: segue.RepairLogResponse.damages:type_name -> segue.Damage
+	5,  // 18: segue.Log.Append:input_type -> segue.AppendRequest
+	7,  // 19: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
 	1,  // 20: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
 	1,  // 21: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
 	1,  // 22: segue.Log.GetReadIndex:input_type -> segue.LogRequest
-	10, // 23: segue.Log.Follow:input_type -> segue.FollowRequest
-	11, // 24: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
+	11, // 23: segue.Log.Follow:input_type -> segue.FollowRequest
+	12, // 24: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
 	1,  // 25: segue.Log.RunBarrier:input_type -> segue.LogRequest
 	1,  // 26: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
 	1,  // 27: segue.Log.WaitForRelease:input_type -> segue.LogRequest
-	16, // 28: segue.Log.ReportDamage:input_type -> segue.LogRange
-	17, // 29: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
-	7,  // 30: segue.Log.Append:output_type -> segue.AppendResponse
-	7,  // 31: segue.Log.AppendIf:output_type -> segue.AppendResponse
-	8,  // 32: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
-	8,  // 33: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
-	2,  // 34: segue.Log.GetReadIndex:output_type -> segue.LogEnd
-	12, // 35: segue.Log.Follow:output_type -> segue.LogBatch
-	12, // 36: segue.Log.ReadTail:output_type -> segue.LogBatch
-	2,  // 37: segue.Log.RunBarrier:output_type -> segue.LogEnd
-	2,  // 38: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
-	2,  // 39: segue.Log.WaitForRelease:output_type -> segue.LogEnd
-	2,  // 40: segue.Log.ReportDamage:output_type -> segue.LogEnd
-	18, // 41: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
+	2,  // 28: segue.Log.FinishHandover:input_type -> segue.FinishHandoverRequest
+	17, // 29: segue.Log.ReportDamage:input_type -> segue.LogRange
+	18, // 30: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
+	8,  // 31: segue.Log.Append:output_type -> segue.AppendResponse
+	8,  // 32: segue.Log.AppendIf:output_type -> segue.AppendResponse
+	9,  // 33: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
+	9,  // 34: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
+	3,  // 35: segue.Log.GetReadIndex:output_type -> segue.LogEnd
+	13, // 36: segue.Log.Follow:output_type -> segue.LogBatch
+	13, // 37: segue.Log.ReadTail:output_type -> segue.LogBatch
+	3,  // 38: segue.Log.RunBarrier:output_type -> segue.LogEnd
+	3,  // 39: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
+	3,  // 40: segue.Log.WaitForRelease:output_type -> segue.LogEnd
+	3,  // 41: segue.Log.FinishHandover:output_type -> segue.LogEnd
+	3,  // 42: segue.Log.ReportDamage:output_type -> segue.LogEnd
+	19, // 43: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
+	31, // [31:44] is the sub-list for method output_type
+	18, // [18:31] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1635,7 +1714,7 @@ func file_seguepb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_log_proto_rawDesc), len(file_seguepb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Log_RunBarrier_FullMethodName       = "/segue.Log/RunBarrier"
 	Log_RefreshDirectory_FullMethodName = "/segue.Log/RefreshDirectory"
 	Log_WaitForRelease_FullMethodName   = "/segue.Log/WaitForRelease"
+	Log_FinishHandover_FullMethodName   = "/segue.Log/FinishHandover"
 	Log_ReportDamage_FullMethodName     = "/segue.Log/ReportDamage"
 	Log_RepairLog_FullMethodName        = "/segue.Log/RepairLog"
 )
@@ -57,8 +58,10 @@ type LogClient interface {
 	RunBarrier(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
 	// RunBarrier, except that an owner without that method only refuses the collections that are not listed.
 	RefreshDirectory(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
-	// Returns when the node does not write the log. The end is a lower bound, or 0.
+	// Returns when the node writes no more data to the log. The end is a lower bound, or 0.
 	WaitForRelease(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
+	// Returns when a term that has offered a handover has stopped stating the end.
+	FinishHandover(ctx context.Context, in *FinishHandoverRequest, opts ...grpc.CallOption) (*LogEnd, error)
 	// Asks the owner to audit chunks that the caller could not read from the bucket, and returns at once.
 	ReportDamage(ctx context.Context, in *LogRange, opts ...grpc.CallOption) (*LogEnd, error)
 	// Reads every unflushed chunk, and replaces the missing and damaged ones if the request says so.
@@ -182,6 +185,16 @@ func (c *logClient) WaitForRelease(ctx context.Context, in *LogRequest, opts ...
 	return out, nil
 }
 
+func (c *logClient) FinishHandover(ctx context.Context, in *FinishHandoverRequest, opts ...grpc.CallOption) (*LogEnd, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogEnd)
+	err := c.cc.Invoke(ctx, Log_FinishHandover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *logClient) ReportDamage(ctx context.Context, in *LogRange, opts ...grpc.CallOption) (*LogEnd, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LogEnd)
@@ -226,8 +239,10 @@ type LogServer interface {
 	RunBarrier(context.Context, *LogRequest) (*LogEnd, error)
 	// RunBarrier, except that an owner without that method only refuses the collections that are not listed.
 	RefreshDirectory(context.Context, *LogRequest) (*LogEnd, error)
-	// Returns when the node does not write the log. The end is a lower bound, or 0.
+	// Returns when the node writes no more data to the log. The end is a lower bound, or 0.
 	WaitForRelease(context.Context, *LogRequest) (*LogEnd, error)
+	// Returns when a term that has offered a handover has stopped stating the end.
+	FinishHandover(context.Context, *FinishHandoverRequest) (*LogEnd, error)
 	// Asks the owner to audit chunks that the caller could not read from the bucket, and returns at once.
 	ReportDamage(context.Context, *LogRange) (*LogEnd, error)
 	// Reads every unflushed chunk, and replaces the missing and damaged ones if the request says so.
@@ -271,6 +286,9 @@ func (UnimplementedLogServer) RefreshDirectory(context.Context, *LogRequest) (*L
 }
 func (UnimplementedLogServer) WaitForRelease(context.Context, *LogRequest) (*LogEnd, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForRelease not implemented")
+}
+func (UnimplementedLogServer) FinishHandover(context.Context, *FinishHandoverRequest) (*LogEnd, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishHandover not implemented")
 }
 func (UnimplementedLogServer) ReportDamage(context.Context, *LogRange) (*LogEnd, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDamage not implemented")
@@ -472,6 +490,24 @@ func _Log_WaitForRelease_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_FinishHandover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishHandoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).FinishHandover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_FinishHandover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).FinishHandover(ctx, req.(*FinishHandoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Log_ReportDamage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LogRange)
 	if err := dec(in); err != nil {
@@ -550,6 +586,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WaitForRelease",
 			Handler:    _Log_WaitForRelease_Handler,
+		},
+		{
+			MethodName: "FinishHandover",
+			Handler:    _Log_FinishHandover_Handler,
 		},
 		{
 			MethodName: "ReportDamage",

@@ -85,7 +85,14 @@ func (c *Client) SetAssignments(assignments []*seguepb.LogAssignment) {
 	for _, assignment := range assignments {
 		log := c.getLog(assignment.GetLog())
 		if previous := log.route.Load(); previous.address != assignment.GetOwnerAddress() {
-			log.route.Store(newRoute(c.ctx, assignment.GetOwnerAddress()))
+			next := newRoute(c.ctx, assignment.GetOwnerAddress())
+			predecessor := newRoute(next.ctx, previous.address)
+			next.predecessor.Store(predecessor)
+			time.AfterFunc(releaseTimeout, func() {
+				next.predecessor.Store(nil)
+				predecessor.cancel()
+			})
+			log.route.Store(next)
 			close(previous.replaced)
 			time.AfterFunc(routeGracePeriod, previous.cancel)
 		}
@@ -99,6 +106,8 @@ type route struct {
 	replaced chan struct{}
 	ctx      context.Context
 	cancel   context.CancelFunc
+	// predecessor leads to the previous owner while a handover can be in progress, and is then nil.
+	predecessor atomic.Pointer[route]
 	// unresponsive is set while the bucket answers read indexes before the owner does.
 	unresponsive atomic.Bool
 	// status is the owner's latest answer, or nil.

@@ -179,11 +179,13 @@ type rpcInterceptor func(ctx context.Context, method string, handle func() (any,
 type testOwner struct {
 	*testProcess
 	*Server
-	name           string
-	listener       *bufconn.Listener
-	grpcServer     *grpc.Server
-	etcdDown       atomic.Bool
-	fresh          atomic.Bool
+	name       string
+	listener   *bufconn.Listener
+	grpcServer *grpc.Server
+	etcdDown   atomic.Bool
+	fresh      atomic.Bool
+	// lacksHandover gives the calls to this owner the effect that they have if either node is of the first release.
+	lacksHandover  atomic.Bool
 	gateCheckCount atomic.Int64
 	rpcInterceptor atomic.Pointer[rpcInterceptor]
 	// callCounts maps a method name to an *atomic.Int64.
@@ -202,6 +204,9 @@ func (c *testCluster) addOwner(name string, limits Limits) *testOwner {
 	require.NoError(c, err)
 	o.grpcServer = grpc.NewServer(grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if logRequest, isLogRequest := request.(*seguepb.LogRequest); isLogRequest && o.lacksHandover.Load() {
+				logRequest.AcceptsHandover = false
+			}
 			return o.interceptCall(ctx, info.FullMethod, func() (any, error) { return handler(ctx, request) })
 		}),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {

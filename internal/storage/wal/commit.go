@@ -60,6 +60,10 @@ func (t *term) closeAdmission() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.closed = true
+	t.refuseQueuedLocked()
+}
+
+func (t *term) refuseQueuedLocked() {
 	t.finishAppendsLocked(t.queue, seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER, 0, nil)
 	t.queue = nil
 }

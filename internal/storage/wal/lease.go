@@ -95,7 +95,10 @@ func (t *term) probeBucket(ctx context.Context) error {
 		prefix, exists, err := t.bucket.probeChunk(ctx, end+uint64(i))
 		// Another owner's data chunk, or a damaged fence, ends the term like an intact fence.
 		if exists && !chunk.HasOwnerNonce(prefix, t.nonce) {
-			t.cancel(errFenced)
+			// A handover expects the fence. The lease still holds, and the ownership key can renew it.
+			if !syncutil.IsClosed(t.handover.accepted) {
+				t.cancel(errFenced)
+			}
 			return errFenced
 		}
 		return err
@@ -139,12 +142,16 @@ func (t *term) extendLeaseLocked(firstAttemptAt time.Duration) {
 	t.leaseEnd = max(t.leaseEnd, firstAttemptAt+leaseDuration)
 }
 
+func (t *term) getRenewalDelay() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.leaseEnd - renewalLead - t.config.Clock()
+}
+
 // renewLease keeps the lease valid until the term ends, so that a read index waits for no request.
 func (t *term) renewLease() {
 	for delay := time.Duration(0); syncutil.Sleep(t.ctx, max(delay, minRetryDelay)); {
-		t.mutex.Lock()
-		delay = t.leaseEnd - renewalLead - t.config.Clock()
-		t.mutex.Unlock()
+		delay = t.getRenewalDelay()
 		if delay <= 0 {
 			if _, err := t.confirmations.getResult(t.ctx); err != nil {
 				delay = maxRetryDelay

@@ -78,7 +78,7 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 	route := l.route.Load()
 	request := &seguepb.LogRequest{Log: l.bucket.log, KnownDirectory: l.getKnownDirectory()}
 	askOwner := func(ctx context.Context) (answer, error) {
-		response, err := callOwner(ctx, l, l.route.Load(), readIndexTimeout, seguepb.LogClient.GetReadIndex, request)
+		response, err := l.callForReadIndex(ctx, request)
 		l.applyNames(response.GetDirectory())
 		return answer{end: response.GetEndSequence(), damagedSequence: response.GetDamagedSequence()}, err
 	}
@@ -122,6 +122,21 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 		l.namesExpiry.Store(int64(requestedAt + MaxStaleness))
 	}
 	return result.end, nil
+}
+
+// callForReadIndex also asks the previous owner during a handover. That one stops answering only when its
+// successor can.
+func (l *logClient) callForReadIndex(ctx context.Context, request *seguepb.LogRequest) (*seguepb.LogEnd, error) {
+	call := func(target *route) func(context.Context) (*seguepb.LogEnd, error) {
+		return func(ctx context.Context) (*seguepb.LogEnd, error) {
+			return callOwner(ctx, l, target, readIndexTimeout, seguepb.LogClient.GetReadIndex, request)
+		}
+	}
+	current := l.route.Load()
+	if previous := current.predecessor.Load(); previous != nil && previous.address != "" {
+		return runHedged(ctx, 0, call(current), call(previous))
+	}
+	return call(current)(ctx)
 }
 
 // readFromBucket returns the log's end, and updates the name cache if needsNames is set.

@@ -107,6 +107,9 @@ type ownership struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   chan struct{}
+	// handoverContext ends when the log needs a release chunk: no successor is known, or it accepts no handover.
+	handoverContext context.Context
+	requireRelease  context.CancelFunc
 	// assignment is the latest one.
 	assignment atomic.Pointer[seguepb.LogAssignment]
 	// term is nil between terms.
@@ -150,12 +153,17 @@ func (s *Server) SetAssignments(assignments []*seguepb.LogAssignment) {
 		current := s.ownerships[assignment.GetLog()]
 		switch {
 		case s.closed || assignment.GetOwnerId() != s.config.NodeID || assignment.GetOwnerAddress() != s.config.Address:
-			if current != nil {
-				current.cancel()
+			if current == nil {
+				continue
 			}
+			if assignment.GetOwnerId() == "" {
+				current.requireRelease()
+			}
+			current.cancel()
 		case current == nil || current.ctx.Err() != nil:
 			next := &ownership{done: make(chan struct{})}
 			next.ctx, next.cancel = context.WithCancel(s.ctx)
+			next.handoverContext, next.requireRelease = context.WithCancel(context.Background())
 			next.assignment.Store(assignment)
 			next.term.Store(newTerm(s, assignment.GetLog(), next))
 			s.ownerships[assignment.GetLog()] = next
@@ -170,12 +178,15 @@ func (s *Server) SetAssignments(assignments []*seguepb.LogAssignment) {
 	}
 }
 
-// Close releases every log and ends its streams. It returns within about releaseTimeout.
+// Close releases every log that is not in a handover, and ends all streams. It returns within about releaseTimeout.
 func (s *Server) Close() {
 	s.mutex.Lock()
 	s.closed = true
 	var pending []chan struct{}
 	for _, owned := range s.ownerships {
+		if owned.ctx.Err() == nil {
+			owned.requireRelease()
+		}
 		owned.cancel()
 		pending = append(pending, owned.done)
 	}

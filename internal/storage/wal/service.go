@@ -99,20 +99,3 @@ func (s *Server) ReadTail(ctx context.Context, request *seguepb.ReadTailRequest)
 	}
 	return term.readSelected(ctx, request.GetSelector(), request.GetFromSequence(), request.GetEndSequence()), nil
 }
-
-// WaitForRelease implements seguepb.LogServer.
-func (s *Server) WaitForRelease(ctx context.Context, request *seguepb.LogRequest) (*seguepb.LogEnd, error) {
-	owned := s.getOwnership(request.GetLog())
-	if owned == nil {
-		return &seguepb.LogEnd{}, nil
-	}
-	for syncutil.SleepOrWake(ctx, releaseProgressDelay, owned.done) {
-		if syncutil.IsClosed(owned.done) {
-			return &seguepb.LogEnd{EndSequence: owned.lastEnd}, nil
-		}
-		if term := owned.term.Load(); owned.ctx.Err() != nil && term != nil && term.ctx.Err() == nil {
-			return &seguepb.LogEnd{Releasing: true}, nil
-		}
-	}
-	return nil, status.FromContextError(ctx.Err()).Err()
-}

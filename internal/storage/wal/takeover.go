@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// releaseWaitTimeout is how long a successor waits for an answer of its predecessor. One that is still
-	// releasing says so after releaseProgressDelay.
-	releaseWaitTimeout   = 500 * time.Millisecond
-	releaseProgressDelay = 200 * time.Millisecond
 	// maxFenceConflicts is the number of occupied sequences after which a successor lists again.
 	maxFenceConflicts = 4
 	// recoveryChunkCount is the number of chunks before the fence whose indexes a successor loads.
@@ -33,10 +29,10 @@ type validatedFence struct {
 }
 
 // writeFence writes a fence at the first free sequence, reads the directory, and establishes the term.
-func (t *term) writeFence() (fence validatedFence, err error) {
-	fence.sequence = t.waitForPredecessor()
-	mustList := fence.sequence == 0
-	fence.sequence = max(fence.sequence, t.getAssignedEnd())
+// knownEnd is a lower bound of the log's end, or 0.
+func (t *term) writeFence(knownEnd uint64) (fence validatedFence, err error) {
+	mustList := knownEnd == 0
+	fence.sequence = max(knownEnd, t.getAssignedEnd())
 	for conflictCount := 0; ; {
 		if mustList {
 			if fence.sequence, err = t.bucket.findEnd(t.ctx, fence.sequence); err != nil {
@@ -162,38 +158,6 @@ func (t *term) checkAssignedEnd() {
 	}
 	if end != 0 && end < assignedEnd {
 		t.cancel(fmt.Errorf("the assignment implies end %d, above the term's end %d", assignedEnd, end))
-	}
-}
-
-// waitForPredecessor gives the node that the ownership key names time to release the log. It
-// returns a lower bound of the log's end, or 0. Safety does not depend on it.
-func (t *term) waitForPredecessor() uint64 {
-	if t.owned.assignment.Load().GetPreviousOwnerDown() {
-		return 0
-	}
-	ctx, cancel := context.WithTimeout(t.ctx, releaseWaitTimeout)
-	defer cancel()
-	value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log))
-	if err != nil {
-		// Without etcd, only a release lets this term become active, and a fence would prevent it.
-		<-ctx.Done()
-		return 0
-	}
-	address := parseKeyAddress(value)
-	if address == "" || address == t.config.Address {
-		return 0
-	}
-	connection, err := t.config.Connect(address)
-	if err != nil {
-		return 0
-	}
-	// A fence before the release costs the wait for the lease. A predecessor gives up after releaseTimeout.
-	for {
-		callContext, cancelCall := context.WithTimeout(t.ctx, releaseWaitTimeout)
-		response, _ := seguepb.NewLogClient(connection).WaitForRelease(callContext, &seguepb.LogRequest{Log: t.bucket.log})
-		if cancelCall(); !response.GetReleasing() {
-			return response.GetEndSequence()
-		}
 	}
 }
 

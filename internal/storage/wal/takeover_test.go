@@ -219,6 +219,7 @@ func TestKeyConfirmsOnlyIfUnchangedSinceBeforeAProbe(t *testing.T) {
 func TestSuccessorSkipsTheWaitAfterARelease(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous := c.startOwner("a", Limits{})
+		previous.lacksHandover.Store(true)
 		c.appendValues("x")
 		successor := c.addOwner("b", Limits{})
 		reassignedAt := time.Now()
@@ -352,6 +353,7 @@ func TestTakeoverOfALongLogReadsOnlyRecentChunks(t *testing.T) {
 func TestSuccessorWaitsForASlowRelease(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
+		previous.lacksHandover.Store(true)
 		time.Sleep(time.Second)
 		unblock := previous.blockRequests(func(request objstore.Request) bool { return request.Method == "PUT" })
 		c.assignLog(successor, previous, successor)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// releaseTimeout bounds the last data PUT and the release PUT after a reassignment.
+	// releaseTimeout bounds the last data PUT, and the handover or the release PUT, after a reassignment.
 	releaseTimeout = 2 * time.Second
 	// housekeepingInterval is the period of the ownership key's check and of memory pruning.
 	housekeepingInterval = 2 * time.Second
@@ -44,6 +44,7 @@ type term struct {
 	backfillOnce  sync.Once
 	backfilled    chan struct{}
 	audit         *auditState
+	handover      *handoverState
 
 	keys keyTables
 
@@ -83,13 +84,13 @@ func newTerm(server *Server, log uint32, owned *ownership) *term {
 		established: make(chan struct{}), active: make(chan struct{}), recovered: make(chan struct{}), ended: make(chan struct{}),
 		backfilled: make(chan struct{}), queued: make(chan struct{}, 1), appended: make(chan struct{}), pending: map[chunk.RequestID]*pendingAppend{},
 	}
-	t.audit = newAuditState()
+	t.audit, t.handover = newAuditState(), newHandoverState()
 	t.ctx, t.cancel = context.WithCancelCause(server.ctx)
 	t.confirmations.execute = func() (struct{}, error) { return struct{}{}, t.confirmOwnership() }
 	return t
 }
 
-// run acquires the log and commits appends. It returns nil after a release.
+// run acquires the log and commits appends. It returns nil after a handover or a release.
 func (t *term) run() (err error) {
 	var background sync.WaitGroup
 	defer func() {
@@ -117,36 +118,30 @@ func (t *term) run() (err error) {
 	}
 
 	startedAt := time.Now()
-	fence, err := t.writeFence()
+	previous := t.waitForPredecessor()
+	fence, err := t.writeFence(previous.end)
 	if err != nil {
 		return err
 	}
 	background.Go(t.renewLease)
 	background.Go(t.runAudits)
 	background.Go(func() { t.recoverRecentChunks(fence.sequence) })
-	if !fence.followsRelease {
+	skipsWait := t.finishHandover(previous) || fence.followsRelease
+	if !skipsWait {
 		if err := t.waitForPreviousLease(); err != nil {
 			return err
 		}
 	}
-	background.Go(func() { t.runHousekeeping(fence.followsRelease) })
+	background.Go(func() { t.runHousekeeping(skipsWait) })
 	close(t.active)
-	t.logger.Info("acquired the log", "fence_sequence", fence.sequence, "follows_release", fence.followsRelease, "duration", time.Since(startedAt))
+	t.logger.Info("acquired the log", "fence_sequence", fence.sequence, "follows_release", skipsWait,
+		"duration", time.Since(startedAt))
 	t.config.NotifyChange()
 
 	if err := t.commitAppends(); err != nil {
 		return err
 	}
-	// The successor skips its wait, so this term must stop stating the end first.
-	t.closeAdmission()
-	end := t.getEnd()
-	if err := t.bucket.createChunk(t.ctx, end, chunk.EncodeRelease(t.makeIdentity(end))); err != nil {
-		return err
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.advanceEndLocked(nil)
-	return nil
+	return t.passLogOn()
 }
 
 func (t *term) makeIdentity(sequence uint64) chunk.Identity {
@@ -157,6 +152,12 @@ func (t *term) getEnd() uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.tail.getEnd()
+}
+
+func (t *term) isClosed() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.closed
 }
 
 // advanceEndLocked publishes the chunk at the end, after its PUT.

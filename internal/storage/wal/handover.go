@@ -1,0 +1,185 @@
+package wal
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format/chunk"
+)
+
+// A reassigned owner passes its log on by a handover or by a release. In a handover it states the end until its
+// successor can, and then confirms that it has stopped. See journal/log-handover.md.
+
+const (
+	// releaseWaitTimeout is how long a successor waits for an answer of its predecessor. One that is still
+	// releasing says so after releaseProgressDelay.
+	releaseWaitTimeout   = 500 * time.Millisecond
+	releaseProgressDelay = 200 * time.Millisecond
+	// offerTimeout is how long a reassigned owner waits for its successor's call. A successor without etcd cannot
+	// call, and needs the release within releaseWaitTimeout.
+	offerTimeout = 150 * time.Millisecond
+)
+
+// handoverState is the predecessor's side of a handover.
+type handoverState struct {
+	// offered is closed when the term, which was active, has written its last data chunk.
+	offered chan struct{}
+	// accepted is closed when a successor has learnt the term's end.
+	accepted     chan struct{}
+	markAccepted func()
+	// finished is closed when the term has stopped stating the end at a successor's request.
+	finished     chan struct{}
+	markFinished func()
+}
+
+func newHandoverState() *handoverState {
+	h := &handoverState{offered: make(chan struct{}), accepted: make(chan struct{}), finished: make(chan struct{})}
+	h.markAccepted = sync.OnceFunc(func() { close(h.accepted) })
+	h.markFinished = sync.OnceFunc(func() { close(h.finished) })
+	return h
+}
+
+// passLogOn ends an active term that has no PUT in flight.
+func (t *term) passLogOn() error {
+	if t.waitForHandover() {
+		return nil
+	}
+	// The successor skips its wait, so this term must stop stating the end first.
+	t.closeAdmission()
+	end := t.getEnd()
+	if err := t.bucket.createChunk(t.ctx, end, chunk.EncodeRelease(t.makeIdentity(end))); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.advanceEndLocked(nil)
+	return nil
+}
+
+// waitForHandover returns false if the log needs a release.
+func (t *term) waitForHandover() bool {
+	t.mutex.Lock()
+	t.refuseQueuedLocked()
+	t.mutex.Unlock()
+	close(t.handover.offered)
+	syncutil.SleepOrWake(t.owned.handoverContext, offerTimeout, t.handover.accepted)
+	if !syncutil.IsClosed(t.handover.accepted) {
+		return false
+	}
+	select {
+	case <-t.handover.finished:
+		return true
+	case <-t.owned.handoverContext.Done():
+	case <-t.ctx.Done():
+	}
+	return false
+}
+
+// WaitForRelease implements seguepb.LogServer.
+func (s *Server) WaitForRelease(ctx context.Context, request *seguepb.LogRequest) (*seguepb.LogEnd, error) {
+	owned := s.getOwnership(request.GetLog())
+	if owned == nil {
+		return &seguepb.LogEnd{}, nil
+	}
+	if !request.GetAcceptsHandover() {
+		owned.requireRelease()
+	}
+	for {
+		term := owned.term.Load()
+		var offered <-chan struct{}
+		if term != nil && owned.handoverContext.Err() == nil && !term.isClosed() {
+			offered = term.handover.offered
+		}
+		select {
+		case <-owned.done:
+			return &seguepb.LogEnd{EndSequence: owned.lastEnd}, nil
+		case <-offered:
+			term.handover.markAccepted()
+			return &seguepb.LogEnd{EndSequence: term.getEnd(), HandoverTerm: term.nonce}, nil
+		case <-time.After(releaseProgressDelay):
+			if owned.ctx.Err() != nil && term != nil && term.ctx.Err() == nil {
+				return &seguepb.LogEnd{Releasing: true}, nil
+			}
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+// FinishHandover implements seguepb.LogServer.
+func (s *Server) FinishHandover(_ context.Context, request *seguepb.FinishHandoverRequest) (*seguepb.LogEnd, error) {
+	var term *term
+	if owned := s.getOwnership(request.GetLog()); owned != nil {
+		term = owned.term.Load()
+	}
+	if term == nil || term.nonce != request.GetTerm() || !syncutil.IsClosed(term.handover.offered) {
+		return nil, newUnavailableError(request.GetLog(), "the term has not offered a handover, or has ended")
+	}
+	term.closeAdmission()
+	term.handover.markFinished()
+	return &seguepb.LogEnd{EndSequence: term.getEnd()}, nil
+}
+
+// predecessor is what a successor has learnt from the previous owner.
+type predecessor struct {
+	client seguepb.LogClient
+	// end is a lower bound of the log's end, or 0.
+	end uint64
+	// handoverTerm is 0 unless the predecessor waits for FinishHandover.
+	handoverTerm uint64
+}
+
+// waitForPredecessor gives the node that the ownership key names time to offer a handover, or to release the log.
+func (t *term) waitForPredecessor() predecessor {
+	if t.owned.assignment.Load().GetPreviousOwnerDown() {
+		return predecessor{}
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, releaseWaitTimeout)
+	defer cancel()
+	value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log))
+	if err != nil {
+		// Without etcd, only a release lets this term become active, and a fence would prevent it.
+		<-ctx.Done()
+		return predecessor{}
+	}
+	address := parseKeyAddress(value)
+	if address == "" || address == t.config.Address {
+		return predecessor{}
+	}
+	connection, err := t.config.Connect(address)
+	if err != nil {
+		return predecessor{}
+	}
+	client, request := seguepb.NewLogClient(connection), &seguepb.LogRequest{Log: t.bucket.log, AcceptsHandover: true}
+	// A fence before the answer costs the wait for the lease. A predecessor gives up after releaseTimeout.
+	for {
+		callContext, cancelCall := context.WithTimeout(t.ctx, releaseWaitTimeout)
+		response, _ := client.WaitForRelease(callContext, request)
+		cancelCall()
+		if !response.GetReleasing() {
+			return predecessor{client, response.GetEndSequence(), response.GetHandoverTerm()}
+		}
+	}
+}
+
+// finishHandover runs once this term is established. It reports whether no earlier owner can still state the end:
+// the predecessor has stopped, and no other owner has written between its last chunk and this term's fence.
+func (t *term) finishHandover(previous predecessor) bool {
+	if previous.handoverTerm == 0 {
+		return false
+	}
+	// A slow validation uses up the lease of the fence.
+	if t.getRenewalDelay() <= 0 {
+		_, _ = t.confirmations.getResult(t.ctx)
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, releaseWaitTimeout)
+	defer cancel()
+	request := &seguepb.FinishHandoverRequest{Log: t.bucket.log, Term: previous.handoverTerm}
+	_, err := previous.client.FinishHandover(ctx, request)
+	return err == nil && previous.end == t.fenceSequence
+}
