@@ -287,6 +287,113 @@ func (x *LogEnd) GetHandoverTerm() uint64 {
 	return 0
 }
 
+type ReadIndexesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Logs  []uint32               `protobuf:"varint,1,rep,packed,name=logs,proto3" json:"logs,omitempty"`
+	// As in LogRequest.
+	KnownDirectory *RecordHeader `protobuf:"bytes,2,opt,name=known_directory,json=knownDirectory,proto3" json:"known_directory,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReadIndexesRequest) Reset() {
+	*x = ReadIndexesRequest{}
+	mi := &file_seguepb_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndexesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndexesRequest) ProtoMessage() {}
+
+func (x *ReadIndexesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndexesRequest.ProtoReflect.Descriptor instead.
+func (*ReadIndexesRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadIndexesRequest) GetLogs() []uint32 {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+func (x *ReadIndexesRequest) GetKnownDirectory() *RecordHeader {
+	if x != nil {
+		return x.KnownDirectory
+	}
+	return nil
+}
+
+type ReadIndexes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each requested log. It is 0 if the node cannot state the end at once, or the log is damaged.
+	EndSequences []uint64 `protobuf:"varint,1,rep,packed,name=end_sequences,json=endSequences,proto3" json:"end_sequences,omitempty"`
+	// As in LogEnd.
+	Directory     *Directory `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIndexes) Reset() {
+	*x = ReadIndexes{}
+	mi := &file_seguepb_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndexes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndexes) ProtoMessage() {}
+
+func (x *ReadIndexes) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndexes.ProtoReflect.Descriptor instead.
+func (*ReadIndexes) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadIndexes) GetEndSequences() []uint64 {
+	if x != nil {
+		return x.EndSequences
+	}
+	return nil
+}
+
+func (x *ReadIndexes) GetDirectory() *Directory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
 type LogRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -302,7 +409,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_seguepb_log_proto_msgTypes[3]
+	mi := &file_seguepb_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +421,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[3]
+	mi := &file_seguepb_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +434,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogRecord) GetCollectionId() uint64 {
@@ -388,7 +495,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[4]
+	mi := &file_seguepb_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +507,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[4]
+	mi := &file_seguepb_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +520,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendRequest) GetLog() uint32 {
@@ -463,7 +570,7 @@ type AppendToken struct {
 
 func (x *AppendToken) Reset() {
 	*x = AppendToken{}
-	mi := &file_seguepb_log_proto_msgTypes[5]
+	mi := &file_seguepb_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +582,7 @@ func (x *AppendToken) String() string {
 func (*AppendToken) ProtoMessage() {}
 
 func (x *AppendToken) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[5]
+	mi := &file_seguepb_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +595,7 @@ func (x *AppendToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendToken.ProtoReflect.Descriptor instead.
 func (*AppendToken) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendToken) GetTerm() uint64 {
@@ -530,7 +637,7 @@ type AppendIfRequest struct {
 
 func (x *AppendIfRequest) Reset() {
 	*x = AppendIfRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[6]
+	mi := &file_seguepb_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +649,7 @@ func (x *AppendIfRequest) String() string {
 func (*AppendIfRequest) ProtoMessage() {}
 
 func (x *AppendIfRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[6]
+	mi := &file_seguepb_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +662,7 @@ func (x *AppendIfRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendIfRequest.ProtoReflect.Descriptor instead.
 func (*AppendIfRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppendIfRequest) GetAppend() *AppendRequest {
@@ -638,7 +745,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[7]
+	mi := &file_seguepb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +757,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[7]
+	mi := &file_seguepb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +770,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendResponse) GetSequence() uint64 {
@@ -701,6 +808,158 @@ func (x *AppendResponse) GetRequestId() []byte {
 	return nil
 }
 
+type AppendBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*AppendIfRequest     `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendBatchRequest) Reset() {
+	*x = AppendBatchRequest{}
+	mi := &file_seguepb_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendBatchRequest) ProtoMessage() {}
+
+func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
+func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AppendBatchRequest) GetRequests() []*AppendIfRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// Results for one log.
+type AppendBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It applies to every response.
+	Status        *AppendStatus   `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Results       []*AppendResult `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendBatchResponse) Reset() {
+	*x = AppendBatchResponse{}
+	mi := &file_seguepb_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendBatchResponse) ProtoMessage() {}
+
+func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
+func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AppendBatchResponse) GetStatus() *AppendStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *AppendBatchResponse) GetResults() []*AppendResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type AppendResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of AppendBatchRequest.requests.
+	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Absent if the records may be logged.
+	Response      *AppendResponse `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendResult) Reset() {
+	*x = AppendResult{}
+	mi := &file_seguepb_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendResult) ProtoMessage() {}
+
+func (x *AppendResult) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
+func (*AppendResult) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AppendResult) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AppendResult) GetResponse() *AppendResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
 type AppendStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	EndSequence uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
@@ -710,13 +969,15 @@ type AppendStatus struct {
 	Token *AppendToken `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	// Unless it is 0, the loss of this unflushed chunk causes the backpressure.
 	DamagedSequence uint64 `protobuf:"varint,10,opt,name=damaged_sequence,json=damagedSequence,proto3" json:"damaged_sequence,omitempty"`
+	// Unless it is 0, the log is busy, and the owner asks for an AppendBatch at each multiple of this Unix time.
+	BatchIntervalMs uint32 `protobuf:"varint,11,opt,name=batch_interval_ms,json=batchIntervalMs,proto3" json:"batch_interval_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AppendStatus) Reset() {
 	*x = AppendStatus{}
-	mi := &file_seguepb_log_proto_msgTypes[8]
+	mi := &file_seguepb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +989,7 @@ func (x *AppendStatus) String() string {
 func (*AppendStatus) ProtoMessage() {}
 
 func (x *AppendStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[8]
+	mi := &file_seguepb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +1002,7 @@ func (x *AppendStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStatus.ProtoReflect.Descriptor instead.
 func (*AppendStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AppendStatus) GetEndSequence() uint64 {
@@ -772,6 +1033,13 @@ func (x *AppendStatus) GetDamagedSequence() uint64 {
 	return 0
 }
 
+func (x *AppendStatus) GetBatchIntervalMs() uint32 {
+	if x != nil {
+		return x.BatchIntervalMs
+	}
+	return 0
+}
+
 type LogSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -782,7 +1050,7 @@ type LogSelector struct {
 
 func (x *LogSelector) Reset() {
 	*x = LogSelector{}
-	mi := &file_seguepb_log_proto_msgTypes[9]
+	mi := &file_seguepb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +1062,7 @@ func (x *LogSelector) String() string {
 func (*LogSelector) ProtoMessage() {}
 
 func (x *LogSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[9]
+	mi := &file_seguepb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +1075,7 @@ func (x *LogSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSelector.ProtoReflect.Descriptor instead.
 func (*LogSelector) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogSelector) GetCollectionId() uint64 {
@@ -836,7 +1104,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[10]
+	mi := &file_seguepb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +1116,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[10]
+	mi := &file_seguepb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1129,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FollowRequest) GetLog() uint32 {
@@ -897,7 +1165,7 @@ type ReadTailRequest struct {
 
 func (x *ReadTailRequest) Reset() {
 	*x = ReadTailRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[11]
+	mi := &file_seguepb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1177,7 @@ func (x *ReadTailRequest) String() string {
 func (*ReadTailRequest) ProtoMessage() {}
 
 func (x *ReadTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[11]
+	mi := &file_seguepb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1190,7 @@ func (x *ReadTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTailRequest.ProtoReflect.Descriptor instead.
 func (*ReadTailRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadTailRequest) GetLog() uint32 {
@@ -968,7 +1236,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_seguepb_log_proto_msgTypes[12]
+	mi := &file_seguepb_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1248,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[12]
+	mi := &file_seguepb_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1261,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogBatch) GetFromSequence() uint64 {
@@ -1044,7 +1312,7 @@ type LogAssignment struct {
 
 func (x *LogAssignment) Reset() {
 	*x = LogAssignment{}
-	mi := &file_seguepb_log_proto_msgTypes[13]
+	mi := &file_seguepb_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1324,7 @@ func (x *LogAssignment) String() string {
 func (*LogAssignment) ProtoMessage() {}
 
 func (x *LogAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[13]
+	mi := &file_seguepb_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1337,7 @@ func (x *LogAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAssignment.ProtoReflect.Descriptor instead.
 func (*LogAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogAssignment) GetLog() uint32 {
@@ -1137,7 +1405,7 @@ type ShardLogState struct {
 
 func (x *ShardLogState) Reset() {
 	*x = ShardLogState{}
-	mi := &file_seguepb_log_proto_msgTypes[14]
+	mi := &file_seguepb_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1417,7 @@ func (x *ShardLogState) String() string {
 func (*ShardLogState) ProtoMessage() {}
 
 func (x *ShardLogState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[14]
+	mi := &file_seguepb_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1430,7 @@ func (x *ShardLogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLogState.ProtoReflect.Descriptor instead.
 func (*ShardLogState) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardLogState) GetCollectionId() uint64 {
@@ -1228,7 +1496,7 @@ type LogReport struct {
 
 func (x *LogReport) Reset() {
 	*x = LogReport{}
-	mi := &file_seguepb_log_proto_msgTypes[15]
+	mi := &file_seguepb_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1508,7 @@ func (x *LogReport) String() string {
 func (*LogReport) ProtoMessage() {}
 
 func (x *LogReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[15]
+	mi := &file_seguepb_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1521,7 @@ func (x *LogReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReport.ProtoReflect.Descriptor instead.
 func (*LogReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogReport) GetLog() uint32 {
@@ -1323,7 +1591,7 @@ type LogRange struct {
 
 func (x *LogRange) Reset() {
 	*x = LogRange{}
-	mi := &file_seguepb_log_proto_msgTypes[16]
+	mi := &file_seguepb_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1603,7 @@ func (x *LogRange) String() string {
 func (*LogRange) ProtoMessage() {}
 
 func (x *LogRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[16]
+	mi := &file_seguepb_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1616,7 @@ func (x *LogRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
 func (*LogRange) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogRange) GetLog() uint32 {
@@ -1382,7 +1650,7 @@ type RepairLogRequest struct {
 
 func (x *RepairLogRequest) Reset() {
 	*x = RepairLogRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[17]
+	mi := &file_seguepb_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1662,7 @@ func (x *RepairLogRequest) String() string {
 func (*RepairLogRequest) ProtoMessage() {}
 
 func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[17]
+	mi := &file_seguepb_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1675,7 @@ func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLogRequest.ProtoReflect.Descriptor instead.
 func (*RepairLogRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RepairLogRequest) GetLog() uint32 {
@@ -1433,7 +1701,7 @@ type RepairLogResponse struct {
 
 func (x *RepairLogResponse) Reset() {
 	*x = RepairLogResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[18]
+	mi := &file_seguepb_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1713,7 @@ func (x *RepairLogResponse) String() string {
 func (*RepairLogResponse) ProtoMessage() {}
 
 func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[18]
+	mi := &file_seguepb_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1726,7 @@ func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLogResponse.ProtoReflect.Descriptor instead.
 func (*RepairLogResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RepairLogResponse) GetDamages() []*Damage {
@@ -1488,7 +1756,13 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\tdirectory\x18\n" +
 	" \x01(\v2\x10.segue.DirectoryR\tdirectory\x12)\n" +
 	"\x10damaged_sequence\x18\v \x01(\x04R\x0fdamagedSequence\x12#\n" +
-	"\rhandover_term\x18\f \x01(\x06R\fhandoverTerm\"\xbf\x01\n" +
+	"\rhandover_term\x18\f \x01(\x06R\fhandoverTerm\"f\n" +
+	"\x12ReadIndexesRequest\x12\x12\n" +
+	"\x04logs\x18\x01 \x03(\rR\x04logs\x12<\n" +
+	"\x0fknown_directory\x18\x02 \x01(\v2\x13.segue.RecordHeaderR\x0eknownDirectory\"b\n" +
+	"\vReadIndexes\x12#\n" +
+	"\rend_sequences\x18\x01 \x03(\x04R\fendSequences\x12.\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x10.segue.DirectoryR\tdirectory\"\xbf\x01\n" +
 	"\tLogRecord\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x1b\n" +
@@ -1523,13 +1797,22 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x06status\x18\x03 \x01(\v2\x13.segue.AppendStatusR\x06status\x12'\n" +
 	"\x0fsuperseded_rows\x18\x04 \x03(\rR\x0esupersededRows\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\fR\trequestId\"\xaa\x01\n" +
+	"request_id\x18\x05 \x01(\fR\trequestId\"H\n" +
+	"\x12AppendBatchRequest\x122\n" +
+	"\brequests\x18\x01 \x03(\v2\x16.segue.AppendIfRequestR\brequests\"q\n" +
+	"\x13AppendBatchResponse\x12+\n" +
+	"\x06status\x18\x01 \x01(\v2\x13.segue.AppendStatusR\x06status\x12-\n" +
+	"\aresults\x18\x02 \x03(\v2\x13.segue.AppendResultR\aresults\"W\n" +
+	"\fAppendResult\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x121\n" +
+	"\bresponse\x18\x02 \x01(\v2\x15.segue.AppendResponseR\bresponse\"\xd6\x01\n" +
 	"\fAppendStatus\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\"\n" +
 	"\fbackpressure\x18\x02 \x01(\bR\fbackpressure\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.segue.AppendTokenR\x05token\x12)\n" +
 	"\x10damaged_sequence\x18\n" +
-	" \x01(\x04R\x0fdamagedSequence\"Z\n" +
+	" \x01(\x04R\x0fdamagedSequence\x12*\n" +
+	"\x11batch_interval_ms\x18\v \x01(\rR\x0fbatchIntervalMs\"Z\n" +
 	"\vLogSelector\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\"x\n" +
@@ -1591,13 +1874,15 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
 	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
 	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12\x1d\n" +
-	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\xd1\x05\n" +
+	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\xda\x06\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
-	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x129\n" +
+	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x12F\n" +
+	"\vAppendBatch\x12\x19.segue.AppendBatchRequest\x1a\x1a.segue.AppendBatchResponse0\x01\x129\n" +
 	"\x0fGetAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x12:\n" +
 	"\x10SyncAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x120\n" +
-	"\fGetReadIndex\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x121\n" +
+	"\fGetReadIndex\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x12?\n" +
+	"\x0eGetReadIndexes\x12\x19.segue.ReadIndexesRequest\x1a\x12.segue.ReadIndexes\x121\n" +
 	"\x06Follow\x12\x14.segue.FollowRequest\x1a\x0f.segue.LogBatch0\x01\x123\n" +
 	"\bReadTail\x12\x16.segue.ReadTailRequest\x1a\x0f.segue.LogBatch\x12.\n" +
 	"\n" +
@@ -1621,83 +1906,98 @@ func file_seguepb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_seguepb_log_proto_goTypes = []any{
 	(AppendOutcome)(0),            // 0: segue.AppendOutcome
 	(*LogRequest)(nil),            // 1: segue.LogRequest
 	(*FinishHandoverRequest)(nil), // 2: segue.FinishHandoverRequest
 	(*LogEnd)(nil),                // 3: segue.LogEnd
-	(*LogRecord)(nil),             // 4: segue.LogRecord
-	(*AppendRequest)(nil),         // 5: segue.AppendRequest
-	(*AppendToken)(nil),           // 6: segue.AppendToken
-	(*AppendIfRequest)(nil),       // 7: segue.AppendIfRequest
-	(*AppendResponse)(nil),        // 8: segue.AppendResponse
-	(*AppendStatus)(nil),          // 9: segue.AppendStatus
-	(*LogSelector)(nil),           // 10: segue.LogSelector
-	(*FollowRequest)(nil),         // 11: segue.FollowRequest
-	(*ReadTailRequest)(nil),       // 12: segue.ReadTailRequest
-	(*LogBatch)(nil),              // 13: segue.LogBatch
-	(*LogAssignment)(nil),         // 14: segue.LogAssignment
-	(*ShardLogState)(nil),         // 15: segue.ShardLogState
-	(*LogReport)(nil),             // 16: segue.LogReport
-	(*LogRange)(nil),              // 17: segue.LogRange
-	(*RepairLogRequest)(nil),      // 18: segue.RepairLogRequest
-	(*RepairLogResponse)(nil),     // 19: segue.RepairLogResponse
-	(*RecordHeader)(nil),          // 20: segue.RecordHeader
-	(*Directory)(nil),             // 21: segue.Directory
-	(*HashRange)(nil),             // 22: segue.HashRange
-	(*Damage)(nil),                // 23: segue.Damage
+	(*ReadIndexesRequest)(nil),    // 4: segue.ReadIndexesRequest
+	(*ReadIndexes)(nil),           // 5: segue.ReadIndexes
+	(*LogRecord)(nil),             // 6: segue.LogRecord
+	(*AppendRequest)(nil),         // 7: segue.AppendRequest
+	(*AppendToken)(nil),           // 8: segue.AppendToken
+	(*AppendIfRequest)(nil),       // 9: segue.AppendIfRequest
+	(*AppendResponse)(nil),        // 10: segue.AppendResponse
+	(*AppendBatchRequest)(nil),    // 11: segue.AppendBatchRequest
+	(*AppendBatchResponse)(nil),   // 12: segue.AppendBatchResponse
+	(*AppendResult)(nil),          // 13: segue.AppendResult
+	(*AppendStatus)(nil),          // 14: segue.AppendStatus
+	(*LogSelector)(nil),           // 15: segue.LogSelector
+	(*FollowRequest)(nil),         // 16: segue.FollowRequest
+	(*ReadTailRequest)(nil),       // 17: segue.ReadTailRequest
+	(*LogBatch)(nil),              // 18: segue.LogBatch
+	(*LogAssignment)(nil),         // 19: segue.LogAssignment
+	(*ShardLogState)(nil),         // 20: segue.ShardLogState
+	(*LogReport)(nil),             // 21: segue.LogReport
+	(*LogRange)(nil),              // 22: segue.LogRange
+	(*RepairLogRequest)(nil),      // 23: segue.RepairLogRequest
+	(*RepairLogResponse)(nil),     // 24: segue.RepairLogResponse
+	(*RecordHeader)(nil),          // 25: segue.RecordHeader
+	(*Directory)(nil),             // 26: segue.Directory
+	(*HashRange)(nil),             // 27: segue.HashRange
+	(*Damage)(nil),                // 28: segue.Damage
 }
 var file_seguepb_log_proto_depIdxs = []int32{
-	20, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
-	21, // 1: segue.LogEnd.directory:type_name -> segue.Directory
-	22, // 2: segue.LogRecord.range:type_name -> segue.HashRange
-	4,  // 3: segue.AppendRequest.records:type_name -> segue.LogRecord
-	5,  // 4: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
-	6,  // 5: segue.AppendIfRequest.token:type_name -> segue.AppendToken
-	0,  // 6: segue.AppendResponse.outcome:type_name -> segue.AppendOutcome
-	9,  // 7: segue.AppendResponse.status:type_name -> segue.AppendStatus
-	6,  // 8: segue.AppendStatus.token:type_name -> segue.AppendToken
-	22, // 9: segue.LogSelector.range:type_name -> segue.HashRange
-	10, // 10: segue.FollowRequest.selectors:type_name -> segue.LogSelector
-	10, // 11: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
-	4,  // 12: segue.LogBatch.records:type_name -> segue.LogRecord
-	15, // 13: segue.LogAssignment.shards:type_name -> segue.ShardLogState
-	22, // 14: segue.ShardLogState.range:type_name -> segue.HashRange
-	15, // 15: segue.LogReport.shards:type_name -> segue.ShardLogState
-	23, // 16: segue.LogReport.damages:type_name -> segue.Damage
-	23, // 17: segue.RepairLogResponse.damages:type_name -> segue.Damage
-	5,  // 18: segue.Log.Append:input_type -> segue.AppendRequest
-	7,  // 19: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
-	1,  // 20: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
-	1,  // 21: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
-	1,  // 22: segue.Log.GetReadIndex:input_type -> segue.LogRequest
-	11, // 23: segue.Log.Follow:input_type -> segue.FollowRequest
-	12, // 24: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
-	1,  // 25: segue.Log.RunBarrier:input_type -> segue.LogRequest
-	1,  // 26: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
-	1,  // 27: segue.Log.WaitForRelease:input_type -> segue.LogRequest
-	2,  // 28: segue.Log.FinishHandover:input_type -> segue.FinishHandoverRequest
-	17, // 29: segue.Log.ReportDamage:input_type -> segue.LogRange
-	18, // 30: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
-	8,  // 31: segue.Log.Append:output_type -> segue.AppendResponse
-	8,  // 32: segue.Log.AppendIf:output_type -> segue.AppendResponse
-	9,  // 33: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
-	9,  // 34: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
-	3,  // 35: segue.Log.GetReadIndex:output_type -> segue.LogEnd
-	13, // 36: segue.Log.Follow:output_type -> segue.LogBatch
-	13, // 37: segue.Log.ReadTail:output_type -> segue.LogBatch
-	3,  // 38: segue.Log.RunBarrier:output_type -> segue.LogEnd
-	3,  // 39: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
-	3,  // 40: segue.Log.WaitForRelease:output_type -> segue.LogEnd
-	3,  // 41: segue.Log.FinishHandover:output_type -> segue.LogEnd
-	3,  // 42: segue.Log.ReportDamage:output_type -> segue.LogEnd
-	19, // 43: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
-	31, // [31:44] is the sub-list for method output_type
-	18, // [18:31] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	25, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
+	26, // 1: segue.LogEnd.directory:type_name -> segue.Directory
+	25, // 2: segue.ReadIndexesRequest.known_directory:type_name -> segue.RecordHeader
+	26, // 3: segue.ReadIndexes.directory:type_name -> segue.Directory
+	27, // 4: segue.LogRecord.range:type_name -> segue.HashRange
+	6,  // 5: segue.AppendRequest.records:type_name -> segue.LogRecord
+	7,  // 6: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
+	8,  // 7: segue.AppendIfRequest.token:type_name -> segue.AppendToken
+	0,  // 8: segue.AppendResponse.outcome:type_name -> segue.AppendOutcome
+	14, // 9: segue.AppendResponse.status:type_name -> segue.AppendStatus
+	9,  // 10: segue.AppendBatchRequest.requests:type_name -> segue.AppendIfRequest
+	14, // 11: segue.AppendBatchResponse.status:type_name -> segue.AppendStatus
+	13, // 12: segue.AppendBatchResponse.results:type_name -> segue.AppendResult
+	10, // 13: segue.AppendResult.response:type_name -> segue.AppendResponse
+	8,  // 14: segue.AppendStatus.token:type_name -> segue.AppendToken
+	27, // 15: segue.LogSelector.range:type_name -> segue.HashRange
+	15, // 16: segue.FollowRequest.selectors:type_name -> segue.LogSelector
+	15, // 17: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
+	6,  // 18: segue.LogBatch.records:type_name -> segue.LogRecord
+	20, // 19: segue.LogAssignment.shards:type_name -> segue.ShardLogState
+	27, // 20: segue.ShardLogState.range:type_name -> segue.HashRange
+	20, // 21: segue.LogReport.shards:type_name -> segue.ShardLogState
+	28, // 22: segue.LogReport.damages:type_name -> segue.Damage
+	28, // 23: segue.RepairLogResponse.damages:type_name -> segue.Damage
+	7,  // 24: segue.Log.Append:input_type -> segue.AppendRequest
+	9,  // 25: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
+	11, // 26: segue.Log.AppendBatch:input_type -> segue.AppendBatchRequest
+	1,  // 27: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
+	1,  // 28: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
+	1,  // 29: segue.Log.GetReadIndex:input_type -> segue.LogRequest
+	4,  // 30: segue.Log.GetReadIndexes:input_type -> segue.ReadIndexesRequest
+	16, // 31: segue.Log.Follow:input_type -> segue.FollowRequest
+	17, // 32: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
+	1,  // 33: segue.Log.RunBarrier:input_type -> segue.LogRequest
+	1,  // 34: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
+	1,  // 35: segue.Log.WaitForRelease:input_type -> segue.LogRequest
+	2,  // 36: segue.Log.FinishHandover:input_type -> segue.FinishHandoverRequest
+	22, // 37: segue.Log.ReportDamage:input_type -> segue.LogRange
+	23, // 38: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
+	10, // 39: segue.Log.Append:output_type -> segue.AppendResponse
+	10, // 40: segue.Log.AppendIf:output_type -> segue.AppendResponse
+	12, // 41: segue.Log.AppendBatch:output_type -> segue.AppendBatchResponse
+	14, // 42: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
+	14, // 43: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
+	3,  // 44: segue.Log.GetReadIndex:output_type -> segue.LogEnd
+	5,  // 45: segue.Log.GetReadIndexes:output_type -> segue.ReadIndexes
+	18, // 46: segue.Log.Follow:output_type -> segue.LogBatch
+	18, // 47: segue.Log.ReadTail:output_type -> segue.LogBatch
+	3,  // 48: segue.Log.RunBarrier:output_type -> segue.LogEnd
+	3,  // 49: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
+	3,  // 50: segue.Log.WaitForRelease:output_type -> segue.LogEnd
+	3,  // 51: segue.Log.FinishHandover:output_type -> segue.LogEnd
+	3,  // 52: segue.Log.ReportDamage:output_type -> segue.LogEnd
+	24, // 53: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
+	39, // [39:54] is the sub-list for method output_type
+	24, // [24:39] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_log_proto_init() }
@@ -1714,7 +2014,7 @@ func file_seguepb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_log_proto_rawDesc), len(file_seguepb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,9 +21,11 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Log_Append_FullMethodName           = "/segue.Log/Append"
 	Log_AppendIf_FullMethodName         = "/segue.Log/AppendIf"
+	Log_AppendBatch_FullMethodName      = "/segue.Log/AppendBatch"
 	Log_GetAppendStatus_FullMethodName  = "/segue.Log/GetAppendStatus"
 	Log_SyncAppendStatus_FullMethodName = "/segue.Log/SyncAppendStatus"
 	Log_GetReadIndex_FullMethodName     = "/segue.Log/GetReadIndex"
+	Log_GetReadIndexes_FullMethodName   = "/segue.Log/GetReadIndexes"
 	Log_Follow_FullMethodName           = "/segue.Log/Follow"
 	Log_ReadTail_FullMethodName         = "/segue.Log/ReadTail"
 	Log_RunBarrier_FullMethodName       = "/segue.Log/RunBarrier"
@@ -44,12 +46,16 @@ type LogClient interface {
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// Append, unless a key has been written since a token, or the collection has lost the name that the client used.
 	AppendIf(ctx context.Context, in *AppendIfRequest, opts ...grpc.CallOption) (*AppendResponse, error)
+	// AppendIf for each request, with the results as they become known. A request without a result may be logged.
+	AppendBatch(ctx context.Context, in *AppendBatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AppendBatchResponse], error)
 	// Returns when the owner acknowledges writes.
 	GetAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error)
 	// GetAppendStatus, but returns only when the appends that the token counts are logged.
 	SyncAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error)
 	// Returns an end that is above every write acknowledged before the call.
 	GetReadIndex(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
+	// GetReadIndex for several logs, without waiting for a takeover or a lease.
+	GetReadIndexes(ctx context.Context, in *ReadIndexesRequest, opts ...grpc.CallOption) (*ReadIndexes, error)
 	// Pushes the selected records of each chunk after its PUT. It skips chunks that are not in memory.
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogBatch], error)
 	// Returns selected records from the owner's memory.
@@ -96,6 +102,25 @@ func (c *logClient) AppendIf(ctx context.Context, in *AppendIfRequest, opts ...g
 	return out, nil
 }
 
+func (c *logClient) AppendBatch(ctx context.Context, in *AppendBatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AppendBatchResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[0], Log_AppendBatch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[AppendBatchRequest, AppendBatchResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Log_AppendBatchClient = grpc.ServerStreamingClient[AppendBatchResponse]
+
 func (c *logClient) GetAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AppendStatus)
@@ -126,9 +151,19 @@ func (c *logClient) GetReadIndex(ctx context.Context, in *LogRequest, opts ...gr
 	return out, nil
 }
 
+func (c *logClient) GetReadIndexes(ctx context.Context, in *ReadIndexesRequest, opts ...grpc.CallOption) (*ReadIndexes, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadIndexes)
+	err := c.cc.Invoke(ctx, Log_GetReadIndexes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *logClient) Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[0], Log_Follow_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[1], Log_Follow_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -225,12 +260,16 @@ type LogServer interface {
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
 	// Append, unless a key has been written since a token, or the collection has lost the name that the client used.
 	AppendIf(context.Context, *AppendIfRequest) (*AppendResponse, error)
+	// AppendIf for each request, with the results as they become known. A request without a result may be logged.
+	AppendBatch(*AppendBatchRequest, grpc.ServerStreamingServer[AppendBatchResponse]) error
 	// Returns when the owner acknowledges writes.
 	GetAppendStatus(context.Context, *LogRequest) (*AppendStatus, error)
 	// GetAppendStatus, but returns only when the appends that the token counts are logged.
 	SyncAppendStatus(context.Context, *LogRequest) (*AppendStatus, error)
 	// Returns an end that is above every write acknowledged before the call.
 	GetReadIndex(context.Context, *LogRequest) (*LogEnd, error)
+	// GetReadIndex for several logs, without waiting for a takeover or a lease.
+	GetReadIndexes(context.Context, *ReadIndexesRequest) (*ReadIndexes, error)
 	// Pushes the selected records of each chunk after its PUT. It skips chunks that are not in memory.
 	Follow(*FollowRequest, grpc.ServerStreamingServer[LogBatch]) error
 	// Returns selected records from the owner's memory.
@@ -263,6 +302,9 @@ func (UnimplementedLogServer) Append(context.Context, *AppendRequest) (*AppendRe
 func (UnimplementedLogServer) AppendIf(context.Context, *AppendIfRequest) (*AppendResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AppendIf not implemented")
 }
+func (UnimplementedLogServer) AppendBatch(*AppendBatchRequest, grpc.ServerStreamingServer[AppendBatchResponse]) error {
+	return status.Error(codes.Unimplemented, "method AppendBatch not implemented")
+}
 func (UnimplementedLogServer) GetAppendStatus(context.Context, *LogRequest) (*AppendStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAppendStatus not implemented")
 }
@@ -271,6 +313,9 @@ func (UnimplementedLogServer) SyncAppendStatus(context.Context, *LogRequest) (*A
 }
 func (UnimplementedLogServer) GetReadIndex(context.Context, *LogRequest) (*LogEnd, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReadIndex not implemented")
+}
+func (UnimplementedLogServer) GetReadIndexes(context.Context, *ReadIndexesRequest) (*ReadIndexes, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReadIndexes not implemented")
 }
 func (UnimplementedLogServer) Follow(*FollowRequest, grpc.ServerStreamingServer[LogBatch]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
@@ -353,6 +398,17 @@ func _Log_AppendIf_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_AppendBatch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(AppendBatchRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(LogServer).AppendBatch(m, &grpc.GenericServerStream[AppendBatchRequest, AppendBatchResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Log_AppendBatchServer = grpc.ServerStreamingServer[AppendBatchResponse]
+
 func _Log_GetAppendStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LogRequest)
 	if err := dec(in); err != nil {
@@ -403,6 +459,24 @@ func _Log_GetReadIndex_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LogServer).GetReadIndex(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Log_GetReadIndexes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadIndexesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).GetReadIndexes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_GetReadIndexes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).GetReadIndexes(ctx, req.(*ReadIndexesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -572,6 +646,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Log_GetReadIndex_Handler,
 		},
 		{
+			MethodName: "GetReadIndexes",
+			Handler:    _Log_GetReadIndexes_Handler,
+		},
+		{
 			MethodName: "ReadTail",
 			Handler:    _Log_ReadTail_Handler,
 		},
@@ -601,6 +679,11 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "AppendBatch",
+			Handler:       _Log_AppendBatch_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "Follow",
 			Handler:       _Log_Follow_Handler,

@@ -236,3 +236,5 @@ func requireExactCount(t *testing.T, r *reader, collection *milvusapi.Collection
 	require.NoError(t, err)
 	require.EqualValues(t, testRowCount, rowCount)
 }
+
+func (mockReadIndexes) TryReadIndexes(context.Context, []uint32, time.Duration) []uint64 { return nil }

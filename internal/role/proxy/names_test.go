@@ -169,3 +169,5 @@ func TestReservedNameInTheRoutingIsHidden(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"second"}, listed.GetCollectionNames())
 }
+
+func (*mockNameSource) TryReadIndexes(context.Context, []uint32, time.Duration) []uint64 { return nil }

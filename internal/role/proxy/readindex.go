@@ -21,6 +21,7 @@ const (
 type readIndexSource interface {
 	// ReadIndex also updates the router's names.
 	ReadIndex(ctx context.Context, log uint32) (end uint64, err error)
+	TryReadIndexes(ctx context.Context, logs []uint32, optionalTimeout time.Duration) (ends []uint64)
 }
 
 // fetchReadIndexes returns read indexes by log number, with 0 for a log that is slow. It fails unless one of
@@ -28,6 +29,9 @@ type readIndexSource interface {
 func fetchReadIndexes(
 	ctx context.Context, source readIndexSource, logs []uint32, timeout time.Duration,
 ) ([]uint64, error) {
+	if ends := source.TryReadIndexes(ctx, logs, optionalReadIndexTimeout); ends != nil {
+		return ends, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	type answer struct {

@@ -170,15 +170,10 @@ func (o *writeOperation) encodeParts(ctx context.Context, mutation record.Mutati
 
 // acquireTokens confirms the caller last: whatever it writes after abandoning this call then follows the tokens.
 func (o *writeOperation) acquireTokens(ctx context.Context, parts ...*logPart) error {
-	acquireToken := func(part *logPart) { part.err = o.logs.AcquireToken(ctx, &part.request) }
-	if o.template.DependsOnRead {
-		// Each of these waits for a PUT.
-		runForEachPart(parts, acquireToken)
-	} else {
-		for _, part := range parts {
-			acquireToken(part)
-		}
-	}
+	// The token of a write that reads waits for a PUT.
+	runForEachPart(parts, o.template.DependsOnRead, func(part *logPart) {
+		part.err = o.logs.AcquireToken(ctx, &part.request)
+	})
 	for _, part := range parts {
 		if part.err != nil {
 			return part.err
@@ -195,9 +190,15 @@ func (o *writeOperation) acquireTokens(ctx context.Context, parts ...*logPart) e
 // appendParts returns the error of one part, and ErrConflict only if no part has another. Once a log may have
 // accepted its part, it sends the refused parts again until the retry timeout.
 func (o *writeOperation) appendParts(ctx context.Context, parts []*logPart) error {
+	requests := make([]*wal.Request, len(parts))
+	for index, part := range parts {
+		part.request.Records, part.request.KeyHashes = part.rows.records, part.rows.keyHashes
+		requests[index] = &part.request
+	}
+	mayBlock := !o.logs.AppendInBatches(ctx, requests)
 	var deadline time.Time
 	for remaining := parts; ; {
-		runForEachPart(remaining, func(part *logPart) {
+		runForEachPart(remaining, mayBlock, func(part *logPart) {
 			part.err = o.appendPart(ctx, part)
 			part.isLogged = part.err == nil
 		})
@@ -256,10 +257,10 @@ func (o *writeOperation) appendUnsupersededRows(ctx context.Context, part *logPa
 	}
 }
 
-func runForEachPart(parts []*logPart, run func(*logPart)) {
+func runForEachPart(parts []*logPart, isParallel bool, run func(*logPart)) {
 	var group sync.WaitGroup
 	for index, part := range parts {
-		if index < len(parts)-1 {
+		if isParallel && index < len(parts)-1 {
 			group.Go(func() { run(part) })
 		} else {
 			run(part)

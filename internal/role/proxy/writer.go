@@ -25,6 +25,7 @@ var errWriteOverload = milvusapi.NewError(milvusapi.ErrUnavailable, "overload")
 type logAppender interface {
 	CheckAppend(ctx context.Context, log uint32) error
 	AcquireToken(ctx context.Context, request *wal.Request) error
+	AppendInBatches(ctx context.Context, requests []*wal.Request) (areLogged bool)
 	AppendIf(ctx context.Context, request *wal.Request) (uint64, error)
 }
 

@@ -219,3 +219,5 @@ func TestRereadDoesNotWriteALoggedPartAgain(t *testing.T) {
 	assert.Len(t, logs.records[0], 1)
 	assert.Len(t, logs.records[1], 1)
 }
+
+func (*memoryLogs) AppendInBatches(context.Context, []*wal.Request) bool { return false }

@@ -37,6 +37,14 @@ func newPendingAppend(request *seguepb.AppendIfRequest, byteCount int) *pendingA
 	return pending
 }
 
+// getResponse returns the result of an attempt, after done is closed.
+func (p *pendingAppend) getResponse(request *seguepb.AppendIfRequest) (*seguepb.AppendResponse, error) {
+	if p.err != nil {
+		return nil, p.err
+	}
+	return newAppendResponse(request, p.outcome, loggedRequest{p.id, p.sequence}), nil
+}
+
 // Append implements seguepb.LogServer.
 func (s *Server) Append(ctx context.Context, request *seguepb.AppendRequest) (*seguepb.AppendResponse, error) {
 	return s.AppendIf(ctx, &seguepb.AppendIfRequest{Append: request})
@@ -142,7 +150,7 @@ func (t *term) appendRecords(
 	}
 	select {
 	case <-admitted.done:
-		return newAppendResponse(request, admitted.outcome, loggedRequest{admitted.id, admitted.sequence}), admitted.err
+		return admitted.getResponse(request)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -224,6 +232,9 @@ func (t *term) enqueueRequest(
 	t.admittedCount++
 	candidate.number = t.admittedCount
 	t.lastAdmitted = candidate
+	if len(t.queue) == 0 {
+		t.queuedSince = t.config.Clock()
+	}
 	t.queue = append(t.queue, candidate)
 	t.pending[candidate.lookupID] = candidate
 	t.pendingBytes += candidate.byteCount

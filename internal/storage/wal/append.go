@@ -83,9 +83,9 @@ func (l *logClient) fetchStatus() (*appendStatus, error) {
 }
 
 // storeStatus caches an owner's answer; nil clears the cache.
-func (l *logClient) storeStatus(route *route, response *seguepb.AppendStatus) (status *appendStatus) {
+func (c *Client) storeStatus(route *route, response *seguepb.AppendStatus) (status *appendStatus) {
 	if response != nil {
-		status = &appendStatus{response, l.config.Clock()}
+		status = &appendStatus{response, c.config.Clock()}
 	}
 	route.status.Store(status)
 	return status
@@ -100,6 +100,10 @@ func (c *Client) Append(ctx context.Context, log uint32, records []Record) (sequ
 // AppendIf is Append under the condition of the request's token. It may be called again after ErrConflict or
 // a SupersededError, which match neither ErrNotLogged nor ErrOutcomeUnknown.
 func (c *Client) AppendIf(ctx context.Context, request *Request) (sequence uint64, err error) {
+	if response := request.batchResponse; response != nil {
+		request.batchResponse = nil
+		return response.GetSequence(), request.applyResponse(response)
+	}
 	message := request.encodeMessage()
 	byteCount, err := validateRequest(message)
 	if err != nil {
@@ -126,11 +130,7 @@ func (l *logClient) sendAttempts(
 		if err != nil {
 			return nil, err
 		}
-		if !request.MayBeLogged {
-			request.seenSequence = status.GetEndSequence()
-		}
-		message.Append.SeenSequence = request.seenSequence
-		message.Append.Retry = request.MayBeLogged || request.IsResendable
+		request.prepareAttempt(message, status)
 		route := l.route.Load()
 		var receiver peer.Peer
 		response, err := callOwner(ctx, l, route, timeout, sendAppend, message, grpc.Peer(&receiver))

@@ -49,6 +49,7 @@ type Client struct {
 	// assignmentMutex serializes SetAssignments.
 	assignmentMutex sync.Mutex
 	localServer     atomic.Pointer[Server]
+	batches         openBatches
 
 	nameCache atomic.Pointer[NameCache]
 	// namesExpiry is the clock value until which the name cache is fresh.
@@ -66,6 +67,7 @@ func NewClient(config ClientConfig) *Client {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{config: config, ctx: ctx, cancel: cancel}
+	client.batches.byKey = map[batchKey]*appendBatch{}
 	client.directoryReads.execute = client.fetchDirectory
 	return client
 }
@@ -86,6 +88,7 @@ func (c *Client) SetAssignments(assignments []*seguepb.LogAssignment) {
 		log := c.getLog(assignment.GetLog())
 		if previous := log.route.Load(); previous.address != assignment.GetOwnerAddress() {
 			next := newRoute(c.ctx, assignment.GetOwnerAddress())
+			next.ownerIndexes = c.findOwnerIndexes(next.address)
 			predecessor := newRoute(next.ctx, previous.address)
 			next.predecessor.Store(predecessor)
 			time.AfterFunc(releaseTimeout, func() {
@@ -106,6 +109,8 @@ type route struct {
 	replaced chan struct{}
 	ctx      context.Context
 	cancel   context.CancelFunc
+	// ownerIndexes is shared by the routes to one address.
+	ownerIndexes *ownerIndexes
 	// predecessor leads to the previous owner while a handover can be in progress, and is then nil.
 	predecessor atomic.Pointer[route]
 	// unresponsive is set while the bucket answers read indexes before the owner does.
@@ -154,13 +159,13 @@ func (c *Client) getLog(log uint32) *logClient {
 	return state.(*logClient)
 }
 
-func (l *logClient) connectOwner(route *route) (seguepb.LogClient, error) {
-	if route.address == "" {
+func (c *Client) connectOwner(address string) (seguepb.LogClient, error) {
+	if address == "" {
 		return nil, errUnassigned
 	}
-	connection, err := l.config.Connect(route.address)
+	connection, err := c.config.Connect(address)
 	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", route.address, err)
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
 	return seguepb.NewLogClient(connection), nil
 }
@@ -171,7 +176,7 @@ func callOwner[Request, Response any](
 	method func(seguepb.LogClient, context.Context, Request, ...grpc.CallOption) (Response, error),
 	request Request, options ...grpc.CallOption,
 ) (response Response, err error) {
-	owner, err := log.connectOwner(route)
+	owner, err := log.connectOwner(route.address)
 	if err != nil {
 		return response, err
 	}

@@ -52,6 +52,7 @@ func (t *term) getStatus() *seguepb.AppendStatus {
 		EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100) || refuse,
 		Token:           &seguepb.AppendToken{Term: t.nonce, AdmittedCount: t.admittedCount},
 		DamagedSequence: t.getDamagedSequence(),
+		BatchIntervalMs: uint32(t.pacer.getInterval(t.config.Clock()).Milliseconds()),
 	}
 }
 
@@ -87,10 +88,7 @@ func (t *term) commitAppends() error {
 		case <-t.owned.ctx.Done():
 		case <-t.ctx.Done():
 		}
-		t.mutex.Lock()
-		isSmall := t.pendingBytes < smallChunkBytes
-		t.mutex.Unlock()
-		if delay := t.config.Limits.CommitInterval - time.Since(previousStart); isSmall && delay > 0 {
+		if delay := t.getCommitDelay(previousStart); delay > 0 {
 			syncutil.Sleep(t.owned.ctx, delay)
 		}
 		if t.ctx.Err() != nil || t.owned.ctx.Err() != nil {
@@ -103,6 +101,18 @@ func (t *term) commitAppends() error {
 			}
 		}
 	}
+}
+
+// getCommitDelay returns how long a small chunk waits for more requests.
+func (t *term) getCommitDelay(previousStart time.Time) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.pendingBytes >= smallChunkBytes {
+		return 0
+	}
+	now := t.config.Clock()
+	gatherEnd := t.queuedSince + t.pacer.getInterval(now)/gatherDivisor
+	return max(t.config.Limits.CommitInterval-time.Since(previousStart), gatherEnd-now)
 }
 
 // takeAppends removes the next chunk's requests from the queue.
@@ -167,6 +177,9 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	// The throttle compares these durations over time, and those of large chunks measure their size.
 	if len(object) < smallChunkBytes && len(t.putLatencies) < maxLatencyCount {
 		t.putLatencies = append(t.putLatencies, uint32(min(duration, time.Hour).Microseconds()))
+	}
+	if len(object) < smallChunkBytes {
+		t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.addDuration(duration))
 	}
 	t.finishAppendsLocked(appends, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, sequence, nil)
 	return nil

@@ -25,17 +25,22 @@ type execution[T any] struct {
 	err   error
 }
 
-func (b *batcher[T]) getResult(ctx context.Context) (value T, err error) {
+// joinExecution returns an execution that starts after the call.
+func (b *batcher[T]) joinExecution() *execution[T] {
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if b.next == nil {
 		b.next = &execution[T]{done: make(chan struct{})}
 	}
-	joined := b.next
 	if !b.running {
 		b.running = true
 		go b.runExecutions()
 	}
-	b.mutex.Unlock()
+	return b.next
+}
+
+func (b *batcher[T]) getResult(ctx context.Context) (value T, err error) {
+	joined := b.joinExecution()
 	select {
 	case <-joined.done:
 		return joined.value, joined.err

@@ -61,6 +61,8 @@ type Request struct {
 	// MayBeLogged is set by AppendIf once an attempt has had no conclusive response.
 	MayBeLogged  bool
 	seenSequence uint64
+	// batchResponse is a conclusive response from AppendInBatches that AppendIf has not yet returned.
+	batchResponse *seguepb.AppendResponse
 
 	// token is nil for an owner that lacks AppendIf. nextToken is from the response of the last conflict.
 	token, nextToken *seguepb.AppendToken
@@ -131,6 +133,14 @@ func (r *Request) encodeMessage() *seguepb.AppendIfRequest {
 		DependsOnRead: r.DependsOnRead, MatchesIdPrefix: r.MatchesIDPrefix, CanOmitRows: !r.isTokenCached,
 		IgnoresPlainAppends: r.conflictCount >= maxStrictConflictCount && !r.RequiresCondition,
 	}
+}
+
+func (r *Request) prepareAttempt(message *seguepb.AppendIfRequest, status *appendStatus) {
+	if !r.MayBeLogged {
+		r.seenSequence = status.GetEndSequence()
+	}
+	message.Append.SeenSequence = r.seenSequence
+	message.Append.Retry = r.MayBeLogged || r.IsResendable
 }
 
 // applyResponse returns the result of AppendIf.

@@ -211,7 +211,7 @@ func (f *feed) runStreams(ctx context.Context) {
 
 // receiveBatches runs one stream, and returns the end of its last batch, or 0 if it had none.
 func (f *feed) receiveBatches(ctx context.Context, route *route, consumers []*subscriber, from uint64) (end uint64, err error) {
-	owner, err := f.log.connectOwner(route)
+	owner, err := f.log.connectOwner(route.address)
 	if err != nil {
 		return 0, err
 	}

@@ -175,6 +175,13 @@ func (k *keyTables) getTableLocked(collectionID uint64, now time.Duration) *keyT
 	return table
 }
 
+func (k *keyTables) hasReservation(collectionID uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	table := k.byCollection[collectionID]
+	return table != nil && table.reservation != nil
+}
+
 func (k *keyTables) addPlainAppendLocked(records []*seguepb.LogRecord, number uint64, now time.Duration) {
 	for _, record := range records {
 		table := k.getTableLocked(record.CollectionId, now)

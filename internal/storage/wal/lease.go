@@ -160,17 +160,24 @@ func (t *term) renewLease() {
 	}
 }
 
+// getLeasedEnd returns 0 without an error if the lease has expired.
+func (t *term) getLeasedEnd() (uint64, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case t.closed || t.ctx.Err() != nil:
+		return 0, errTermClosed
+	case t.config.Clock() >= t.leaseEnd:
+		return 0, nil
+	}
+	return t.tail.getEnd(), nil
+}
+
 // getReadIndex returns the end under a valid lease.
 func (t *term) getReadIndex(ctx context.Context) (uint64, error) {
 	for {
-		t.mutex.Lock()
-		end, closed, valid := t.tail.getEnd(), t.closed, t.config.Clock() < t.leaseEnd
-		t.mutex.Unlock()
-		if closed || t.ctx.Err() != nil {
-			return 0, errTermClosed
-		}
-		if valid {
-			return end, nil
+		if end, err := t.getLeasedEnd(); end != 0 || err != nil {
+			return end, err
 		}
 		if _, err := t.confirmations.getResult(ctx); err != nil {
 			return 0, fmt.Errorf("renew the lease: %w", err)

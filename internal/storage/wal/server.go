@@ -90,10 +90,11 @@ type ServerConfig struct {
 // Server owns the logs that are assigned to its node, and implements the Log service.
 type Server struct {
 	seguepb.UnimplementedLogServer
-	config    ServerConfig
-	directory *directoryView
-	ctx       context.Context
-	cancel    context.CancelFunc
+	config     ServerConfig
+	directory  *directoryView
+	ctx        context.Context
+	cancel     context.CancelFunc
+	putAverage putAverage
 
 	mutex sync.Mutex
 	// ownerships has the latest ownership of each log, which may have ended.

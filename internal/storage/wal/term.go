@@ -67,6 +67,8 @@ type term struct {
 	// lastAdmitted is nil before the first admission.
 	lastAdmitted *pendingAppend
 	queue        []*pendingAppend
+	queuedSince  time.Duration
+	pacer        batchPacer
 	// pending has the requests that are queued or being written, and pendingBytes their size.
 	pending      map[chunk.RequestID]*pendingAppend
 	pendingBytes int

@@ -1,0 +1,212 @@
+package wal
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// The owner of a busy log states a batch interval. Each client then sends its small appends for that owner together,
+// at multiples of the interval on the wall clock, so that those of all clients fit in one chunk. Clock skew only
+// costs more chunks. See journal/write-batching.md.
+
+const (
+	// maxBatchedAppendBytes is the size at which the call is a small part of an append's cost.
+	maxBatchedAppendBytes = 128 << 10
+	// maxBatchBytes is the size at which a batch is sent before its time.
+	maxBatchBytes = 1 << 20
+)
+
+// attemptResult is the result of one attempt of an append.
+type attemptResult struct {
+	response *seguepb.AppendResponse
+	// isSent is false if the attempt cannot be logged. It matters only without a response.
+	isSent bool
+}
+
+type batchKey struct {
+	address  string
+	interval time.Duration
+}
+
+// appendBatch has the attempts for one AppendBatch call.
+type appendBatch struct {
+	// attempts has nil for those that have a result.
+	attempts  []*batchedAttempt
+	byteCount int
+	timer     *time.Timer
+}
+
+type resultStream = grpc.ServerStreamingClient[seguepb.AppendBatchResponse]
+
+// openBatches has the batches that wait for their time.
+type openBatches struct {
+	mutex sync.Mutex
+	byKey map[batchKey]*appendBatch
+}
+
+// batchedAttempt is the first attempt of one request of AppendInBatches.
+type batchedAttempt struct {
+	route     *route
+	message   *seguepb.AppendIfRequest
+	byteCount int
+	// result has capacity 1.
+	result chan attemptResult
+}
+
+// AppendInBatches makes the first attempt of each request of one write, if the requests are small and one of their
+// logs is busy. The caller must then call AppendIf for each request, which returns that attempt's result or makes
+// more attempts. If areLogged is set, those calls do not block.
+func (c *Client) AppendInBatches(ctx context.Context, requests []*Request) (areLogged bool) {
+	attempts, interval := c.prepareBatchedAttempts(requests)
+	if interval == 0 {
+		return false
+	}
+	for index := range attempts {
+		attempt := &attempts[index]
+		c.addToBatch(batchKey{attempt.route.address, interval}, attempt)
+	}
+	areLogged = true
+	for index, attempt := range attempts {
+		result := attemptResult{isSent: true}
+		select {
+		case result = <-attempt.result:
+		case <-ctx.Done():
+		case <-attempt.route.ctx.Done():
+		}
+		requests[index].applyBatchResult(result)
+		areLogged = areLogged && result.response.GetOutcome() == seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED
+	}
+	return areLogged
+}
+
+// prepareBatchedAttempts returns the longest interval of the logs, since the write waits for that log anyway. It
+// returns 0 if the requests must be sent at once.
+func (c *Client) prepareBatchedAttempts(requests []*Request) (attempts []batchedAttempt, interval time.Duration) {
+	statuses := make([]*appendStatus, len(requests))
+	for index, request := range requests {
+		statuses[index] = c.getLog(request.Log).getCachedStatus()
+		// An owner without tokens lacks AppendBatch. A delay would make a write that has read conflict more often.
+		if statuses[index] == nil || request.token == nil || request.DependsOnRead {
+			return nil, 0
+		}
+		interval = max(interval, time.Duration(statuses[index].GetBatchIntervalMs())*time.Millisecond)
+	}
+	if interval == 0 {
+		return nil, 0
+	}
+	attempts = make([]batchedAttempt, len(requests))
+	for index, request := range requests {
+		message := request.encodeMessage()
+		byteCount := getRecordsSize(message.Append.Records)
+		if byteCount > maxBatchedAppendBytes {
+			return nil, 0
+		}
+		request.prepareAttempt(message, statuses[index])
+		attempts[index] = batchedAttempt{
+			route: c.getLog(request.Log).route.Load(), message: message, byteCount: byteCount,
+			result: make(chan attemptResult, 1),
+		}
+	}
+	return attempts, interval
+}
+
+func (r *Request) applyBatchResult(result attemptResult) {
+	switch result.response.GetOutcome() {
+	case seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, seguepb.AppendOutcome_APPEND_OUTCOME_CONFLICT:
+		r.batchResponse = result.response
+	case seguepb.AppendOutcome_APPEND_OUTCOME_UNSPECIFIED:
+		r.MayBeLogged = r.MayBeLogged || result.isSent
+	default:
+		// The attempt is not logged, and AppendIf decides what follows from a repeated refusal.
+	}
+}
+
+func (c *Client) addToBatch(key batchKey, attempt *batchedAttempt) {
+	c.batches.mutex.Lock()
+	defer c.batches.mutex.Unlock()
+	batch := c.batches.byKey[key]
+	if batch == nil {
+		batch = &appendBatch{}
+		delay := key.interval - time.Duration(time.Now().UnixNano())%key.interval
+		batch.timer = time.AfterFunc(delay, func() { c.sendBatch(key, batch) })
+		c.batches.byKey[key] = batch
+	}
+	batch.attempts = append(batch.attempts, attempt)
+	batch.byteCount += attempt.byteCount
+	if batch.byteCount >= maxBatchBytes {
+		delete(c.batches.byKey, key)
+		if batch.timer.Stop() {
+			batch.timer.Reset(0)
+		}
+	}
+}
+
+// sendBatch gives each attempt of batch a result.
+func (c *Client) sendBatch(key batchKey, batch *appendBatch) {
+	c.batches.mutex.Lock()
+	if c.batches.byKey[key] == batch {
+		delete(c.batches.byKey, key)
+	}
+	c.batches.mutex.Unlock()
+
+	timeout := appendAttemptTimeout + getTransferDuration(batch.byteCount, minBytesPerSecond)
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	var failure attemptResult
+	stream, err := c.startBatchCall(ctx, key.address, batch)
+	if err == nil {
+		// Another binary may have started at the address since its owner stated the interval.
+		failure.isSent = status.Code(c.receiveResults(stream, batch)) != codes.Unimplemented
+	}
+	for _, attempt := range batch.attempts {
+		if attempt != nil {
+			c.storeStatus(attempt.route, nil)
+			attempt.result <- failure
+		}
+	}
+}
+
+// startBatchCall has sent nothing if it fails: gRPC reports a failed write in the stream's status.
+func (c *Client) startBatchCall(ctx context.Context, address string, batch *appendBatch) (resultStream, error) {
+	owner, err := c.connectOwner(address)
+	if err != nil {
+		return nil, err
+	}
+	request := &seguepb.AppendBatchRequest{Requests: make([]*seguepb.AppendIfRequest, len(batch.attempts))}
+	for index, attempt := range batch.attempts {
+		request.Requests[index] = attempt.message
+	}
+	return owner.AppendBatch(ctx, request)
+}
+
+// receiveResults returns the error that ends stream, which is io.EOF after a success.
+func (c *Client) receiveResults(stream resultStream, batch *appendBatch) error {
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		for resultIndex, result := range message.Results {
+			if int(result.Index) >= len(batch.attempts) || batch.attempts[result.Index] == nil {
+				return fmt.Errorf("result %d is repeated or outside the batch", result.Index)
+			}
+			attempt := batch.attempts[result.Index]
+			batch.attempts[result.Index] = nil
+			if resultIndex == 0 {
+				c.storeStatus(attempt.route, message.Status)
+			}
+			if result.Response != nil {
+				result.Response.Status = message.Status
+			}
+			attempt.result <- attemptResult{response: result.Response, isSent: true}
+		}
+	}
+}
