@@ -17,6 +17,9 @@ const (
 	maxMessageBytes = 1 << 30
 	// A fixed flow-control window turns off gRPC's bandwidth probes, which cost a ping per round trip.
 	windowBytes = 8 << 20
+	// transferBytes lets one system call move a typical batch or push of a log. Idle connections hold no buffer.
+	transferBytes    = 128 << 10
+	keepaliveTimeout = 5 * time.Second
 )
 
 // Peers keeps one connection to each node that this process calls.
@@ -36,8 +39,9 @@ func NewPeers(options ...grpc.DialOption) *Peers {
 		grpc.WithDisableServiceConfig(),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(4 * windowBytes),
+		grpc.WithWriteBufferSize(transferBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: keepaliveTimeout}),
 		grpc.WithIdleTimeout(time.Minute),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 50 * time.Millisecond},
@@ -87,8 +91,9 @@ func NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(4 * windowBytes),
+		grpc.WriteBufferSize(transferBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: keepaliveTimeout}),
 	}, options...)...)
 }
 

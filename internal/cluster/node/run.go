@@ -152,7 +152,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 		},
 		Logger: logger, Metrics: metrics, HTTP: http.NewServeMux(), Store: p.store, Catalog: catalog.New(p.store),
 		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1),
-		Peers: NewPeers(append(config.Security.GetNodeDialOptions(), identity.GetDialOption(), grpc.WithContextDialer(dial))...),
+		Peers: NewPeers(append(config.Security.GetNodeDialOptions(), identity.GetDialOption(), grpc.WithContextDialer(dial.dialRawSocket))...),
 	}
 	p.env.ReadDialer = framed.Dialer{DialTCP: dial, Security: config.Security, Cluster: identity}
 	p.env.Gate = gate.NewKeeper(p.env.Catalog, config.Generation)
@@ -294,7 +294,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 		})
 	}
 	p.components.Store(&components)
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(rawListener{listener}) }()
 	coordinatorSession := &session{
 		env: p.env, components: components, gateChecked: &p.gateChecked, leaderChanges: p.leaderChanges,
 		drainChanges: p.drainChanges, getRequestCounts: p.store.GetRequestCounts, resolveDuplicate: p.resolveDuplicate,
