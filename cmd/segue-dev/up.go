@@ -37,6 +37,7 @@ func (f serverFlags) Set(value string) error {
 func addClusterFlags(flags *pflag.FlagSet, config *localcluster.Config) {
 	flags.Uint32Var(&config.Generation, "generation", config.Generation, "the generation that the cluster starts on")
 	flags.IntVar(&config.QueryNodeCount, "query-nodes", config.QueryNodeCount, "number of query nodes")
+	flags.IntVar(&config.QueryCoreCount, "query-cores", config.QueryCoreCount, "GOMAXPROCS of a query node (default: by the host)")
 	flags.IntVar(&config.DataNodeCount, "data-nodes", config.DataNodeCount, "number of data nodes")
 	flags.IntVar(&config.IndexNodeCount, "index-nodes", config.IndexNodeCount, "number of index nodes on generation 1")
 	flags.IntVar(&config.StreamNodeCount, "stream-nodes", config.StreamNodeCount, "number of stream nodes on generation 2")

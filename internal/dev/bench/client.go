@@ -199,7 +199,7 @@ func (c *client) search(ctx context.Context, a *answer, plan *searchPlan, withVe
 		CollectionName: a.model.name, Dsl: plan.expression, OutputFields: plan.outputFields,
 		DslType: commonpb.DslType_BoolExprV1, Nq: 1,
 		SearchInput:  &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: placeholders},
-		SearchParams: []*commonpb.KeyValuePair{{Key: "anns_field", Value: vectorField}, {Key: "topk", Value: strconv.Itoa(plan.limit)}, {Key: "params", Value: cmp.Or(c.searchParameters, "{}")}},
+		SearchParams: []*commonpb.KeyValuePair{{Key: "anns_field", Value: vectorField}, {Key: "topk", Value: strconv.Itoa(plan.limit)}, {Key: "params", Value: cmp.Or(plan.parameters, c.searchParameters, "{}")}},
 	}
 	if request.ConsistencyLevel, request.GuaranteeTimestamp = milvusrequest.GetConsistency(a.strong); withVersions {
 		request.OutputFields = append(slices.Clip(plan.outputFields), versionField)

@@ -72,6 +72,11 @@ func (l *latencyLog) addSlotLocked(h *histogram, slot, weight int) {
 	}
 }
 
+// getSlotSeconds returns the length of the period that getHistogram covers.
+func (i interval) getSlotSeconds() float64 {
+	return (i.end.Truncate(slotDuration) - i.start.Truncate(slotDuration)).Seconds()
+}
+
 // getHistogram covers the requests scheduled in period, with both bounds rounded down to a slot.
 func (l *latencyLog) getHistogram(period interval) *histogram {
 	l.mutex.Lock()

@@ -69,6 +69,7 @@ type Result struct {
 	Converted         bool    `json:"converted"`
 	OldFileCount      int     `json:"old_file_count"`
 
+	*OverloadResult
 	Surge    *SurgeResult  `json:"surge,omitempty"`
 	Stages   []StageResult `json:"stages"`
 	Events   []Event       `json:"events"`
@@ -117,7 +118,7 @@ func divide[N, D int | float64](numerator N, denominator D) float64 {
 func (r *run) getRates(period interval) (searchRate, writeRate float64) {
 	searches := r.traffic.searches.getHistogram(period)
 	_, rowCount := r.traffic.countWrittenRows(period)
-	seconds := (period.end.Truncate(slotDuration) - period.start.Truncate(slotDuration)).Seconds()
+	seconds := period.getSlotSeconds()
 	return divide(searches.count-searches.getFailureCount(), seconds), divide(rowCount, seconds)
 }
 

@@ -25,6 +25,8 @@ const (
 	stageWarmup     = "warmup"
 	stageBaseline   = "baseline"
 	stageWithWrites = "writes"
+	stageCapacity   = "capacity"
+	stageScans      = "scans"
 	stageSurge      = "surge"
 	stageRecovery   = "recovery"
 	stageRestart    = "restart"
@@ -188,6 +190,9 @@ func (r *run) runTraffic(ctx context.Context, watchUpgrade bool) error {
 		ctx: ctx, scenario: &r.scenario, client: r.client, checker: &r.checker, models: r.models, origin: time.Now(),
 		offeredRows: map[int]int{}, acknowledgedRows: map[int]int{},
 	}
+	if r.scenario.Overload {
+		r.traffic.models = r.models[1:]
+	}
 	r.client.retryCount.Store(0)
 	r.beginStage(stageWarmup)
 	generatorContext, stopGenerators := context.WithCancel(ctx)
@@ -229,6 +234,11 @@ func (r *run) runStages(ctx context.Context, watchUpgrade bool, startWrites func
 		startWrites()
 		r.beginStage(stageWithWrites)
 		if err := syncutil.SleepOrError(ctx, r.scenario.BaselineDuration); err != nil {
+			return err
+		}
+	}
+	if r.scenario.Overload {
+		if err := r.runOverload(ctx); err != nil {
 			return err
 		}
 	}

@@ -42,6 +42,8 @@ type Scenario struct {
 	// SurgeSearchRate and SurgeWriteRate, if positive, are added for one stage after the baseline.
 	SurgeSearchRate float64 `json:"surge_search_rate,omitempty"`
 	SurgeWriteRate  float64 `json:"surge_write_rate,omitempty"`
+	// Overload moves the regular traffic off the first collection, and overloads that after the baseline.
+	Overload bool `json:"overload,omitempty"`
 	// Concurrency, if positive, replaces SearchRate by that many clients in a closed loop. The baseline
 	// then has no writes, and a second stage of the same duration has.
 	Concurrency     int `json:"concurrency,omitempty"`
@@ -94,6 +96,16 @@ var scenarioChanges = map[string]func(*Scenario){
 	"failure": func(s *Scenario) {
 		s.InjectFaults = true
 		s.Limits = map[string]float64{"worst_window_p99_ms": 40, "write_stall_seconds": 4, "failed_searches": 0}
+	},
+	"overload": func(s *Scenario) {
+		s.RowCount, s.CollectionCount, s.ShardCount, s.SearchRate, s.WriteRate = 2_000_000, 2, 2, 1000, 1000
+		s.Overload, s.BaselineDuration = true, 10*time.Second
+		s.Cluster.Generation, s.Cluster.ProxyCount, s.Cluster.DataNodeCount = localcluster.NewGeneration, 2, 2
+		s.Cluster.QueryNodeCount, s.Cluster.QueryCoreCount = 4, 2
+		s.Limits = map[string]float64{
+			"goodput_loss": 0.1, "admitted_p99_ms": 50, "late_refusal_count": 0, "surge_p99_ratio": 2,
+			"scan_p99_ratio": 2, "failed_searches": 0,
+		}
 	},
 	"hundreds": func(s *Scenario) {
 		s.RowCount, s.CollectionCount, s.ShardCount, s.SearchRate, s.WriteRate = 2_000_000, 8, 8, 3000, 10_000
@@ -152,6 +164,8 @@ func (s *Scenario) Validate() error {
 		return fmt.Errorf("the search rate is %g and the write rate %g, expected a positive and a non-negative value", s.SearchRate, s.WriteRate)
 	case !(s.FilteredFraction >= 0 && s.FilteredFraction <= 1 && s.StrongFraction >= 0 && s.StrongFraction <= 1):
 		return fmt.Errorf("the filtered and strong fractions are %g and %g, expected values in [0, 1]", s.FilteredFraction, s.StrongFraction)
+	case s.Overload && s.CollectionCount < 2:
+		return fmt.Errorf("the overload has %d collections, expected at least 2", s.CollectionCount)
 	case s.BaselineDuration < time.Second:
 		return fmt.Errorf("the baseline duration is %s, expected at least 1s", s.BaselineDuration)
 	}

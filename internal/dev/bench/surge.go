@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
@@ -30,20 +29,25 @@ type SurgeResult struct {
 	RegularWriteP99Ms  float64 `json:"regular_write_p99_ms"`
 }
 
+// newExtraTraffic returns traffic to models that is not retried, and that the run's own figures omit.
+func (r *run) newExtraTraffic(ctx context.Context, models []*model) *traffic {
+	return &traffic{
+		ctx: context.WithValue(ctx, noRetryKey{}, true), scenario: &r.scenario, client: r.client, checker: &r.checker,
+		models: models, origin: r.traffic.origin, reservoir: &reservoir{},
+		offeredRows: map[int]int{}, acknowledgedRows: map[int]int{},
+	}
+}
+
 // runSurge adds requests that are not retried to the regular traffic, and then lets the cluster recover.
 func (r *run) runSurge(ctx context.Context) error {
 	s := &r.scenario
-	surge := &traffic{
-		ctx: context.WithValue(ctx, noRetryKey{}, true), scenario: s, client: r.client, checker: &r.checker, models: r.models,
-		origin: r.traffic.origin, offeredRows: map[int]int{}, acknowledgedRows: map[int]int{}, reservoir: &reservoir{},
-	}
+	surge := r.newExtraTraffic(ctx, r.models)
 	r.beginStage(stageSurge)
 	period := interval{surge.getTime() + min(surgeOnset, s.BaselineDuration/2), surge.getTime() + s.BaselineDuration}
 	surgeContext, cancel := context.WithTimeout(ctx, s.BaselineDuration)
 	defer cancel()
-	var generators sync.WaitGroup
 	startGenerator := func(rate float64, seed uint64, send func(time.Duration, *rand.Rand)) {
-		generators.Go(func() {
+		surge.generators.Go(func() {
 			runOpenLoop(surgeContext, surge.origin, arrivalProcess{rate, getBurstFactor, seed}, send, func(time.Duration) {})
 		})
 	}
@@ -52,9 +56,9 @@ func (r *run) runSurge(ctx context.Context) error {
 	<-surgeContext.Done()
 	r.beginStage(stageRecovery)
 	err := syncutil.SleepOrError(ctx, s.BaselineDuration)
-	generators.Wait()
+	surge.generators.Wait()
 
-	seconds := (period.end.Truncate(slotDuration) - period.start.Truncate(slotDuration)).Seconds()
+	seconds := period.getSlotSeconds()
 	answered, refused := surge.searches.getHistogram(period).dropFailures(), surge.searchFailures.getHistogram(period)
 	_, rowCount := surge.countWrittenRows(period)
 	r.result.Surge = &SurgeResult{

@@ -33,6 +33,10 @@ type traffic struct {
 	checker  *checker
 	models   []*model
 	origin   time.Time
+	// searchParameters, if set, replaces those of client.
+	searchParameters string
+	// generators are those of extra traffic.
+	generators sync.WaitGroup
 
 	// searches includes the strong ones. lateness is the delay from a search's scheduled time to its first attempt.
 	searches, strongSearches, boundedSearches, writes, lateness latencyLog
@@ -82,6 +86,7 @@ func (t *traffic) newSearch(random *rand.Rand, strong bool) *answer {
 func (t *traffic) sendSearch(scheduledAt time.Duration, random *rand.Rand) {
 	a := t.newSearch(random, random.Float64() < t.scenario.StrongFraction)
 	plan := a.model.workload.drawSearch(random, a.query, random.Float64() < t.scenario.FilteredFraction)
+	plan.parameters = t.searchParameters
 	sampled := random.Float64() < versionFraction
 	err := t.client.search(t.ctx, a, &plan, sampled || a.strong)
 	a.read.end = t.getTime()
@@ -238,8 +243,10 @@ func (t *traffic) runSearches(ctx context.Context) {
 		return
 	}
 	process := arrivalProcess{t.scenario.SearchRate, t.models[0].workload.getRateFactor, t.scenario.Seed}
-	runOpenLoop(ctx, t.origin, process, t.sendSearch, func(at time.Duration) { t.searches.record(at, never) })
+	runOpenLoop(ctx, t.origin, process, t.sendSearch, t.dropSearch)
 }
+
+func (t *traffic) dropSearch(scheduledAt time.Duration) { t.searches.record(scheduledAt, never) }
 
 func (t *traffic) runWrites(ctx context.Context) {
 	process := arrivalProcess{t.scenario.WriteRate / meanBatchRowCount, getBurstFactor, t.scenario.Seed + 1}

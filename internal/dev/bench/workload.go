@@ -51,6 +51,8 @@ type searchPlan struct {
 	filter       rowFilter
 	expression   string
 	outputFields []string
+	// parameters, if set, replaces client.searchParameters.
+	parameters string
 }
 
 // rowFilter is the checker's form of a filter. Its zero value is no filter.

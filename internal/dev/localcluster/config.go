@@ -80,6 +80,8 @@ type Config struct {
 	DataNodeCount    int `json:"data_node_count"`
 	IndexNodeCount   int `json:"index_node_count"`
 	StreamNodeCount  int `json:"stream_node_count"`
+	// QueryCoreCount, if positive, is GOMAXPROCS of each query node.
+	QueryCoreCount int `json:"query_core_count,omitempty"`
 	// ReplicaCount defaults to 2, or to 1 with one query node.
 	ReplicaCount int `json:"replica_count"`
 	// LogCount defaults to the servers' default.
@@ -171,6 +173,9 @@ func (c *Config) getCoreCount(role string) int {
 		// A proxy's goroutines are short, and each idle processor adds wakeups (journal/read-transport.md).
 		share = (share + 2) / 3
 	case RoleQuery:
+		if c.QueryCoreCount > 0 {
+			return c.QueryCoreCount
+		}
 		// A node takes the searches of a replica that restarts, so it must be able to use that replica's cores.
 		share = 2 * cores / c.QueryNodeCount
 	}
