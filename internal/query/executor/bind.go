@@ -48,8 +48,7 @@ func (e *executor) addMerged(view *shard.View, bound *nodeindex.BoundIndex) {
 			merged.memberParts = slices.Grow(merged.memberParts, len(bound.Source.Members))[:len(bound.Source.Members)]
 		}
 		merged.memberParts[member.MemberIndex] = part
-		merged.liveRowCount += part.CountLiveRows()
-		merged.hasDeadRows = merged.liveRowCount < merged.rowCount
+		merged.liveRowCount += bound.EstimateLiveRows(member.MemberIndex, part)
 	}
 }
 
@@ -69,6 +68,10 @@ func (e *executor) bindSources() {
 		for index := 0; field != nil && index < len(field.Indexes); index++ {
 			e.addMerged(view, &field.Indexes[index])
 		}
+	}
+	for index := range e.sources {
+		bound := &e.sources[index]
+		bound.hasDeadRows, bound.liveRowCount = bound.liveRowCount < bound.rowCount, max(bound.liveRowCount, 1)
 	}
 	if e.program != nil {
 		e.targets = e.program.AppendIndexTargets(e.targets)

@@ -71,7 +71,7 @@ func (r *indexedReplica) IndexTable(ctx context.Context, table *filter.Table) er
 // InstallView implements shard.Indexer.
 func (r *indexedReplica) InstallView(ctx context.Context, next *shard.View, install func(attachment any) error) error {
 	if r.replica.GetEndSequence() > 0 {
-		err := r.replaceView(next, install)
+		err := r.replaceView(ctx, next, install)
 		r.scheduleUpdate()
 		return err
 	}
@@ -82,12 +82,27 @@ func (r *indexedReplica) InstallView(ctx context.Context, next *shard.View, inst
 	return r.updateGroup(ctx)
 }
 
-func (r *indexedReplica) replaceView(next *shard.View, install func(attachment any) error) error {
+// replaceView covers the new segments first, so that no search reads them one by one.
+func (r *indexedReplica) replaceView(ctx context.Context, next *shard.View, install func(attachment any) error) error {
 	r.index.bindMutex.Lock()
 	defer r.index.bindMutex.Unlock()
 	current := r.acquireGroup()
 	defer current.release()
-	return install(r.index.newBinding(current.listMerged(), next))
+	position := slices.Index(current.replicas, r)
+	if position < 0 {
+		return shard.ErrNotLoaded
+	}
+	nextViews := slices.Clone(current.views)
+	nextViews[position] = next
+	list, err := adaptList(ctx, current.listMerged(), current.views, nextViews, r.index.uses.getNeeds())
+	if err != nil {
+		return err
+	}
+	if err := install(r.index.newBinding(list, next)); err != nil {
+		return err
+	}
+	current.attachList(list, r)
+	return nil
 }
 
 // ObserveClose implements shard.Indexer.
@@ -124,6 +139,19 @@ func (g group) listMerged() []*Merged {
 		}
 	}
 	return nil
+}
+
+func (g group) hasList(list []*Merged) bool {
+	return !slices.ContainsFunc(g.views, func(view *shard.View) bool { return !slices.Equal(GetBinding(view).list, list) })
+}
+
+// attachList binds list to the replicas other than skipped. The caller has held bindMutex since acquireGroup.
+func (g group) attachList(list []*Merged, skipped *indexedReplica) {
+	for index, r := range g.replicas {
+		if r != skipped {
+			r.replica.Attach(r.index.newBinding(list, g.views[index]))
+		}
+	}
 }
 
 // runGuarded must enclose each access to the files of views.

@@ -30,34 +30,35 @@ type Merged struct {
 	members []member
 }
 
-// member is a segment that has rows in a merged index.
+// member is a segment that has rows in a merged index. The zero member stands for the segments that have left.
 type member struct {
 	rowSet *shard.RowSet
-}
-
-// indexKey identifies the segments that one merged index can hold.
-type indexKey struct {
-	columnIndex int
-	codebook    *ivf.Codebook
+	// rows is nil if the index has all live rows of the segment. Otherwise other indexes have the rest.
+	rows rowBitmap
+	// The index had rowCount live rows of the segment when the segment had segmentRowCount.
+	rowCount, segmentRowCount int
 }
 
 func (m *Merged) getKey() indexKey { return indexKey{m.columnIndex, m.Source.Index.Codebook()} }
 
-// listIndexedParts returns the parts of views that have live rows and an index file, by key.
-func listIndexedParts(views []*shard.View) map[indexKey][]*shard.Part {
-	parts := map[indexKey][]*shard.Part{}
-	for _, view := range views {
-		for index := range view.Parts {
-			part := &view.Parts[index]
-			for columnIndex, vectors := range part.Vectors {
-				if vectors.Index != nil && part.CountLiveRows() > 0 {
-					key := indexKey{columnIndex, vectors.Index.Codebook()}
-					parts[key] = append(parts[key], part)
-				}
-			}
+// EstimateLiveRows returns about how many live rows of a member, which is part, the index has. The sum over the
+// members is Source.RowCount only if every row is live.
+func (m *Merged) EstimateLiveRows(memberIndex int32, part *shard.Part) int {
+	known := &m.members[memberIndex]
+	if known.rows == nil {
+		return part.CountLiveRows()
+	}
+	return known.rowCount * part.CountLiveRows() / known.segmentRowCount
+}
+
+// describeMembers sets Source.Members.
+func (m *Merged) describeMembers() {
+	m.Source.Members = make([]ivf.Member, len(m.members))
+	for index, known := range m.members {
+		if known.rowSet != nil {
+			m.Source.Members[index] = ivf.NewMember(&known.rowSet.Vectors[m.columnIndex])
 		}
 	}
-	return parts
 }
 
 // selectColumns returns those of columns whose values in parts are small enough to copy.
@@ -79,23 +80,23 @@ func selectColumns(parts []*shard.Part, columns filter.ColumnSet) filter.ColumnS
 	return columns
 }
 
-// buildMerged returns an index of the live rows of parts, as far as they fit into one.
-func buildMerged(ctx context.Context, columnIndex int, parts []*shard.Part, needed *needs) (*Merged, error) {
-	m := &Merged{columnIndex: columnIndex, copiedColumns: selectColumns(parts, needed.copiedColumns)}
+// buildMerged returns an index of the first of pending, as many as fit into one.
+func buildMerged(ctx context.Context, set *partSet, pending []pendingPart, needed *needs) (*Merged, error) {
+	m := &Merged{columnIndex: set.key.columnIndex, copiedColumns: selectColumns(set.parts, needed.copiedColumns)}
 	var inputs []ivf.MergeInput
-	for _, part := range parts {
-		vectors := &part.Vectors[columnIndex]
+	for index, part := range pending {
+		vectors := &part.Vectors[m.columnIndex]
 		inputs = append(inputs, ivf.MergeInput{
-			Index: vectors.Index, Vectors: vectors.Vectors, IsDeleted: part.IsDeleted, LiveRowCount: part.CountLiveRows(),
+			Index: vectors.Index, Vectors: vectors.Vectors, IsDeleted: pending[index].isExcluded, LiveRowCount: part.rowCount,
 		})
 	}
-	parts = parts[:ivf.CountMergeable(inputs)]
-	for _, part := range parts {
-		m.members = append(m.members, member{rowSet: part.RowSet})
-		m.Source.Members = append(m.Source.Members, ivf.NewMember(&part.Vectors[columnIndex]))
+	inputs = inputs[:ivf.CountMergeable(inputs)]
+	for _, part := range pending[:len(inputs)] {
+		m.members = append(m.members, member{part.RowSet, part.rows, part.rowCount, part.CountLiveRows()})
 	}
+	m.describeMembers()
 	checkpoint := preempt.NewCheckpoint(ctx)
-	m.Source.Index = ivf.MergeIndexes(inputs[:len(parts)], &checkpoint)
+	m.Source.Index = ivf.MergeIndexes(inputs, &checkpoint)
 	if err := checkpoint.Err(); err != nil {
 		return nil, err
 	}
@@ -104,17 +105,20 @@ func buildMerged(ctx context.Context, columnIndex int, parts []*shard.Part, need
 	if err := checkpoint.Err(); err != nil {
 		return nil, err
 	}
-	return m, m.prepare(ctx, needed)
-}
-
-// prepare builds what is derived from the codes and the columns of a new index.
-func (m *Merged) prepare(ctx context.Context, needed *needs) error {
-	if err := buildScalarIndexes(ctx, &m.Table, needed); err != nil {
-		return err
+	if err := m.prepare(ctx, needed); err != nil {
+		return nil, err
 	}
 	if m.Source.RowCount >= shard.MinHugeHeapRows {
 		m.Source.Index.VisitMemory(paging.RequestHugePages)
 		m.Table.VisitIndexMemory(paging.RequestHugePages)
+	}
+	return m, nil
+}
+
+// prepare builds the missing scalar indexes of Table. It may run while searches use m.
+func (m *Merged) prepare(ctx context.Context, needed *needs) error {
+	if err := buildScalarIndexes(ctx, &m.Table, needed); err != nil {
+		return err
 	}
 	return nil
 }

@@ -2,17 +2,10 @@ package nodeindex
 
 import (
 	"context"
-	"slices"
-
-	"github.com/segue-db/segue/internal/query/shard"
 )
 
-const (
-	// A merged index is rebuilt if it lacks, or has as dead rows, more than 1/staleRowRatio of the rows.
-	staleRowRatio = 10
-	// It is also rebuilt if more segments than this are outside it.
-	maxUnmergedSegments = 1
-)
+// A merged index is rebuilt, with all smaller ones, if those and its dead rows exceed 1/staleRowRatio of their rows.
+const staleRowRatio = 10
 
 // Update returns when the structures are those that the reads so far need. The replicas do the same in their first
 // load, and in the background after each other load and after a read has filtered on a new field.
@@ -48,14 +41,16 @@ func (r *indexedReplica) updateGroup(ctx context.Context) error {
 		return err
 	}
 	x.uses.expireUses()
+	x.bindMutex.Lock()
 	start := r.acquireGroup()
+	x.bindMutex.Unlock()
 	defer start.release()
 	var list []*Merged
 	err := runGuarded(start.views, func() (err error) {
 		list, err = rebuildStale(ctx, start, x.uses.getNeeds())
 		return err
 	})
-	if err != nil || slices.Equal(list, start.listMerged()) {
+	if err != nil || start.hasList(list) {
 		return err
 	}
 
@@ -63,10 +58,11 @@ func (r *indexedReplica) updateGroup(ctx context.Context) error {
 	defer x.bindMutex.Unlock()
 	current := r.acquireGroup()
 	defer current.release()
-	for index, view := range current.views {
-		current.replicas[index].replica.Attach(x.newBinding(list, view))
+	list, err = adaptList(ctx, list, start.views, current.views, x.uses.getNeeds())
+	if err == nil {
+		current.attachList(list, nil)
 	}
-	return nil
+	return err
 }
 
 // rebuildStale builds the missing scalar indexes of a group, and returns its merged indexes.
@@ -78,34 +74,36 @@ func rebuildStale(ctx context.Context, g group, needed *needs) (list []*Merged, 
 			}
 		}
 	}
-	previous := g.listMerged()
-	for key, parts := range listIndexedParts(g.views) {
-		position := slices.IndexFunc(previous, func(merged *Merged) bool { return merged.getKey() == key })
-		var merged *Merged
-		if position >= 0 && !previous[position].isStale(parts, needed) {
-			merged = previous[position]
-			err = buildScalarIndexes(ctx, &merged.Table, needed)
-		} else {
-			merged, err = buildMerged(ctx, key.columnIndex, parts, needed)
+	for _, set := range listPartSets(g.views) {
+		retained := set.removeStale(set.selectMerged(g.listMerged()), needed)
+		for _, merged := range retained {
+			if err := merged.prepare(ctx, needed); err != nil {
+				return nil, err
+			}
 		}
+		covering, err := set.adaptMerged(ctx, retained, set, needed)
 		if err != nil {
 			return nil, err
 		}
-		list = append(list, merged)
+		list = append(list, covering...)
 	}
 	return list, nil
 }
 
-// isStale reports whether a new index of parts would be clearly faster than m.
-func (m *Merged) isStale(parts []*shard.Part, needed *needs) bool {
-	var mergedRows, unmergedRows, unmergedSegments int
-	for _, part := range parts {
-		if slices.Contains(m.members, member{part.RowSet}) {
-			mergedRows += part.CountLiveRows()
-		} else {
-			unmergedRows, unmergedSegments = unmergedRows+part.CountLiveRows(), unmergedSegments+1
-		}
+// removeStale returns the first of list, which is in descending size, that need no rebuild.
+func (s *partSet) removeStale(list []*Merged, needed *needs) []*Merged {
+	// restRowCount is the live rows outside the indexes that are retained so far.
+	restRowCount, columns := 0, selectColumns(s.parts, needed.copiedColumns)
+	for _, part := range s.parts {
+		restRowCount += part.CountLiveRows()
 	}
-	return selectColumns(parts, needed.copiedColumns)&^m.copiedColumns != 0 || unmergedSegments > maxUnmergedSegments ||
-		staleRowRatio*(m.Source.RowCount-mergedRows+unmergedRows) > mergedRows+unmergedRows
+	for index, merged := range list {
+		liveRowCount := s.estimateLiveRows(merged)
+		staleRowCount := merged.Source.RowCount - liveRowCount + restRowCount - liveRowCount
+		if staleRowRatio*staleRowCount > restRowCount || columns&^merged.copiedColumns != 0 {
+			return list[:index]
+		}
+		restRowCount -= liveRowCount
+	}
+	return list
 }

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -62,10 +63,14 @@ func (c *testCluster) getColumn(fieldID uint32) filter.ColumnSet {
 func (c *testCluster) searchWithFilter(replica *shard.Replica, text string) {
 	view, _ := replica.AcquireView()
 	defer view.Release()
+	c.searchView(view, text, 1)
+}
+
+func (c *testCluster) searchView(view *shard.View, text string, limit uint32) *seguepb.ReadResponse {
 	search := &seguepb.Search{
 		FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: make([]byte, 4*testDimension),
 	}
-	c.executeRead([]*shard.View{view}, text, &seguepb.ReadRequest{Limit: 1, Search: search})
+	return c.executeRead([]*shard.View{view}, text, &seguepb.ReadRequest{Limit: limit, Search: search})
 }
 
 func (c *testCluster) checkReads(replica *shard.Replica) {
@@ -77,7 +82,7 @@ func (c *testCluster) checkReads(replica *shard.Replica) {
 	}
 }
 
-func TestMergedIndexServesAfterItsSegmentsAreReplacedAndTheirRowsDeleted(t *testing.T) {
+func TestCompactionKeepsTheCodesOfTheMergedIndex(t *testing.T) {
 	c := newSegmentedCluster(t)
 	replica := c.loadWithoutUpdates()
 	c.checkReads(replica)
@@ -89,16 +94,72 @@ func TestMergedIndexServesAfterItsSegmentsAreReplacedAndTheirRowsDeleted(t *test
 	segment := 0
 	// The manifest is ahead of the log, so the load also replaces the deletes of the remaining members.
 	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { segment++; return segment == 2 || segment == 5 }))
-	require.Same(t, codes, listMerged(replica, 0)[0].Source.Index)
-	require.Len(t, listMerged(replica, 0)[0].Parts, 4)
+	relocated := listMerged(replica, 0)[0].Source.Index
+	require.Same(t, &codes.GetLayout().Codes[0], &relocated.GetLayout().Codes[0])
+	require.Equal(t, []int{6 * segmentKeyCount, 100}, listRowCounts(replica), "only the upserted rows are copied")
+	c.checkReads(replica)
+
+	// This spreads the rows of both indexes over the same two segments.
+	c.version = 1
+	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), selectAll))
+	require.Equal(t, []int{6 * segmentKeyCount, 100}, listRowCounts(replica))
 	c.checkReads(replica)
 
 	c.updateIndex(replica)
 	require.Equal(t, []int{6*segmentKeyCount - 200}, listRowCounts(replica))
 	c.checkReads(replica)
+}
 
-	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { return true }))
-	require.Empty(t, listMerged(replica, 0))
+func TestRelocationDoesNotReuseTheColumnsOfAReplacedRow(t *testing.T) {
+	c := newTestCluster(t, seguepb.DataType_DATA_TYPE_INT64)
+	c.trainCodebook(2000)
+	c.lastSerial = firstDuplicateSerial
+	c.writeChunk(testWrite{record.Insert, makeKeyRange(0, 1000)})
+	c.flushLog(c.getEndSequence())
+	replica := c.loadWithoutUpdates()
+	// The replica learns of these rows, which keep their keys and vectors, only from the compaction's output.
+	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 50)})
+	c.flushLog(c.getEndSequence())
+	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), selectAll))
+
+	require.Len(t, listMerged(replica, c.getColumn(serialFieldID)), 2)
+	view := acquireView(t, replica)
+	response := c.searchView(view, fmt.Sprint("serial > ", firstDuplicateSerial+1000), 1000)
+	c.checkColumns(c.getExpectedRows(view)[:50], response, "upserted rows")
+}
+
+func TestNewRowsAreCopiedWithoutTheRestOfTheShard(t *testing.T) {
+	c := newTestCluster(t, seguepb.DataType_DATA_TYPE_INT64)
+	c.trainCodebook(2000)
+	const firstRowCount, flushRowCount, flushCount = 20_000, 20, 100
+	c.writeChunk(testWrite{record.Insert, makeKeyRange(0, firstRowCount)})
+	c.flushLog(c.getEndSequence())
+	replica := c.loadWithoutUpdates()
+	isCounted, copiedRowCount := map[*nodeindex.Merged]bool{listMerged(replica, 0)[0].Merged: true}, 0
+	for flush := range flushCount {
+		first := firstRowCount + flush*flushRowCount
+		c.writeChunk(testWrite{record.Insert, makeKeyRange(first, first+flushRowCount)})
+		c.loadRecords(replica, c.flushLog(c.getEndSequence()))
+		c.updateIndex(replica)
+		require.LessOrEqual(t, len(listMerged(replica, 0)), 3)
+		for _, bound := range listMerged(replica, 0) {
+			if !isCounted[bound.Merged] {
+				isCounted[bound.Merged] = true
+				copiedRowCount += bound.Source.RowCount
+			}
+		}
+	}
+	require.Equal(t, firstRowCount, listRowCounts(replica)[0])
+	require.Less(t, copiedRowCount, 20*flushCount*flushRowCount)
+}
+
+func TestEveryIndexedSegmentIsMergedBeforeItServesDuringRetraining(t *testing.T) {
+	c := newSegmentedCluster(t)
+	replica := c.loadWithoutUpdates()
+	c.trainCodebook(1000)
+	segment := 0
+	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { segment++; return segment <= 4 }))
+	require.ElementsMatch(t, []int{2 * segmentKeyCount, 4 * segmentKeyCount}, listRowCounts(replica))
 	c.checkReads(replica)
 }
 
@@ -112,9 +173,11 @@ func TestSearchAmongIdenticalVectorsSkipsTheRowsOfReplacedSegments(t *testing.T)
 			c.flushLog(c.getEndSequence())
 		}
 		replica := c.loadWithoutUpdates()
+		// The new codebook keeps the rows of the replaced segment from being relocated.
+		c.trainCodebook(1000)
 		segment := 0
 		c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { segment++; return segment == replaced }))
-		require.Len(t, listMerged(replica, 0)[0].Parts, 3)
+		require.Contains(t, listRowCounts(replica), 4*segmentKeyCount)
 
 		view, _ := replica.AcquireView()
 		search := &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(firstDuplicateSerial))}

@@ -54,6 +54,7 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 	}
 	columns := schema.NewBatch(l.config.Schema)
 	result := &openSegment{metadata: metadata, reader: reader}
+	result.segment = result
 	result.scratch = l.next.files.byKey[metadata.GetFiles()[0].GetKey()].Derive
 	result.Table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}}
 	result.Vectors = make([]ivf.Source, len(columns))
@@ -105,7 +106,7 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 
 // forEachCoveredRow visits the rows that tombstones cover. Positions are read for this pass only.
 func (s *openSegment) forEachCoveredRow(tombstones *keyindex.Tombstones, visit func(row uint32)) error {
-	positions, err := s.readColumn(column.Column{FieldID: schema.PositionFieldID, Width: 8})
+	positions, err := s.ReadPositions()
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,13 @@ type RowSet struct {
 	// their RowCount and Filter are not.
 	Vectors  []ivf.Source
 	keyIndex keyindex.Index
+	// segment is nil for the unflushed rows.
+	segment *openSegment
+}
+
+// ReadPositions returns the log position of each row of a segment.
+func (s *RowSet) ReadPositions() (column.Column, error) {
+	return s.segment.readColumn(column.Column{FieldID: schema.PositionFieldID, Width: 8})
 }
 
 // GetKeys returns the primary key column.

@@ -25,11 +25,41 @@ func (o *Origins) Locate(row uint32) (member, memberRow uint32) {
 	return entry >> (o.shift % 32), entry & (1<<(o.shift%32) - 1)
 }
 
+// CanLocate reports whether Origins can refer to memberCount members of at most maxRowCount rows.
+func CanLocate(memberCount, maxRowCount int) bool {
+	return bits.Len(uint(memberCount-1))+bits.Len(uint(maxRowCount)) <= 31
+}
+
+// NewOrigins maps rowCount rows to row 0 of member 0.
+func NewOrigins(rowCount, maxMemberRowCount int) Origins {
+	return Origins{paging.Allocate[uint32](rowCount), uint32(bits.Len(uint(maxMemberRowCount)))}
+}
+
+// Set stores the origin of a row of the merged index.
+func (o *Origins) Set(row, member, memberRow uint32) {
+	o.entries[row] = member<<(o.shift%32) | memberRow
+}
+
 // Prefetch starts loading what Locate reads.
 func (o *Origins) Prefetch(row uint32) { simd.PrefetchValue(&o.entries[row]) }
 
 // Origins returns the origins of an index that MergeIndexes has built.
 func (x *Index) Origins() *Origins { return &x.origins }
+
+// ReplaceOrigins returns an index that shares everything else with x.
+func (x *Index) ReplaceOrigins(origins Origins) *Index {
+	result := *x
+	result.origins, result.regions = origins, slices.Clone(x.regions)
+	for index, derived := range result.regions {
+		if derived.index != nil {
+			result.regions[index].index = derived.index.ReplaceOrigins(origins)
+		}
+	}
+	return &result
+}
+
+// GetLayout returns the lists and the codes, which the caller must not modify.
+func (x *Index) GetLayout() *rabitq.Layout { return &x.layout }
 
 // MergeInput is one member of a merged index.
 type MergeInput struct {
@@ -42,9 +72,10 @@ type MergeInput struct {
 
 // CountMergeable returns how many of the first inputs fit into one merged index.
 func CountMergeable(inputs []MergeInput) int {
-	shift := 0
+	maxRowCount := 0
 	for count, input := range inputs {
-		if shift = max(shift, bits.Len(uint(input.Index.RowCount()))); bits.Len(uint(count))+shift > 31 {
+		maxRowCount = max(maxRowCount, input.Index.RowCount())
+		if !CanLocate(count+1, maxRowCount) {
 			return count
 		}
 	}
