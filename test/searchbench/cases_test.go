@@ -21,6 +21,7 @@ import (
 var (
 	siftFlag      = flag.String("sift", "", "a file of SIFT descriptors, searched by L2")
 	embeddingFlag = flag.String("embeddings", "", "a file of text embeddings, searched by cosine")
+	shortTextFlag = flag.String("short-texts", "", "a file of embeddings of short queries for -embeddings")
 )
 
 const (
@@ -233,11 +234,26 @@ func BenchmarkCase(b *testing.B) {
 		if file.path == "" {
 			continue
 		}
-		matrix, err := dataset.ReadFile(file.path)
-		require.NoError(b, err)
-		source, err := dataset.NewMatrixSource(matrix)
-		require.NoError(b, err)
+		source, rowCount := readSource(b, file.path)
 		// The source holds out the last 1% of the rows as queries.
-		run(collectionConfig{name: file.name, source: source, metric: file.metric, rowCount: matrix.RowCount() * 99 / 100}, runFiltered)
+		config := collectionConfig{name: file.name, source: source, metric: file.metric, rowCount: rowCount * 99 / 100}
+		run(config, runFiltered)
+		if file.metric != metricCosine || *shortTextFlag == "" {
+			continue
+		}
+		queries, _ := readSource(b, *shortTextFlag)
+		fillQuery := func(query int, vector []float32) { queries.FillRow(uint64(query), vector) }
+		for _, config.shardCount = range []int{1, 6} {
+			config.name = fmt.Sprint("short-texts-shards=", config.shardCount)
+			run(config, func(c *collection) { c.runCases([]searchCase{{name: "default", fillQuery: fillQuery}}) })
+		}
 	}
+}
+
+func readSource(b *testing.B, path string) (source dataset.Source, rowCount int) {
+	matrix, err := dataset.ReadFile(path)
+	require.NoError(b, err)
+	source, err = dataset.NewMatrixSource(matrix)
+	require.NoError(b, err)
+	return source, matrix.RowCount()
 }

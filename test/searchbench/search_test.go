@@ -287,7 +287,10 @@ func BenchmarkScenario(b *testing.B) {
 	} {
 		b.Run(config.name, func(b *testing.B) {
 			config.source, config.metric, config.deletedPercent = newSynthetic(128), seguepb.Metric_METRIC_L2, 8
-			newCollection(b, config).runCases(cases)
+			c := newCollection(b, config)
+			// These have no weight. They are the classes that the scenario shop adds.
+			shopCases := []searchCase{{name: "k=200", k: 200}, getUnlikeCases(c.source)[1], c.getZoneCase(0.1)}
+			c.runCases(slices.Concat(cases, shopCases))
 		})
 	}
 }
