@@ -59,9 +59,14 @@ func (c *Codebook) getProbeCount(neighborCount float32) float32 {
 	return max(count, 4*neighborCount*float32(c.ListCount())/float32(calibration.RowCount))
 }
 
-// getDefaultProbeCount is getProbeCount, raised to the lists that hold minProbedRows.
+// getMinProbeCount returns the lists that held minProbedRows at training time.
+func (c *Codebook) getMinProbeCount() float32 {
+	return minProbedRows * float32(c.ListCount()) / float32(c.Parameters.Calibration.RowCount)
+}
+
+// getDefaultProbeCount is getProbeCount, raised to getMinProbeCount.
 func (c *Codebook) getDefaultProbeCount(neighborCount float32) float32 {
-	return max(c.getProbeCount(neighborCount), minProbedRows*float32(c.ListCount())/float32(c.Parameters.Calibration.RowCount))
+	return max(c.getProbeCount(neighborCount), c.getMinProbeCount())
 }
 
 // getScoredGroupCount returns how many of the best groups are scored to find the count best lists.

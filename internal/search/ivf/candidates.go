@@ -23,11 +23,21 @@ type candidate struct {
 	source, list, position uint32
 }
 
-// sortCandidates removes the candidates, and returns those within the threshold roughly ordered by bound.
-func (s *Searcher) sortCandidates() []candidate {
+// isPruned reports whether a row with bound is neither a result nor evidence.
+func (s *Searcher) isPruned(p *plan, bound float32) bool {
+	return bound > s.threshold && bound > p.evidenceLimit
+}
+
+// hasLimits reports whether enough rows have been found for isPruned to take effect.
+func (s *Searcher) hasLimits(p *plan) bool {
+	return (s.foundCount >= s.hitCount || s.hasMaxDistance) && p.evidenceLimit < infinity
+}
+
+// sortCandidates removes the candidates, and returns those that are not pruned, roughly ordered by bound.
+func (s *Searcher) sortCandidates(p *plan) []candidate {
 	low, high, count := infinity, -infinity, 0
 	for _, entry := range s.candidates {
-		if s.candidates[count] = entry; !(entry.bound > s.threshold) {
+		if s.candidates[count] = entry; !s.isPruned(p, entry.bound) {
 			count++
 		}
 	}
@@ -95,22 +105,16 @@ func (s *Searcher) prefetchFilter(entry *candidate) {
 	}
 }
 
-// acceptCandidate tests a candidate against its source's filter, and records the outcome.
-func (s *Searcher) acceptCandidate(p *plan, hit hitEntry, list uint32) bool {
-	source, state := &s.sources[hit.Source], &s.states[hit.Source]
-	if int(hit.Row) >= source.RowCount || s.isLosingDuplicate(hit) {
+// acceptCandidate tests a candidate against its source's filter.
+func (s *Searcher) acceptCandidate(hit hitEntry) bool {
+	source := &s.sources[hit.Source]
+	if int(hit.Row) >= source.RowCount || source.isLargeRow(hit.Row) || s.isLosingDuplicate(hit) {
 		return false
 	}
 	if source.Filter != nil && !source.Filter.Matches(hit.Row) {
-		if state.isObserved {
-			s.rejectedBounds = append(s.rejectedBounds, hit.codeBound)
-		}
+		s.rejectedCount++
 		return false
 	}
-	if state.isObserved {
-		s.acceptedBounds = append(s.acceptedBounds, hit.codeBound)
-	}
-	p.accepted = append(p.accepted, acceptedRow{hit.codeBound, list})
 	return true
 }
 
@@ -128,36 +132,43 @@ type pendingRow struct {
 func (s *Searcher) rerankCandidates(p *plan, rowLimit int) {
 	var queue [rerankPrefetchRows]pendingRow
 	var head, tail, locatedCount, prefetchedCount int
-	sorted := s.sortCandidates()
+	sorted := s.sortCandidates(p)
 	for index := range sorted {
 		if s.query.Checkpoint.ShouldStop(rerankTime) {
 			break
 		}
-		if tail >= rowLimit && s.foundCount >= s.hitCount {
+		if tail >= rowLimit && s.hasLimits(p) {
 			s.candidates = append(s.candidates, sorted[index:]...)
 			break
 		}
 		for ; locatedCount < min(index+locationPrefetchRows+filterPrefetchRows, len(sorted)); locatedCount++ {
-			if next := &sorted[locatedCount]; next.bound <= s.threshold {
+			if next := &sorted[locatedCount]; !s.isPruned(p, next.bound) {
 				s.prefetchLocation(next)
 			}
 		}
 		for ; prefetchedCount < min(index+filterPrefetchRows, len(sorted)); prefetchedCount++ {
-			if next := &sorted[prefetchedCount]; next.bound <= s.threshold {
+			if next := &sorted[prefetchedCount]; !s.isPruned(p, next.bound) {
 				s.prefetchFilter(next)
 			}
 		}
 		entry := &sorted[index]
-		if entry.bound > s.threshold {
+		if s.isPruned(p, entry.bound) {
 			continue
 		}
 		source := &s.sources[entry.source]
 		hit := hitEntry{Hit{Source: entry.source, Row: source.getCandidateRow(entry)}, entry.bound}
-		if !s.acceptCandidate(p, hit, entry.list) {
+		if !s.acceptCandidate(hit) {
+			continue
+		}
+		// Only its distance shows whether a row within the threshold is below MinDistance.
+		if entry.bound > s.threshold || s.query.MinDistance == nil {
+			p.addEvidence(entry.bound, entry.list)
+		}
+		if entry.bound > s.threshold {
 			continue
 		}
 		if tail-head == rerankPrefetchRows {
-			s.rerankRow(p, &queue[head%rerankPrefetchRows])
+			s.rerankCandidate(p, &queue[head%rerankPrefetchRows])
 			head++
 		}
 		pending := &queue[tail%rerankPrefetchRows]
@@ -167,9 +178,17 @@ func (s *Searcher) rerankCandidates(p *plan, rowLimit int) {
 		s.prefetchRow(p, pending)
 	}
 	for ; head < tail; head++ {
-		s.rerankRow(p, &queue[head%rerankPrefetchRows])
+		s.rerankCandidate(p, &queue[head%rerankPrefetchRows])
 	}
 	s.keptCount = len(s.candidates)
+}
+
+func (s *Searcher) rerankCandidate(p *plan, row *pendingRow) {
+	bound, belowRangeCount := row.codeBound, s.belowRangeCount
+	s.rerankRow(p, row)
+	if s.query.MinDistance != nil && s.belowRangeCount == belowRangeCount {
+		p.addEvidence(bound, row.list)
+	}
 }
 
 // prefetchRow starts loading what rerankRow reads.

@@ -1,6 +1,7 @@
 package ivf
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -41,6 +42,9 @@ type levelTable struct {
 	convertedGroups, convertedScores int
 	// A level that findLevel has returned gets no more lists; openLevel is the lowest that does.
 	openLevel int
+	// levelRanks holds the number of lists below each level, among the first rankedLevels coveredLevels.
+	levelRanks   [maxLevel + 2]uint32
+	rankedLevels int
 }
 
 // fitLevels selects base and scale for the scores so far.
@@ -173,7 +177,7 @@ func (p *plan) getListDistance(list uint32) float32 {
 	if !p.hasListDistance(list) {
 		p.setListDistance(list, p.computeListDistance(list))
 	}
-	return p.listDistances[list]
+	return p.listMeasures[list].distance
 }
 
 func (p *plan) prefetchListDistance(list uint32) {
@@ -185,8 +189,41 @@ func (p *plan) prefetchListDistance(list uint32) {
 func (p *plan) hasListDistance(list uint32) bool { return testBit(p.measuredLists, list) }
 
 func (p *plan) setListDistance(list uint32, distance float32) {
-	p.listDistances[list] = distance
+	p.listMeasures[list] = listMeasure{distance: distance}
 	setBit(p.measuredLists, list)
+}
+
+// getListScore returns the score by which list is ranked, plus a constant.
+func (p *plan) getListScore(list uint32) float32 {
+	return p.getListDistance(list) + p.codebook.rankOffsets[list]
+}
+
+// getListRank returns about how many lists rank before the middle of a probed list.
+func (p *plan) getListRank(list uint32) float32 {
+	if p.hasListDistance(list) && p.listMeasures[list].rank > 0 {
+		return float32(p.listMeasures[list].rank) - 0.5
+	}
+	if p.rankedLevels != len(p.coveredLevels) {
+		p.rankedLevels = len(p.coveredLevels)
+		clear(p.levelRanks[:])
+		for _, level := range p.coveredLevels {
+			p.levelRanks[int(level)+1]++
+		}
+		for level := range maxLevel + 1 {
+			p.levelRanks[level+1] += p.levelRanks[level]
+		}
+	}
+	level := int(p.levels[list])
+	return float32(p.levelRanks[level]+p.levelRanks[level+1]) / 2
+}
+
+// findRankedList returns a list of about the given 1-based rank.
+func (p *plan) findRankedList(rank int) uint32 {
+	if rank <= p.sortedCount {
+		return p.probes[rank-1].list
+	}
+	level := p.findLevel(rank)
+	return uint32(max(bytes.IndexByte(p.levels[:p.codebook.ListCount()], level), 0))
 }
 
 // estimateListDistance is getListDistance, or about maxLevelError less. It needs the levels, and

@@ -8,9 +8,6 @@ import (
 const (
 	// A search of at most this many matching rows is exact.
 	alwaysExactRows = 256
-	// rankingTolerance is the factor by which the received probes may fall short before the node
-	// ranks the centroids itself.
-	rankingTolerance = 1.15
 	// candidatesPerResult is about how many matching rows pass the bound for each result.
 	candidatesPerResult = 12
 )
@@ -53,11 +50,16 @@ type plan struct {
 	hasFewCandidates bool
 	// testsSketches is set if the scan of whole slices applies the filters' sketches.
 	testsSketches bool
-	// accepted holds the matching candidates that were reranked.
-	accepted []acceptedRow
-	// listDistances is valid for the lists in measuredLists.
-	listDistances []float32
+	evidence
+	// listMeasures is valid for the lists in measuredLists.
+	listMeasures  []listMeasure
 	measuredLists []uint64
+}
+
+// listMeasure is a list's squared centroid distance, and its 1-based rank, or 0 if only its level is known.
+type listMeasure struct {
+	distance float32
+	rank     uint32
 }
 
 // sourceState is what the handling of a candidate reads about its source.
@@ -65,8 +67,6 @@ type sourceState struct {
 	// positionSketch is the filter's sketch if a position equals its row.
 	positionSketch Sketch
 	filter         IndexedFilter
-	// isObserved is set if the source's rejected rows count towards the observed depth.
-	isObserved bool
 }
 
 func (p *plan) hasMethod(method scanMethod) bool {
@@ -128,7 +128,8 @@ func (s *Searcher) findPlan(source *Source) *plan {
 	}
 	p := &s.plans[len(s.plans)-1]
 	p.codebook, p.isPrepared, p.sources, p.difficulty, p.targetCount, p.probedCount = codebook, false, p.sources[:0], 1, 0, 0
-	p.nextProbe, p.nextLevel, p.candidateShare, p.testsSketches, p.accepted = 0, 0, 1, false, p.accepted[:0]
+	p.nextProbe, p.nextLevel, p.candidateShare, p.testsSketches = 0, 0, 1, false
+	p.resetEvidence(&s.query)
 	return p
 }
 
@@ -152,7 +153,7 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 		probed.layout, probed.replacedLists = &source.Index.layout, source.Index.replacedLists
 		probed.firstList, probed.listCount = probed.layout.FirstList, uint32(len(probed.layout.Offsets)-1)
 	}
-	probed.candidateCount, s.states[sourceIndex] = probed.rowCount, sourceState{isObserved: true}
+	probed.candidateCount, s.states[sourceIndex] = probed.rowCount, sourceState{}
 	filter, isIndexed := source.Filter.(IndexedFilter)
 	if s.states[sourceIndex].filter = filter; isIndexed && filter.EstimateCandidateCount() >= 0 {
 		probed.sketch = filter.GetSketch()
@@ -215,24 +216,25 @@ func (s *Searcher) planSearch() (isProbing bool) {
 		}
 		s.preparePlan(p)
 		hasProbes := p.decodeProbes(s.query.Probes)
-		if s.selectMethods(p, rowCount, true); len(p.sources) == 0 {
+		if s.selectMethods(p, rowCount); len(p.sources) == 0 {
 			continue
 		}
 		if !hasProbes {
-			p.rankLists(min(s.getProbeCount(p), maxEncodedProbes), s.query.ProbeCount <= 0)
+			p.rankLists(RankOptions{K: s.query.K, ProbeCount: s.query.ProbeCount})
 		}
-		p.targetCount = p.limitCount(s.getProbeCount(p))
-		p.deviations = getCodeDeviations(s.query.K, s.query.HashFraction, p.difficulty)
-		if p.candidateShare < 1 {
-			s.startSparse(p, rowCount)
-		}
-		if len(p.probes) < p.targetCount && float32(p.targetCount) <= rankingTolerance*float32(len(p.probes)) && s.query.ProbeCount <= 0 {
-			p.targetCount = len(p.probes)
+		p.sortedCount, p.targetCount = len(p.probes), p.limitCount(s.getProbeCount(p))
+		if s.query.ProbeCount <= 0 {
+			p.setTargetCount(max(firstRoundShare*s.getProbeCount(p), min(p.difficulty, 1)*p.codebook.getMinProbeCount()))
 		}
 		p.targetCount = max(p.targetCount, min(s.query.MinProbeCount, p.codebook.ListCount()))
-		p.sortedCount = len(p.probes)
-		for _, probe := range p.probes {
+		p.deviations = getCodeDeviations(s.query.K, s.query.HashFraction, p.difficulty)
+		s.listCandidates(p)
+		if p.candidateShare < 1 && p.hasFewCandidates && s.areCandidatesClustered(p) {
+			s.moveToExact(p)
+		}
+		for index, probe := range p.probes {
 			p.setListDistance(probe.list, probe.distance)
+			p.listMeasures[probe.list].rank = uint32(index + 1)
 		}
 		p.table.Build(p.query)
 		p.tableVariance, p.probedLists = p.table.GetErrorVariance(), resetBitmap(p.probedLists, p.codebook.ListCount())
@@ -249,7 +251,7 @@ func (s *Searcher) moveToExact(p *plan) {
 }
 
 // selectMethods gives each source of p its cheapest method, or moves it to exactSources.
-func (s *Searcher) selectMethods(p *plan, totalRowCount float32, allowsSparse bool) {
+func (s *Searcher) selectMethods(p *plan, totalRowCount float32) {
 	// The sources that cannot be scanned sparsely must be a minority, because nothing measures their depth.
 	var rowCount, indexedCount, candidateCount float32
 	for index := range p.sources {
@@ -258,7 +260,7 @@ func (s *Searcher) selectMethods(p *plan, totalRowCount float32, allowsSparse bo
 			indexedCount, candidateCount = indexedCount+probed.rowCount, candidateCount+probed.candidateCount
 		}
 	}
-	isSparse := allowsSparse && indexedCount > rowCount/2 && candidateCount <= maxSparseShare*indexedCount
+	isSparse := indexedCount > rowCount/2 && candidateCount <= maxSparseShare*indexedCount
 	if p.candidateShare, p.testsSketches = 1, !isSparse && indexedCount > 0; isSparse {
 		p.candidateShare = max(candidateCount, 1) / indexedCount
 	}
@@ -270,7 +272,6 @@ func (s *Searcher) selectMethods(p *plan, totalRowCount float32, allowsSparse bo
 		if probed.method = scanSlices; isSparse && probed.filter != nil {
 			probed.method, cost = p.selectSparseMethod(probed, probeCount, cost)
 		}
-		s.states[probed.source].isObserved = isSparse == (probed.method != scanSlices)
 		if probed.exactCost+probed.appendCost <= cost {
 			s.exactSources = append(s.exactSources, probed.source)
 			continue
@@ -302,35 +303,12 @@ func (p *plan) selectSparseMethod(probed *probedSource, probeCount, slicesCost f
 	return method, cost
 }
 
-// startSparse lists the candidates. For a correlated filter, it selects the methods that measure the
-// depth of the results, or probes every list if that costs about as much.
-func (s *Searcher) startSparse(p *plan, totalRowCount float32) {
-	s.listCandidates(p)
-	if p.hasFewCandidates && s.areCandidatesClustered(p) {
-		s.moveToExact(p)
-		return
-	}
-	if !s.isCorrelated(p) {
-		return
-	}
-	p.widenBound()
-	if p.candidateShare*float32(p.codebook.ListCount()) <= float32(p.targetCount) {
-		p.targetCount = p.codebook.ListCount()
-		return
-	}
-	s.selectMethods(p, totalRowCount, false)
-}
-
-// widenBound undoes the reduction of getCodeDeviations. Results that are deeper than planned are
-// closer to each other than the error of their codes, so a share's threshold leaves them no margin.
-func (p *plan) widenBound() { p.deviations = max(p.deviations, codeDeviations) }
-
 func (s *Searcher) preparePlan(p *plan) {
 	if !p.isPrepared {
 		p.isPrepared = true
 		p.setQuery(p.codebook, s.query.Vector)
 		p.roundingError = 4e-6 * (p.squaredNorm + p.intercept)
-		p.listDistances, p.measuredLists = resize(p.listDistances, p.codebook.ListCount()), resetBitmap(p.measuredLists, p.codebook.ListCount())
+		p.listMeasures, p.measuredLists = resize(p.listMeasures, p.codebook.ListCount()), resetBitmap(p.measuredLists, p.codebook.ListCount())
 	}
 }
 

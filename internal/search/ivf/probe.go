@@ -13,7 +13,7 @@ const (
 	// These shape getCodeDeviations.
 	minCodeDeviations, maxCodeDeviations = 1, 2.4
 	shareDeviations                      = 0.7
-	difficultyDeviations                 = 0.4
+	highDifficulty, difficultyDeviations = 3, 0.4
 	// codeErrorVariance is the variance of RaBitQ's error in <signs, query - centroid> for a unit
 	// query - centroid: 1 - 2/pi.
 	codeErrorVariance = 1 - 2/math.Pi

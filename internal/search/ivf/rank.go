@@ -18,8 +18,8 @@ const (
 	probeSize        = 8
 	// maxEncodedProbes bounds a request; a node that needs more ranks by itself.
 	maxEncodedProbes = 1024
-	// Rank sends this multiple of the default probe count, for deleted rows.
-	spareFactor = 1.1
+	// Rank sends this multiple of the calibrated probe count, which few searches exceed.
+	spareFactor = 1.4
 )
 
 type probe struct {
@@ -136,14 +136,14 @@ func getKeyScore(key uint64) float32 {
 	return math.Float32frombits(orderedBits ^ (uint32(int32(^orderedBits)>>31) | 1<<31))
 }
 
-// rankLists sets difficulty, and sets probes to the best lists: count of them, times the
-// difficulty if isAdaptive.
-func (r *ranker) rankLists(count float32, isAdaptive bool) {
+// rankLists sets difficulty, and sets probes to the best lists that an unfiltered search is likely to need.
+func (r *ranker) rankLists(options RankOptions) {
 	r.difficulty = getDifficulty(&r.codebook.Parameters.Calibration, r.measureShape())
-	if isAdaptive {
-		count *= r.difficulty
+	count := float32(options.ProbeCount)
+	if options.ProbeCount <= 0 {
+		count = spareFactor * r.difficulty * r.codebook.getDefaultProbeCount(float32(options.K))
 	}
-	probeCount := r.limitCount(count)
+	probeCount := r.limitCount(min(count, maxEncodedProbes))
 	if groupCount := r.codebook.getScoredGroupCount(probeCount); groupCount > r.coveredGroupCount || probeCount > len(r.keys) {
 		r.sortLists(groupCount, probeCount)
 	}
@@ -170,12 +170,8 @@ func (c *Codebook) Rank(probes []byte, query []float32, options RankOptions) []b
 	defer searcher.Release()
 	r := &searcher.ranker
 	r.setQuery(c, query)
-	count := float32(options.ProbeCount)
-	if options.ProbeCount <= 0 {
-		count = c.getDefaultProbeCount(float32(options.K))
-	}
-	r.rankLists(min(count*spareFactor, maxEncodedProbes), options.ProbeCount <= 0)
-	ranked := r.probes[:min(len(r.probes), maxEncodedProbes)]
+	r.rankLists(options)
+	ranked := r.probes
 	size := probesHeaderSize + probeSize*len(ranked)
 	if options.Filtered {
 		size += r.prepareLevels()

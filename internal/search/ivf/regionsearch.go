@@ -60,13 +60,18 @@ func (r *region) computeBound(query []float32, metric seguepb.Metric) float64 {
 	return gap * gap
 }
 
-// precedesLists reports whether the region is a cluster that may contain the query. The lists near such a query
-// have been replaced, so without its results they would be widened until they held k other rows.
+// isLargeRow reports whether a scan of the lists can leave row to a region of large rows.
+func (s *Source) isLargeRow(row uint32) bool {
+	return s.Index != nil && s.Index.largeRows != nil && testBit(s.Index.largeRows, row)
+}
+
+// precedesLists reports whether the region has large rows, or is a cluster that may contain the query. Without
+// its results, the lists would be probed for other rows that cannot compete with them.
 func (v *regionVisit) precedesLists(metric seguepb.Metric) bool {
 	if metric == seguepb.Metric_METRIC_COSINE {
 		return v.center != nil && v.bound <= -1
 	}
-	return v.center != nil && v.bound <= 0
+	return v.center == nil || v.bound <= 0
 }
 
 // searchWithRegions searches the lists of sources, and each region that can hold a result. The most promising
@@ -96,7 +101,7 @@ func (s *Searcher) searchWithRegions(query *Query, sources []Source) {
 }
 
 func (s *Searcher) searchRegion(query *Query, sources []Source, visit *regionVisit) {
-	if visit.bound > float64(s.getResultLimit(query)) {
+	if visit.bound > float64(s.getResultLimit(query, s.hitCount)) {
 		return
 	}
 	// The other sources are empty, so the hits have the caller's source index.

@@ -38,9 +38,7 @@ type collector struct {
 	threshold                float32
 	minDistance, maxDistance float32
 	hasMaxDistance           bool
-	// isRangeExceeded is set once MaxDistance has excluded a probed row.
-	isRangeExceeded bool
-	// belowRangeCount counts the probed rows that MinDistance has excluded.
+	// belowRangeCount counts the rows that MinDistance has excluded.
 	belowRangeCount int
 	// duplicateBound is a code bound that two rows of equal distance have shared.
 	duplicateBound float32
@@ -50,7 +48,7 @@ type collector struct {
 func (c *collector) resetCollector(query *Query, hitCount, pruneCount int, threshold float32) {
 	c.hits.reset(hitCount, query.CompareTies)
 	c.upperBounds.reset(pruneCount, nil)
-	c.finalists, c.foundCount, c.isRangeExceeded, c.duplicateBound = c.finalists[:0], 0, false, noCodeBound
+	c.finalists, c.foundCount, c.duplicateBound = c.finalists[:0], 0, noCodeBound
 	c.minDistance, c.maxDistance, c.hasMaxDistance = -infinity, infinity, query.MaxDistance != nil
 	if query.MinDistance != nil {
 		c.minDistance = *query.MinDistance
@@ -98,19 +96,11 @@ func (s *Searcher) computeDistance(hit Hit) float32 {
 func (s *Searcher) scoreRow(entry hitEntry) {
 	switch entry.Distance = s.computeDistance(entry.Hit); {
 	case entry.Distance < s.minDistance:
-		s.rejectBelowRange(entry)
+		s.belowRangeCount++
 	case s.hasMaxDistance && entry.Distance >= s.maxDistance:
-		s.isRangeExceeded = s.isRangeExceeded || !math.IsNaN(float64(entry.codeBound))
 	case entry.Distance <= s.threshold:
 		s.addUpperBound(entry.Distance)
 		s.addHit(entry)
-	}
-}
-
-// rejectBelowRange counts a row below MinDistance if it was probed.
-func (s *Searcher) rejectBelowRange(entry hitEntry) {
-	if !math.IsNaN(float64(entry.codeBound)) {
-		s.belowRangeCount++
 	}
 }
 
@@ -134,9 +124,8 @@ func (s *Searcher) rerankRow(p *plan, row *pendingRow) {
 	case !simd.IsFinite(upper - lower):
 		s.scoreRow(row.hitEntry)
 	case lower > s.threshold:
-		s.isRangeExceeded = s.isRangeExceeded || s.hasMaxDistance && !math.IsNaN(float64(row.codeBound))
 	case upper < s.minDistance:
-		s.rejectBelowRange(row.hitEntry)
+		s.belowRangeCount++
 	case s.query.MinDistance != nil || s.hasMaxDistance:
 		// Only the exact distance shows that the row is in the range.
 		s.scoreRow(row.hitEntry)

@@ -59,7 +59,6 @@ func (s *Searcher) scanSlices(p *plan) {
 
 func (s *Searcher) scanBatch(p *plan) {
 	count := p.table.Scan(s.slices[:s.sliceCount], s.getCutoff(p), &s.output)
-	s.isRangeExceeded = s.isRangeExceeded || s.hasMaxDistance && count < s.queuedRows
 	if count == 0 {
 		return
 	}
@@ -67,10 +66,10 @@ func (s *Searcher) scanBatch(p *plan) {
 		s.output.Bounds[index] = infinity
 	}
 	roundSize := 2*s.upperBounds.capacity + s.hitCount
-	if s.foundCount < s.hitCount {
+	if !s.hasLimits(p) {
 		// The best rows give a threshold that keeps most of the others from becoming candidates.
 		rowsPerMatch := p.depth * p.candidateShare / float32(s.query.K)
-		s.addCandidates(p, count, s.findCutoff(count, float32(roundSize)*rowsPerMatch))
+		s.addCandidates(p, count, s.findCutoff(count, float32(max(roundSize, p.bestRows.capacity))*rowsPerMatch))
 		s.rerankCandidates(p, roundSize)
 	}
 	s.addCandidates(p, count, s.getCutoff(p))
@@ -79,9 +78,9 @@ func (s *Searcher) scanBatch(p *plan) {
 	}
 }
 
-// getCutoff returns the threshold in the estimate space, as a finite value.
+// getCutoff returns the highest bound that is not pruned, as a finite value of the estimate space.
 func (s *Searcher) getCutoff(p *plan) float32 {
-	if cutoff := p.intercept + p.slope*s.threshold; cutoff < math.MaxFloat32 {
+	if cutoff := p.intercept + p.slope*max(s.threshold, p.evidenceLimit); cutoff < math.MaxFloat32 {
 		return cutoff
 	}
 	return math.MaxFloat32
@@ -101,9 +100,7 @@ func (s *Searcher) addCandidates(p *plan, count int, cutoff float32) {
 				bound = -infinity
 			}
 			s.output.Bounds[index] = infinity
-			if p.testsSketches && !s.states[slice.Source].positionSketch.mayMatch(position) {
-				s.rejectedBounds = append(s.rejectedBounds, bound)
-			} else {
+			if !p.testsSketches || s.states[slice.Source].positionSketch.mayMatch(position) {
 				s.candidates = append(s.candidates, candidate{bound, slice.Source, slice.List, position})
 			}
 		}

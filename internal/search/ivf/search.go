@@ -30,16 +30,15 @@ type Searcher struct {
 	regionScratch
 	sliceBatch
 	// keptCount is the number of candidates that the last rerank has left.
-	keptCount  int
-	nearRanges []positionRange
+	keptCount int
 	// listedRows holds the filter's candidates in the scanListed sources, and listedLists their lists.
 	listedRows, listedLists []uint32
 	candidates, reordered   []candidate
-	// acceptedBounds and rejectedBounds hold the bounds of the candidates that the filters tested.
-	acceptedBounds, rejectedBounds []float32
-	rows                           []uint32
-	queue                          []queuedRow
-	results                        []Hit
+	// rejectedCount is the number of candidates that the filters have rejected.
+	rejectedCount int
+	rows          []uint32
+	queue         []queuedRow
+	results       []Hit
 }
 
 // Statistics counts the work of one search.
@@ -88,11 +87,11 @@ func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 // isStopped reports whether the query's checkpoint has ended the search.
 func (s *Searcher) isStopped() bool { return s.query.Checkpoint.Err() != nil }
 
-// getResultLimit returns the distance beyond which no row can improve results.
-func (s *Searcher) getResultLimit(query *Query) float32 {
+// getResultLimit returns the distance beyond which no row can improve the first pruneCount results.
+func (s *Searcher) getResultLimit(query *Query, pruneCount int) float32 {
 	switch {
 	case len(s.results) >= s.hitCount:
-		return s.results[s.hitCount-1].Distance
+		return s.results[pruneCount-1].Distance
 	case query.MaxDistance != nil:
 		return *query.MaxDistance
 	default:
@@ -106,9 +105,8 @@ func (s *Searcher) searchSources(query *Query, sources []Source) {
 	if !(query.HashFraction > 0 && query.HashFraction < 1) {
 		s.query.HashFraction = 1
 	}
-	s.acceptedBounds, s.rejectedBounds = s.acceptedBounds[:0], s.rejectedBounds[:0]
 	s.listedRows, s.listedLists = s.listedRows[:0], s.listedLists[:0]
-	s.candidates, s.keptCount = s.candidates[:0], 0
+	s.candidates, s.keptCount, s.rejectedCount = s.candidates[:0], 0, 0
 	pruneCount := s.hitCount
 	if s.planSearch() {
 		pruneCount = GetShareCount(query.K, query.HashFraction)
@@ -116,11 +114,11 @@ func (s *Searcher) searchSources(query *Query, sources []Source) {
 			s.hitCount = pruneCount
 		}
 	}
-	s.resetCollector(&s.query, s.hitCount, pruneCount, s.getResultLimit(query))
+	s.resetCollector(&s.query, s.hitCount, pruneCount, s.getResultLimit(query, pruneCount))
 	s.scanExactSources()
 	for s.probeLists() && !s.isStopped() && s.widenPlans() {
 		if s.abandonProbing() {
-			s.resetCollector(&s.query, s.hitCount, s.hitCount, s.getResultLimit(query))
+			s.resetCollector(&s.query, s.hitCount, s.hitCount, s.getResultLimit(query, s.hitCount))
 			s.scanExactSources()
 		}
 	}

@@ -21,16 +21,11 @@ const (
 )
 
 const (
-	// maxSparseShare is the share of candidates above which a sparse scan saves too little to give up
-	// the measured depth of scanSlices.
+	// maxSparseShare is the share of candidates above which a sparse scan saves too little.
 	maxSparseShare = 0.07
-	// The correlation test uses as many of the best lists as hold this many candidates on average.
-	correlationTestRows = 96
-	minNearLists        = 12
-	// It fails below this share of that number, by chance once in 3,000 searches.
-	minNearShare = 0.65
-	// Up to this many candidates in the collection are scanned exactly if they are clustered.
-	smallTenantRows = 2048
+	// Up to smallTenantRows candidates in the collection are scanned exactly if they occupy under minOccupiedShare
+	// of the lists that random rows would.
+	smallTenantRows, minOccupiedShare = 2048, 0.65
 )
 
 // maskRows returns a bit for each of rows [first, end) that may match. Those are 1 to 64 rows.
@@ -122,69 +117,7 @@ func (s *Searcher) areCandidatesClustered(p *plan) bool {
 		occupiedCount += float64(bits.OnesCount64(mask))
 	}
 	listCount := float64(p.codebook.ListCount())
-	return occupiedCount < minNearShare*listCount*(1-math.Exp(-rowCount/listCount))
-}
-
-// isCorrelated reports whether the best lists hold clearly fewer candidates than their share. The
-// results are then farther away than the filter's selectivity implies.
-func (s *Searcher) isCorrelated(p *plan) bool {
-	var listedCount, sketchedCount float32
-	for index := range p.sources {
-		switch probed := &p.sources[index]; probed.method {
-		case scanListed:
-			listedCount += float32(probed.listedEnd - probed.listedStart)
-		case scanSketch:
-			sketchedCount += probed.sketch.getShare() * probed.rowCount
-		case scanSlices:
-		}
-	}
-	listCount := float32(p.codebook.ListCount())
-	nearCount := max(correlationTestRows*listCount/(listedCount+sketchedCount), minNearLists)
-	level := p.findLevel(p.limitCount(nearCount))
-	var expected float32
-	var observed int
-	s.nearRanges = s.nearRanges[:0]
-	for index := range p.sources {
-		switch probed := &p.sources[index]; {
-		case probed.method == scanSketch:
-			expected += probed.sketch.getShare() * float32(s.collectNearRows(p, probed))
-		case probed.method == scanListed && probed.layout != nil:
-			// The lists are many enough to have about the mean size.
-			expected += float32(probed.listedEnd-probed.listedStart) * min(nearCount/listCount, 1)
-			for _, list := range s.listedLists[probed.listedStart:probed.listedEnd] {
-				if p.levels[list] <= level {
-					observed++
-				}
-			}
-		}
-	}
-	for _, near := range s.nearRanges {
-		for first := near.start; first < near.end; first += 64 {
-			observed += bits.OnesCount64(s.states[near.source].positionSketch.maskRows(first, min(first+64, near.end)))
-		}
-	}
-	return float32(observed) < minNearShare*expected
-}
-
-// positionRange is the positions [start, end) of one source.
-type positionRange struct{ source, start, end uint32 }
-
-// collectNearRows counts the rows of a source in the lists of p.masks, and appends their
-// positions to nearRanges.
-func (s *Searcher) collectNearRows(p *plan, probed *probedSource) (rowCount uint32) {
-	offsets := probed.layout.Offsets
-	for word := probed.firstList / 64; word < (probed.firstList+probed.listCount+63)/64; word++ {
-		for mask := p.masks[word]; mask != 0; mask &= mask - 1 {
-			list := 64*word + uint32(bits.TrailingZeros64(mask)) - probed.firstList
-			if list >= probed.listCount {
-				continue
-			}
-			start, end := offsets[list], offsets[list+1]
-			probed.sketch.prefetchRows(start, end)
-			rowCount, s.nearRanges = rowCount+end-start, append(s.nearRanges, positionRange{probed.source, start, end})
-		}
-	}
-	return rowCount
+	return occupiedCount < minOccupiedShare*listCount*(1-math.Exp(-rowCount/listCount))
 }
 
 // scanListedRows scans the listed candidates whose lists have a level in [p.nextLevel, level].

@@ -1,0 +1,152 @@
+package ivf
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// A search probes lists in rounds, until measureConfidence reaches minConfidence. journal/stopping-rule.md has the
+// measurements behind these constants.
+const (
+	// firstRoundShare is the share of the calibrated probe count that the first round covers.
+	firstRoundShare = 0.5
+	// minEvidenceRows is the number of best candidates that the rule reads, unless the sources hold more results.
+	minEvidenceRows = 32
+	minConfidence   = 85
+	// Each round multiplies the probe count by a factor in this range.
+	minGrowth, maxGrowth = 1.15, 2
+)
+
+// evidence is the matching rows of one plan that have the lowest code bounds.
+type evidence struct {
+	// In an entry of bestRows, Distance is the bound and Row is the list.
+	bestRows hitHeap
+	// A row whose bound exceeds evidenceLimit is not one of them.
+	evidenceLimit float32
+	sortedRows    []hitEntry
+}
+
+func (e *evidence) resetEvidence(query *Query) {
+	e.bestRows.reset(max(minEvidenceRows, int(float32(query.K)*query.HashFraction)), nil)
+	e.evidenceLimit = infinity
+	if query.ProbeCount > 0 {
+		e.evidenceLimit = -infinity
+	}
+}
+
+func (e *evidence) addEvidence(bound float32, list uint32) {
+	if !(bound < e.evidenceLimit) {
+		return
+	}
+	e.bestRows.offerEntry(hitEntry{Hit: Hit{Row: list, Distance: bound}})
+	if e.bestRows.isFull() {
+		e.evidenceLimit = e.bestRows.entries[0].Distance
+	}
+}
+
+// measureConfidence grows as the lists that remain become less likely to hold a result. Its factors are:
+//   - the probe count, over the mean rank of the best rows' lists;
+//   - the square of the score gap between those lists and the last probed one, in units of the spread of the rows'
+//     bounds, because a list's yield falls by a constant factor per such unit; and
+//   - weakly, the probe count over the calibrated one, and the number of best rows per result.
+//
+// It reads only matching rows, so it holds for any filter, for deletes and for rows that training has not seen.
+func (s *Searcher) measureConfidence(p *plan) float32 {
+	if !p.bestRows.isFull() {
+		return 0
+	}
+	probeRatio := float32(p.probedCount) / s.getProbeCount(p)
+	p.sortedRows = append(p.sortedRows[:0], p.bestRows.entries...)
+	rows := p.sortedRows
+	slices.SortFunc(rows, func(left, right hitEntry) int { return cmp.Compare(left.Distance, right.Distance) })
+	// A copy of the query, or another outlier, must not widen the spread.
+	lowestBound := rows[len(rows)/8].Distance
+	var rankSum, gapSum, spreadSum float32
+	lastScore := p.getListScore(p.findRankedList(p.probedCount))
+	for _, row := range rows {
+		rankSum += p.getListRank(row.Row)
+		gapSum += lastScore - p.getListScore(row.Row)
+		spreadSum += p.slope * (p.evidenceLimit - max(row.Distance, lowestBound))
+	}
+	if spreadSum == 0 {
+		// The best rows are copies of one vector.
+		return minConfidence * probeRatio
+	}
+	rowCount, gap := float32(len(rows)), max(gapSum/spreadSum, 0)
+	rowsPerResult := rowCount / (float32(s.query.K) * s.query.HashFraction)
+	return float32(p.probedCount) * rowCount / rankSum * gap * gap * computeSqrt(computeSqrt(probeRatio*rowsPerResult))
+}
+
+// getGrowth returns the factor by which the next round multiplies the probe count of p, which is 1 if p is done.
+func (s *Searcher) getGrowth(p *plan) float32 {
+	if max(s.foundCount, len(s.results)) < s.hitCount && !s.hasMaxDistance {
+		return maxGrowth
+	}
+	if s.query.ProbeCount > 0 {
+		return 1
+	}
+	// The lists lose less in proportion to the results that regions have given.
+	resultShare := float32(1)
+	if len(s.results) >= s.hitCount {
+		resultShare = float32(len(s.upperBounds.entries)) / float32(s.upperBounds.capacity)
+	}
+	switch shortfall := minConfidence * resultShare * resultShare / s.measureConfidence(p); {
+	case shortfall <= 1:
+		return 1
+	case math.IsNaN(float64(shortfall)):
+		return maxGrowth
+	default:
+		// The confidence grows at most as the square of the probe count.
+		return min(max(computeSqrt(shortfall), minGrowth), maxGrowth)
+	}
+}
+
+// widenPlans raises the target count of each plan that needs another round, and reports whether it raised any.
+func (s *Searcher) widenPlans() (isWidened bool) {
+	for index := range s.plans {
+		p := &s.plans[index]
+		if len(p.sources) == 0 || p.probedCount >= p.codebook.ListCount() {
+			continue
+		}
+		p.setTargetCount(s.getGrowth(p) * float32(p.probedCount))
+		isWidened = isWidened || p.targetCount > p.probedCount
+	}
+	return isWidened
+}
+
+// setTargetCount ends the next round at count lists, or with the ranked ones if that postpones more ranking.
+func (p *plan) setTargetCount(count float32) {
+	p.targetCount = p.limitCount(count)
+	if p.probedCount < p.sortedCount && float32(p.targetCount) <= maxGrowth*float32(p.sortedCount) {
+		p.targetCount = min(p.targetCount, p.sortedCount)
+	}
+}
+
+// abandonProbing moves every source to exactSources if that costs less than the next round.
+func (s *Searcher) abandonProbing() bool {
+	var exactCost, probeCost float32
+	// The next round tests about the same share of its rows as the earlier rounds did.
+	testedShare := float32(s.rejectedCount) / float32(max(s.statistics.ScannedCodes, 1))
+	for index := range s.plans {
+		p := &s.plans[index]
+		listShare := float32(p.targetCount) / float32(p.codebook.ListCount())
+		for _, probed := range p.sources {
+			exactCost += probed.exactCost + probed.appendCost
+			if probed.method != scanSlices {
+				_, cost := p.selectSparseMethod(&probed, float32(p.targetCount), infinity)
+				probeCost += cost
+				continue
+			}
+			probeCost += listShare * (float32(probed.listCount)*sliceCost +
+				probed.rowCount*(codeRowCost+codeDimensionCost*float32(p.codebook.CodeDimension)+testedShare*filterCallCost))
+		}
+	}
+	if exactCost > probeCost {
+		return false
+	}
+	for index := range s.plans {
+		s.moveToExact(&s.plans[index])
+	}
+	return true
+}
