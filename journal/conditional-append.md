@@ -55,3 +55,10 @@ about 70. "After" also has the catalog barrier, the cluster's name in each call,
 In one profile, admission takes 2.4 µs per row, half of it in lookups in the large maps, and sending the PING takes 0.9 µs.
 Scanning only the keys since the token would avoid those lookups, but its cost grows with the square of the write rate. The
 benchmark rarely writes one key concurrently, so the cost of resends under hot keys is not measured.
+
+## A scan that outlasts the table
+
+A delete by filter at first repeated its scan after a conflict. If the scan is longer than the span of the owner's table, every
+attempt conflicts: with a scan of 15 s beside 190,000 written keys per second, it had deleted nothing at its timeout of 45 s. A larger
+table only moves that limit. The later attempts now look up the keys of the first one, with the filter as a further condition, and the
+same delete takes one scan. A row that has come to match in between stays, as it would without a conflict.

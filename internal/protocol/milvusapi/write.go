@@ -133,19 +133,23 @@ func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest)
 	return &milvuspb.MutationResult{Status: newSuccess(), IDs: &schemapb.IDs{}, DeleteCnt: int64(deletedCount), Timestamp: getCurrentTimestamp()}, nil
 }
 
-// deleteMatches reads the matching keys in ascending pages, always strongly, and deletes each page.
+// deleteMatches reads the matching keys in ascending pages, always strongly, and deletes each page. After a
+// conflict it reads only the keys of the page again.
 func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expression *seguepb.Expression) (deletedCount int, err error) {
 	if err := checkNotReleased(collection); err != nil {
 		return 0, err
 	}
-	options := ReadOptions{Strong: true, Filter: expression, Limit: deletePageRows}
-	for {
+	keyField := schema.FindPrimaryKey(getSchema(collection))
+	for pageFilter := expression; ; {
 		var page column.Batch
-		readCount, hasFullPage := 0, false
 		readPage := func(ctx context.Context) (rows column.Batch, err error) {
+			options := ReadOptions{Strong: true, Filter: pageFilter, Limit: deletePageRows}
+			if page != nil {
+				// A scan can take longer than the owner remembers written keys, and would then conflict every time.
+				options.Filter = filter.And(filter.MatchValues(keyField, page.Keys()), expression)
+				return s.backend.Query(ctx, collection, options)
+			}
 			page, err = s.backend.Query(ctx, collection, options)
-			readCount++
-			hasFullPage = hasFullPage || page.Len() == deletePageRows
 			return page, err
 		}
 		result, err := s.backend.Write(ctx, &WriteRequest{
@@ -155,14 +159,9 @@ func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expr
 			return 0, NewError(ErrOutcomeUnknown, "the delete failed after %d rows: %v", deletedCount, err)
 		}
 		deletedCount += result.RowCount
-		if err != nil || !hasFullPage {
+		if err != nil || page.Len() < deletePageRows {
 			return deletedCount, err
 		}
-		// After several reads, some logs have deleted only an earlier page, which can end at a lower key.
-		if readCount == 1 {
-			lastKey := page.Keys().Bytes(page.Len() - 1)
-			keyField := schema.FindPrimaryKey(getSchema(collection))
-			options.Filter = filter.And(expression, filter.MatchGreater(keyField, lastKey))
-		}
+		pageFilter = filter.And(expression, filter.MatchGreater(keyField, page.Keys().Bytes(page.Len()-1)))
 	}
 }

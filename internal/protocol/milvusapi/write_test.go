@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
 )
 
 func findFieldData(fieldsData []*schemapb.FieldData, name string) *schemapb.FieldData {
@@ -187,13 +188,24 @@ func (b *rereadingBackend) Write(ctx context.Context, request *WriteRequest) (Wr
 	return b.memoryBackend.Write(ctx, request)
 }
 
-func TestDeleteByFilterRepeatsAPageThatItHasReadTwice(t *testing.T) {
+func TestDeleteByFilterReadsOnlyTheKeysOfItsPageAfterAConflict(t *testing.T) {
 	_, backend := newTestServer(t, makeSchema())
-	backend.mutations = []record.Mutation{{Rows: column.Batch{{FieldID: 101, Width: 8, Data: make([]byte, 8*deletePageRows)}}}}
+	keys := make([]int64, deletePageRows)
+	for row := range keys {
+		keys[row] = int64(row)
+	}
+	page := column.Batch{{FieldID: 101, Width: 8, Data: column.Cast[byte](keys)}}
+	backend.mutations = []record.Mutation{{Rows: page}}
 	request := &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: "price > 1"}
 	_, err := NewServer(&rereadingBackend{memoryBackend: backend}).Delete(t.Context(), request)
 	require.NoError(t, err)
 	require.Len(t, backend.queries, 4)
-	assert.Same(t, backend.queries[0].Filter, backend.queries[2].Filter)
-	assert.NotSame(t, backend.queries[0].Filter, backend.queries[3].Filter)
+
+	collectionSchema, expression := getSchema(backend.collection), backend.queries[0].Filter
+	rereadKeys, remainder, _ := filter.SplitKeys(collectionSchema, backend.queries[1].Filter)
+	assert.Equal(t, page.Keys().Data, rereadKeys.Data)
+	assert.True(t, proto.Equal(expression, remainder))
+	assert.True(t, backend.queries[1].Strong)
+	afterPage := filter.MatchGreater(schema.FindPrimaryKey(collectionSchema), page.Keys().Bytes(deletePageRows-1))
+	assert.True(t, proto.Equal(filter.And(expression, afterPage), backend.queries[2].Filter))
 }
