@@ -14,6 +14,7 @@ var (
 		M efConstruction ef seed_ef nlist nprobe m nbits nrq sq_type with_raw_data reorder_k search_k n_trees
 		refine refine_type refine_k refine_ratio rbq_bits rbq_bits_query rbq_query_bits max_empty_result_buckets
 		max_degree search_list search_list_size beamwidth pq_code_budget_gb_ratio search_cache_budget_gb_ratio
+		inline_pq rearrange pq_cache_size pq_read_page_cache_size pq_read_io_engine num_entry_points vectors_beamwidth
 		graph_degree intermediate_graph_degree build_algo cache_dataset_on_device adapt_for_cpu
 		itopk_size search_width team_size min_iterations max_iterations drop_ratio_build drop_ratio_search
 		json_path json_cast_type bitmap_cardinality_limit indexoffsetcache.enabled min_gram max_gram`)
