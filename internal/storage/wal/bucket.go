@@ -109,10 +109,17 @@ func (b bucketLog) createChunk(ctx context.Context, sequence uint64, data []byte
 			return nil
 		case err == nil:
 			return errFenced
-		case errors.Is(err, objstore.ErrRejected) || !syncutil.Sleep(ctx, delay):
+		case errors.Is(err, objstore.ErrRejected) && b.isReadable(ctx, sequence) || !syncutil.Sleep(ctx, delay):
 			return fmt.Errorf("create chunk %d of log %d: %w", sequence, b.log, errors.Join(err, ctx.Err()))
 		}
 	}
+}
+
+// isReadable distinguishes a rejected PUT from a store that rejects everything, as after credentials have expired.
+// The latter is an outage: readers cannot use the bucket either, so the owner must keep its term.
+func (b bucketLog) isReadable(ctx context.Context, sequence uint64) bool {
+	_, _, err := b.probeChunk(ctx, sequence)
+	return err == nil
 }
 
 func getTransferDuration(byteCount, bytesPerSecond int) time.Duration {

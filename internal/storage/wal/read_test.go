@@ -222,6 +222,12 @@ func TestReadsContinueForAMinuteDuringEachOutage(t *testing.T) {
 			owner.bucketDown.Store(true)
 			c.client.bucketDown.Store(true)
 		}, false, 0},
+		"bucket rejects every request": {func(c *testCluster, owner *testOwner) {
+			reject := func(context.Context, objstore.Request, func() error) error { return objstore.ErrRejected }
+			owner.setInterceptor(reject)
+			c.client.setInterceptor(reject)
+			c.startAppend("y")
+		}, false, 0},
 		"bucket hangs": {func(c *testCluster, owner *testOwner) {
 			hang := func(ctx context.Context, _ objstore.Request, _ func() error) error { <-ctx.Done(); return ctx.Err() }
 			owner.setInterceptor(hang)
