@@ -287,9 +287,11 @@ func (x *LogEnd) GetHandoverTerm() uint64 {
 	return 0
 }
 
+// GetReadIndex for several logs, without waiting for a takeover or a lease. It is a frame, as is its response.
 type ReadIndexesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Logs  []uint32               `protobuf:"varint,1,rep,packed,name=logs,proto3" json:"logs,omitempty"`
+	// Not empty.
+	Logs []uint32 `protobuf:"varint,1,rep,packed,name=logs,proto3" json:"logs,omitempty"`
 	// As in LogRequest.
 	KnownDirectory *RecordHeader `protobuf:"bytes,2,opt,name=known_directory,json=knownDirectory,proto3" json:"known_directory,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1874,15 +1876,14 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
 	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
 	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12\x1d\n" +
-	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\xda\x06\n" +
+	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\x99\x06\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x12F\n" +
 	"\vAppendBatch\x12\x19.segue.AppendBatchRequest\x1a\x1a.segue.AppendBatchResponse0\x01\x129\n" +
 	"\x0fGetAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x12:\n" +
 	"\x10SyncAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x120\n" +
-	"\fGetReadIndex\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x12?\n" +
-	"\x0eGetReadIndexes\x12\x19.segue.ReadIndexesRequest\x1a\x12.segue.ReadIndexes\x121\n" +
+	"\fGetReadIndex\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x121\n" +
 	"\x06Follow\x12\x14.segue.FollowRequest\x1a\x0f.segue.LogBatch0\x01\x123\n" +
 	"\bReadTail\x12\x16.segue.ReadTailRequest\x1a\x0f.segue.LogBatch\x12.\n" +
 	"\n" +
@@ -1969,32 +1970,30 @@ var file_seguepb_log_proto_depIdxs = []int32{
 	1,  // 27: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
 	1,  // 28: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
 	1,  // 29: segue.Log.GetReadIndex:input_type -> segue.LogRequest
-	4,  // 30: segue.Log.GetReadIndexes:input_type -> segue.ReadIndexesRequest
-	16, // 31: segue.Log.Follow:input_type -> segue.FollowRequest
-	17, // 32: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
-	1,  // 33: segue.Log.RunBarrier:input_type -> segue.LogRequest
-	1,  // 34: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
-	1,  // 35: segue.Log.WaitForRelease:input_type -> segue.LogRequest
-	2,  // 36: segue.Log.FinishHandover:input_type -> segue.FinishHandoverRequest
-	22, // 37: segue.Log.ReportDamage:input_type -> segue.LogRange
-	23, // 38: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
-	10, // 39: segue.Log.Append:output_type -> segue.AppendResponse
-	10, // 40: segue.Log.AppendIf:output_type -> segue.AppendResponse
-	12, // 41: segue.Log.AppendBatch:output_type -> segue.AppendBatchResponse
-	14, // 42: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
-	14, // 43: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
-	3,  // 44: segue.Log.GetReadIndex:output_type -> segue.LogEnd
-	5,  // 45: segue.Log.GetReadIndexes:output_type -> segue.ReadIndexes
-	18, // 46: segue.Log.Follow:output_type -> segue.LogBatch
-	18, // 47: segue.Log.ReadTail:output_type -> segue.LogBatch
-	3,  // 48: segue.Log.RunBarrier:output_type -> segue.LogEnd
-	3,  // 49: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
-	3,  // 50: segue.Log.WaitForRelease:output_type -> segue.LogEnd
-	3,  // 51: segue.Log.FinishHandover:output_type -> segue.LogEnd
-	3,  // 52: segue.Log.ReportDamage:output_type -> segue.LogEnd
-	24, // 53: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
-	39, // [39:54] is the sub-list for method output_type
-	24, // [24:39] is the sub-list for method input_type
+	16, // 30: segue.Log.Follow:input_type -> segue.FollowRequest
+	17, // 31: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
+	1,  // 32: segue.Log.RunBarrier:input_type -> segue.LogRequest
+	1,  // 33: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
+	1,  // 34: segue.Log.WaitForRelease:input_type -> segue.LogRequest
+	2,  // 35: segue.Log.FinishHandover:input_type -> segue.FinishHandoverRequest
+	22, // 36: segue.Log.ReportDamage:input_type -> segue.LogRange
+	23, // 37: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
+	10, // 38: segue.Log.Append:output_type -> segue.AppendResponse
+	10, // 39: segue.Log.AppendIf:output_type -> segue.AppendResponse
+	12, // 40: segue.Log.AppendBatch:output_type -> segue.AppendBatchResponse
+	14, // 41: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
+	14, // 42: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
+	3,  // 43: segue.Log.GetReadIndex:output_type -> segue.LogEnd
+	18, // 44: segue.Log.Follow:output_type -> segue.LogBatch
+	18, // 45: segue.Log.ReadTail:output_type -> segue.LogBatch
+	3,  // 46: segue.Log.RunBarrier:output_type -> segue.LogEnd
+	3,  // 47: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
+	3,  // 48: segue.Log.WaitForRelease:output_type -> segue.LogEnd
+	3,  // 49: segue.Log.FinishHandover:output_type -> segue.LogEnd
+	3,  // 50: segue.Log.ReportDamage:output_type -> segue.LogEnd
+	24, // 51: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
+	38, // [38:52] is the sub-list for method output_type
+	24, // [24:38] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name

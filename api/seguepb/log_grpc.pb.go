@@ -25,7 +25,6 @@ const (
 	Log_GetAppendStatus_FullMethodName  = "/segue.Log/GetAppendStatus"
 	Log_SyncAppendStatus_FullMethodName = "/segue.Log/SyncAppendStatus"
 	Log_GetReadIndex_FullMethodName     = "/segue.Log/GetReadIndex"
-	Log_GetReadIndexes_FullMethodName   = "/segue.Log/GetReadIndexes"
 	Log_Follow_FullMethodName           = "/segue.Log/Follow"
 	Log_ReadTail_FullMethodName         = "/segue.Log/ReadTail"
 	Log_RunBarrier_FullMethodName       = "/segue.Log/RunBarrier"
@@ -54,8 +53,6 @@ type LogClient interface {
 	SyncAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error)
 	// Returns an end that is above every write acknowledged before the call.
 	GetReadIndex(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
-	// GetReadIndex for several logs, without waiting for a takeover or a lease.
-	GetReadIndexes(ctx context.Context, in *ReadIndexesRequest, opts ...grpc.CallOption) (*ReadIndexes, error)
 	// Pushes the selected records of each chunk after its PUT. It skips chunks that are not in memory.
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogBatch], error)
 	// Returns selected records from the owner's memory.
@@ -145,16 +142,6 @@ func (c *logClient) GetReadIndex(ctx context.Context, in *LogRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LogEnd)
 	err := c.cc.Invoke(ctx, Log_GetReadIndex_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *logClient) GetReadIndexes(ctx context.Context, in *ReadIndexesRequest, opts ...grpc.CallOption) (*ReadIndexes, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ReadIndexes)
-	err := c.cc.Invoke(ctx, Log_GetReadIndexes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -268,8 +255,6 @@ type LogServer interface {
 	SyncAppendStatus(context.Context, *LogRequest) (*AppendStatus, error)
 	// Returns an end that is above every write acknowledged before the call.
 	GetReadIndex(context.Context, *LogRequest) (*LogEnd, error)
-	// GetReadIndex for several logs, without waiting for a takeover or a lease.
-	GetReadIndexes(context.Context, *ReadIndexesRequest) (*ReadIndexes, error)
 	// Pushes the selected records of each chunk after its PUT. It skips chunks that are not in memory.
 	Follow(*FollowRequest, grpc.ServerStreamingServer[LogBatch]) error
 	// Returns selected records from the owner's memory.
@@ -313,9 +298,6 @@ func (UnimplementedLogServer) SyncAppendStatus(context.Context, *LogRequest) (*A
 }
 func (UnimplementedLogServer) GetReadIndex(context.Context, *LogRequest) (*LogEnd, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReadIndex not implemented")
-}
-func (UnimplementedLogServer) GetReadIndexes(context.Context, *ReadIndexesRequest) (*ReadIndexes, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetReadIndexes not implemented")
 }
 func (UnimplementedLogServer) Follow(*FollowRequest, grpc.ServerStreamingServer[LogBatch]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
@@ -459,24 +441,6 @@ func _Log_GetReadIndex_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LogServer).GetReadIndex(ctx, req.(*LogRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Log_GetReadIndexes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReadIndexesRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(LogServer).GetReadIndexes(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Log_GetReadIndexes_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LogServer).GetReadIndexes(ctx, req.(*ReadIndexesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -644,10 +608,6 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetReadIndex",
 			Handler:    _Log_GetReadIndex_Handler,
-		},
-		{
-			MethodName: "GetReadIndexes",
-			Handler:    _Log_GetReadIndexes_Handler,
 		},
 		{
 			MethodName: "ReadTail",

@@ -55,9 +55,14 @@ type Component interface {
 	IsReady() bool
 }
 
-// ReadServer is a Component that serves the framed connections of the internal port.
+// ReadServer is a Component that serves framed.Reads on the internal port.
 type ReadServer interface {
 	ServeReads(ctx context.Context, connection *framed.Conn) error
+}
+
+// ReadIndexServer is a Component that serves framed.ReadIndexes on the internal port.
+type ReadIndexServer interface {
+	ServeReadIndexes(ctx context.Context, connection *framed.Conn) error
 }
 
 // Env is what a process's components share. A test may fill in only the exported fields that it needs.

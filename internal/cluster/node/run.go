@@ -157,7 +157,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 	p.env.ReadDialer = framed.Dialer{DialTCP: dial, Security: config.Security, Cluster: identity}
 	p.env.Gate = gate.NewKeeper(p.env.Catalog, config.Generation)
 	p.env.Log = wal.NewClient(wal.ClientConfig{
-		Store: p.store, Catalog: p.env.Catalog, Logger: logger,
+		Store: p.store, Catalog: p.env.Catalog, Logger: logger, DialReadIndexes: p.dialReadIndexes,
 		Connect: func(address string) (grpc.ClientConnInterface, error) { return p.env.Peers.GetConnection(address) },
 	})
 	p.env.HTTP.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
@@ -285,7 +285,10 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	for _, component := range components {
 		component.Register(server)
 		if reads, isReadServer := component.(ReadServer); isReadServer {
-			listener = framed.Serve(listener, p.config.Security, identity, feature.GetSupported(), p.env.Logger, reads.ServeReads)
+			listener = p.serveFrames(listener, framed.Reads, reads.ServeReads)
+		}
+		if indexes, isReadIndexServer := component.(ReadIndexServer); isReadIndexServer {
+			listener = p.serveFrames(listener, framed.ReadIndexes, indexes.ServeReadIndexes)
 		}
 		running.Go(func() {
 			if err := component.Run(workContext); err != nil && workContext.Err() == nil {
@@ -315,6 +318,17 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 		p.env.Logger.Warn("a component did not stop in time", "timeout", stopTimeout)
 	}
 	return nil
+}
+
+func (p *process) serveFrames(listener net.Listener, protocol framed.Protocol, handle framed.Handler) net.Listener {
+	identity := &p.binding.identity
+	return framed.Serve(listener, protocol, p.config.Security, identity, feature.GetSupported(), p.env.Logger, handle)
+}
+
+func (p *process) dialReadIndexes(ctx context.Context, address string) (wal.FramedConnection, error) {
+	dialer := p.env.ReadDialer
+	dialer.Protocol = framed.ReadIndexes
+	return dialer.Dial(ctx, address)
 }
 
 // waitForPermit returns when the node may stop or ctx ends. Meanwhile it removes unused cache files.

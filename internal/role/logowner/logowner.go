@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/storage/wal"
+	"github.com/segue-db/segue/internal/transport/framed"
 )
 
 // freshnessTimeout exceeds the interval between the reports on a stream to the coordinator.
@@ -65,6 +66,11 @@ func newComponent(env *node.Env, config Config, keys wal.KeyValueStore) (*compon
 
 func (c *component) Register(server grpc.ServiceRegistrar) {
 	seguepb.RegisterLogServer(server, c.server)
+}
+
+// ServeReadIndexes implements node.ReadIndexServer.
+func (c *component) ServeReadIndexes(_ context.Context, connection *framed.Conn) error {
+	return c.server.ServeReadIndexes(connection)
 }
 
 func (c *component) Run(ctx context.Context) error {

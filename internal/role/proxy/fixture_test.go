@@ -110,7 +110,7 @@ func startNodes(t testing.TB, count int) (nodes []*mockNode) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		mock := &mockNode{address: listener.Addr().String()}
-		mock.listener = framed.Serve(listener, nil, nil, feature.GetSupported(), slog.New(slog.DiscardHandler), mock.serveReads)
+		mock.listener = framed.Serve(listener, framed.Reads, nil, nil, feature.GetSupported(), slog.New(slog.DiscardHandler), mock.serveReads)
 		t.Cleanup(func() { _ = mock.listener.Close() })
 		nodes = append(nodes, mock)
 	}

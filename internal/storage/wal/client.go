@@ -33,6 +33,8 @@ type ClientConfig struct {
 	Catalog *catalog.Catalog
 	// Connect returns the shared connection to a node, without blocking.
 	Connect func(address string) (grpc.ClientConnInterface, error)
+	// DialReadIndexes connects to a node's Server.ServeReadIndexes. Without it, TryReadIndexes returns nil.
+	DialReadIndexes func(ctx context.Context, address string) (FramedConnection, error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Clock defaults to the boot-time clock.
@@ -88,7 +90,7 @@ func (c *Client) SetAssignments(assignments []*seguepb.LogAssignment) {
 		log := c.getLog(assignment.GetLog())
 		if previous := log.route.Load(); previous.address != assignment.GetOwnerAddress() {
 			next := newRoute(c.ctx, assignment.GetOwnerAddress())
-			next.ownerIndexes = c.findOwnerIndexes(next.address)
+			next.indexChannel = c.findIndexChannel(next.address)
 			predecessor := newRoute(next.ctx, previous.address)
 			next.predecessor.Store(predecessor)
 			time.AfterFunc(releaseTimeout, func() {
@@ -98,6 +100,9 @@ func (c *Client) SetAssignments(assignments []*seguepb.LogAssignment) {
 			log.route.Store(next)
 			close(previous.replaced)
 			time.AfterFunc(routeGracePeriod, previous.cancel)
+			if previous.indexChannel != nil && len(c.listLogsOfOwner(previous.address)) == 0 {
+				previous.indexChannel.cancel()
+			}
 		}
 	}
 }
@@ -109,8 +114,8 @@ type route struct {
 	replaced chan struct{}
 	ctx      context.Context
 	cancel   context.CancelFunc
-	// ownerIndexes is shared by the routes to one address.
-	ownerIndexes *ownerIndexes
+	// indexChannel is shared by the routes to one address. It may be nil.
+	indexChannel *indexChannel
 	// predecessor leads to the previous owner while a handover can be in progress, and is then nil.
 	predecessor atomic.Pointer[route]
 	// unresponsive is set while the bucket answers read indexes before the owner does.

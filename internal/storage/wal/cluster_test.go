@@ -168,6 +168,7 @@ func (c *testCluster) addClient() *testClient {
 	p := c.addProcess()
 	client := &testClient{p, NewClient(ClientConfig{
 		Store: p.store, Catalog: catalog.New(p.store), Connect: p.connect, Clock: c.readClock, Logger: slog.New(slog.DiscardHandler),
+		DialReadIndexes: c.dialReadIndexes,
 	})}
 	c.Cleanup(client.Close)
 	c.clients = append(c.clients, client)

@@ -25,22 +25,17 @@ type execution[T any] struct {
 	err   error
 }
 
-// joinExecution returns an execution that starts after the call.
-func (b *batcher[T]) joinExecution() *execution[T] {
+func (b *batcher[T]) getResult(ctx context.Context) (value T, err error) {
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	if b.next == nil {
 		b.next = &execution[T]{done: make(chan struct{})}
 	}
+	joined := b.next
 	if !b.running {
 		b.running = true
 		go b.runExecutions()
 	}
-	return b.next
-}
-
-func (b *batcher[T]) getResult(ctx context.Context) (value T, err error) {
-	joined := b.joinExecution()
+	b.mutex.Unlock()
 	select {
 	case <-joined.done:
 		return joined.value, joined.err

@@ -2,58 +2,125 @@ package wal
 
 import (
 	"context"
+	"encoding"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/model/feature"
 )
 
-// ownerIndexes requests the read indexes of all logs of one owner. A result has them by log number.
-type ownerIndexes = batcher[map[uint32]uint64]
+// A proxy has a connection to each owner, on which one frame asks for the read indexes of all its logs. No goroutine
+// lies between a caller and the socket, which makes it several times cheaper than gRPC (journal/write-batching.md).
 
-// TryReadIndexes makes one call to each owner of logs, and returns read indexes by log number, with 0 for a log
+const (
+	// redialDelay bounds the cost of an owner that is down, or lacks this protocol.
+	redialDelay = time.Second
+	// maxIndexBacklogBytes bounds the responses that a peer has not read.
+	maxIndexBacklogBytes = 1 << 20
+)
+
+// FramedConnection is the part of framed.Conn that carries read indexes.
+type FramedConnection interface {
+	QueueFrame(message encoding.BinaryAppender) error
+	Flush()
+	ReceiveFrames() ([][]byte, error)
+	WaitForBacklog(maxBytes int)
+	Close()
+}
+
+type protoFrame struct{ proto.Message }
+
+func (f protoFrame) AppendBinary(buffer []byte) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(buffer, f.Message)
+}
+
+// indexCall is one request. The fields below done are valid after it is closed.
+type indexCall struct {
+	sentAt time.Duration
+	done   chan struct{}
+	logs   []uint32
+	// ends has an element for each of logs, or is nil after a failure.
+	ends []uint64
+}
+
+// indexChannel is a client's connection to one owner. It has at most one request in flight.
+type indexChannel struct {
+	client  *Client
+	address string
+	// ctx ends when the owner has no log left.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex sync.Mutex
+	// connection is nil while isRunning is false, and during a dial or its backoff.
+	connection FramedConnection
+	isRunning  bool
+	// The callers that have arrived since inFlight was sent wait for next.
+	inFlight, next *indexCall
+}
+
+// TryReadIndexes sends one request to each owner of logs, and returns read indexes by log number, with 0 for a log
 // whose owner has not answered. It returns nil if none has. It waits for a slow owner only until optionalTimeout,
 // unless no other has answered either. Like ReadIndex, it updates the name cache.
 func (c *Client) TryReadIndexes(ctx context.Context, logs []uint32, optionalTimeout time.Duration) (ends []uint64) {
-	var owners []*ownerIndexes
-	var calls []*execution[map[uint32]uint64]
+	var channels []*indexChannel
+	var calls []*indexCall
 	for _, log := range logs {
-		if owner := c.getLog(log).route.Load().ownerIndexes; owner != nil && !slices.Contains(owners, owner) {
-			owners, calls = append(owners, owner), append(calls, owner.joinExecution())
+		channel := c.getLog(log).route.Load().indexChannel
+		if channel == nil || slices.Contains(channels, channel) {
+			continue
+		}
+		channels = append(channels, channel)
+		if call := channel.joinCall(); call != nil {
+			calls = append(calls, call)
 		}
 	}
 	for waited := time.Duration(0); ends == nil && len(calls) > 0 && waited < ownerHedgeDelay; waited += optionalTimeout {
 		deadline := time.Now().Add(optionalTimeout)
-		calls = slices.DeleteFunc(calls, func(call *execution[map[uint32]uint64]) bool {
-			syncutil.SleepOrWake(ctx, time.Until(deadline), call.done)
+		calls = slices.DeleteFunc(calls, func(call *indexCall) bool {
 			if !syncutil.IsClosed(call.done) {
-				return false
+				syncutil.SleepOrWake(ctx, time.Until(deadline), call.done)
 			}
-			for _, log := range logs {
-				if call.value[log] == 0 {
-					continue
-				}
-				if ends == nil {
-					ends = make([]uint64, slices.Max(logs)+1)
-				}
-				ends[log] = call.value[log]
+			isDone := syncutil.IsClosed(call.done)
+			if isDone {
+				ends = call.copyEnds(ends, logs)
 			}
-			return true
+			return isDone
 		})
 	}
 	return ends
 }
 
-// findOwnerIndexes returns the value that all routes to address share, or nil for an unassigned log.
-func (c *Client) findOwnerIndexes(address string) *ownerIndexes {
-	if address == "" {
+// copyEnds sets the elements of ends for those of logs that have a result. It creates ends for the first one.
+func (call *indexCall) copyEnds(ends []uint64, logs []uint32) []uint64 {
+	for index, end := range call.ends {
+		if end == 0 || !slices.Contains(logs, call.logs[index]) {
+			continue
+		}
+		if ends == nil {
+			ends = make([]uint64, slices.Max(logs)+1)
+		}
+		ends[call.logs[index]] = end
+	}
+	return ends
+}
+
+// findIndexChannel returns the channel that all routes to address share, or nil if there can be none.
+func (c *Client) findIndexChannel(address string) *indexChannel {
+	if address == "" || c.config.DialReadIndexes == nil {
 		return nil
 	}
 	if logs := c.listLogsOfOwner(address); len(logs) > 0 {
-		return c.getLog(logs[0]).route.Load().ownerIndexes
+		return c.getLog(logs[0]).route.Load().indexChannel
 	}
-	return &ownerIndexes{execute: func() (map[uint32]uint64, error) { return c.fetchOwnerIndexes(address) }}
+	ctx, cancel := context.WithCancel(c.ctx)
+	return &indexChannel{client: c, address: address, ctx: ctx, cancel: cancel}
 }
 
 func (c *Client) listLogsOfOwner(address string) (logs []uint32) {
@@ -65,28 +132,131 @@ func (c *Client) listLogsOfOwner(address string) (logs []uint32) {
 	return logs
 }
 
-func (c *Client) fetchOwnerIndexes(address string) (map[uint32]uint64, error) {
-	owner, err := c.connectOwner(address)
-	if err != nil {
-		return nil, err
+// joinCall returns a call that is sent after it. It returns nil without a connection, or if the owner is silent.
+func (i *indexChannel) joinCall() *indexCall {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if !i.isRunning {
+		i.isRunning = true
+		go i.runConnection()
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, readIndexTimeout)
-	defer cancel()
-	request := &seguepb.ReadIndexesRequest{Logs: c.listLogsOfOwner(address), KnownDirectory: c.getKnownDirectory()}
-	response, err := owner.GetReadIndexes(ctx, request)
-	if err != nil || len(response.EndSequences) != len(request.Logs) {
-		return nil, err
+	if i.connection == nil || i.inFlight != nil && i.client.config.Clock()-i.inFlight.sentAt > ownerHedgeDelay {
+		return nil
 	}
-	c.applyNames(response.Directory)
-	ends := make(map[uint32]uint64, len(request.Logs))
-	for index, log := range request.Logs {
-		ends[log] = response.EndSequences[index]
+	if i.next == nil {
+		i.next = &indexCall{done: make(chan struct{})}
 	}
-	return ends, nil
+	call := i.next
+	if i.inFlight == nil {
+		i.sendNextLocked()
+	}
+	return call
 }
 
-// GetReadIndexes implements seguepb.LogServer.
-func (s *Server) GetReadIndexes(_ context.Context, request *seguepb.ReadIndexesRequest) (*seguepb.ReadIndexes, error) {
+// sendNextLocked does not wait for the peer.
+func (i *indexChannel) sendNextLocked() {
+	i.inFlight, i.next = i.next, nil
+	if i.inFlight == nil {
+		return
+	}
+	i.inFlight.sentAt, i.inFlight.logs = i.client.config.Clock(), i.client.listLogsOfOwner(i.address)
+	request := &seguepb.ReadIndexesRequest{Logs: i.inFlight.logs, KnownDirectory: i.client.getKnownDirectory()}
+	if len(request.Logs) == 0 || i.connection.QueueFrame(protoFrame{request}) != nil {
+		i.connection.Close()
+	}
+	i.connection.Flush()
+}
+
+func (i *indexChannel) runConnection() {
+	connection, err := i.client.config.DialReadIndexes(i.ctx, i.address)
+	if err == nil {
+		stopClosing := context.AfterFunc(i.ctx, connection.Close)
+		i.setConnection(connection)
+		err = i.receiveResponses(connection)
+		i.setConnection(nil)
+		stopClosing()
+		connection.Close()
+	}
+	i.client.config.Logger.Debug("no connection for read indexes", "owner", i.address, "error", err)
+	if syncutil.Sleep(i.ctx, redialDelay) {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		i.isRunning = false
+	}
+}
+
+// setConnection fails the calls of the previous connection.
+func (i *indexChannel) setConnection(connection FramedConnection) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, call := range []*indexCall{i.inFlight, i.next} {
+		if call != nil {
+			close(call.done)
+		}
+	}
+	i.connection, i.inFlight, i.next = connection, nil, nil
+}
+
+func (i *indexChannel) receiveResponses(connection FramedConnection) error {
+	for {
+		frames, err := connection.ReceiveFrames()
+		if err != nil {
+			return err
+		}
+		for _, frame := range frames {
+			if err := i.finishCall(frame); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (i *indexChannel) finishCall(frame []byte) error {
+	response := &seguepb.ReadIndexes{}
+	if err := proto.Unmarshal(frame, response); err != nil {
+		return err
+	}
+	i.client.applyNames(response.Directory)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.inFlight == nil || len(response.EndSequences) != len(i.inFlight.logs) {
+		return fmt.Errorf("a response with %d read indexes matches no request", len(response.EndSequences))
+	}
+	i.inFlight.ends = response.EndSequences
+	close(i.inFlight.done)
+	i.sendNextLocked()
+	return nil
+}
+
+// ServeReadIndexes answers each ReadIndexesRequest of connection, until it fails.
+func (s *Server) ServeReadIndexes(connection FramedConnection) error {
+	for {
+		connection.WaitForBacklog(maxIndexBacklogBytes)
+		frames, err := connection.ReceiveFrames()
+		if err != nil {
+			return err
+		}
+		for _, frame := range frames {
+			response, err := s.getReadIndexes(frame)
+			if err == nil {
+				err = connection.QueueFrame(protoFrame{response})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		connection.Flush()
+	}
+}
+
+func (s *Server) getReadIndexes(frame []byte) (*seguepb.ReadIndexes, error) {
+	request := &seguepb.ReadIndexesRequest{}
+	if err := proto.Unmarshal(frame, request); err != nil {
+		return nil, err
+	}
+	if err := feature.CheckKnown(request); err != nil {
+		return nil, err
+	}
 	response := &seguepb.ReadIndexes{EndSequences: make([]uint64, len(request.Logs))}
 	for index, log := range request.Logs {
 		term := s.findTerm(log)

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// preface precedes TLS. Its first byte starts neither HTTP/2 nor a TLS handshake.
-	preface          = "SEGUE/READ/1\n"
 	handshakeTimeout = 5 * time.Second
 	// maxHandshakeBytes bounds what a peer without a token can make a server allocate.
 	maxHandshakeBytes = 16 << 10
@@ -36,6 +34,8 @@ type Dialer struct {
 	// Security and Cluster may be nil.
 	Security *security.Policy
 	Cluster  *clusterid.Identity
+	// Protocol defaults to Reads.
+	Protocol Protocol
 }
 
 // Dial returns a connection that the node at address has accepted.
@@ -50,7 +50,7 @@ func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
 		return nil, err
 	}
 	return runHandshake(ctx, connection, func(c *Conn) error {
-		if _, err := io.WriteString(c.socket, preface); err != nil {
+		if _, err := io.WriteString(c.socket, prefaces[d.Protocol]); err != nil {
 			return err
 		}
 		if config := d.Security.NewNodeClientTLS(address); config != nil {
@@ -72,11 +72,11 @@ func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
 
 func (l *splitListener) acceptConnection(connection net.Conn) (*Conn, error) {
 	return runHandshake(l.ctx, connection, func(c *Conn) error {
-		var received [len(preface)]byte
-		if _, err := io.ReadFull(c.socket, received[:]); err != nil {
+		received := make([]byte, len(l.preface))
+		if _, err := io.ReadFull(c.socket, received); err != nil {
 			return err
-		} else if string(received[:]) != preface {
-			return fmt.Errorf("the preface is %q, expected %q", received, preface)
+		} else if string(received) != l.preface {
+			return fmt.Errorf("the preface is %q, expected %q", received, l.preface)
 		}
 		if config := l.policy.GetNodeServerTLS(); config != nil {
 			c.stream = tls.Server(c.socket, config)

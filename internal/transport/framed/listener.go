@@ -13,12 +13,27 @@ import (
 	"github.com/segue-db/segue/internal/transport/security"
 )
 
+// Protocol selects what the frames of a connection mean.
+type Protocol int
+
+// The protocols.
+const (
+	// Reads is that of a proxy and a query node.
+	Reads Protocol = iota
+	// ReadIndexes is that of a proxy and a log owner.
+	ReadIndexes
+)
+
+// A preface precedes TLS. Its first byte starts no other preface, and neither HTTP/2 nor a TLS handshake.
+var prefaces = [...]string{Reads: "SEGUE/READ/1\n", ReadIndexes: "LOG/SEGUE/READ-INDEX/1\n"}
+
 // Handler serves one connection. ctx ends, and the connection is closed, when the handler returns or
 // the listener is closed.
 type Handler func(ctx context.Context, connection *Conn) error
 
 type splitListener struct {
 	net.Listener
+	preface  string
 	policy   *security.Policy
 	cluster  *clusterid.Identity
 	features feature.Set
@@ -29,16 +44,16 @@ type splitListener struct {
 	others   chan net.Conn
 }
 
-// Serve passes the framed connections of listener to handle, and returns a listener of all its other
-// connections. Closing that closes listener and the framed connections. policy and cluster may be nil.
+// Serve passes the connections of listener that have protocol to handle, and returns a listener of all its
+// other connections. Closing that closes listener and the framed connections. policy and cluster may be nil.
 // The handshake tells each client that handle supports features.
 func Serve(
-	listener net.Listener, policy *security.Policy, cluster *clusterid.Identity, features feature.Set,
-	logger *slog.Logger, handle Handler,
+	listener net.Listener, protocol Protocol, policy *security.Policy, cluster *clusterid.Identity,
+	features feature.Set, logger *slog.Logger, handle Handler,
 ) net.Listener {
 	l := &splitListener{
 		Listener: listener, policy: policy, cluster: cluster, features: features, handle: handle, logger: logger,
-		others: make(chan net.Conn),
+		preface: prefaces[protocol], others: make(chan net.Conn),
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go l.acceptConnections()
@@ -52,7 +67,7 @@ func (l *splitListener) acceptConnections() {
 
 func (l *splitListener) routeConnection(connection net.Conn) {
 	firstByte, err := peekFirstByte(connection)
-	if err == nil && firstByte != preface[0] {
+	if err == nil && firstByte != l.preface[0] {
 		select {
 		case l.others <- connection:
 			return
