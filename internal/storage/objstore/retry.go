@@ -14,6 +14,8 @@ import (
 const (
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
+	// firstReadTimeout bounds the first attempt of a read, without its transfer time.
+	firstReadTimeout = 2 * time.Second
 )
 
 // Retry calls attempt, with jittered exponential backoff, until it succeeds, ctx ends, or it returns
@@ -30,9 +32,24 @@ func Retry(ctx context.Context, attempt func(context.Context) error) error {
 	}
 }
 
+// retryRead is Retry for a read of about byteCount bytes. It abandons a stalled attempt early, and then doubles the
+// timeout, so that a large object or a slow store still finishes.
+func retryRead(ctx context.Context, byteCount int, attempt func(context.Context) error) error {
+	timeout := firstReadTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+	return Retry(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		err := attempt(ctx)
+		if ctx.Err() != nil {
+			timeout = min(2*timeout, time.Hour)
+		}
+		return err
+	})
+}
+
 // Read is Store.Get with retries.
 func Read(ctx context.Context, store Store, key string) (data []byte, etag string, err error) {
-	err = Retry(ctx, func(ctx context.Context) error {
+	err = retryRead(ctx, 0, func(ctx context.Context) error {
 		data, etag, err = store.Get(ctx, key)
 		return err
 	})
@@ -41,7 +58,7 @@ func Read(ctx context.Context, store Store, key string) (data []byte, etag strin
 
 // ReadRange is Store.GetRange with retries.
 func ReadRange(ctx context.Context, store Store, key string, offset int64, buffer []byte) (byteCount int, err error) {
-	err = Retry(ctx, func(ctx context.Context) error {
+	err = retryRead(ctx, len(buffer), func(ctx context.Context) error {
 		byteCount, err = store.GetRange(ctx, key, offset, buffer)
 		return err
 	})
@@ -50,10 +67,16 @@ func ReadRange(ctx context.Context, store Store, key string, offset int64, buffe
 
 // List is Store.List with retries.
 func List(ctx context.Context, store Store, prefix, startAfter string, limit int) (objects []ObjectInfo, err error) {
-	err = Retry(ctx, func(ctx context.Context) error {
+	attempt := func(ctx context.Context) error {
 		objects, err = store.List(ctx, prefix, startAfter, limit)
 		return err
-	})
+	}
+	if limit > 0 && limit <= maxListKeys {
+		err = retryRead(ctx, 0, attempt)
+	} else {
+		// A listing of many pages has a timeout for each.
+		err = Retry(ctx, attempt)
+	}
 	return objects, err
 }
 

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
 var errInjected = errors.New("injected failure")
@@ -46,4 +50,42 @@ func TestFailedUploadIsNotASuccess(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	store.SetInterceptor(failFirstPut(func(func() error) { cancel() }))
 	require.ErrorIs(t, Create(ctx, store, "key", []byte("value"), nil), errInjected)
+}
+
+func TestReadsAbandonAStalledAttemptAndOutlastASlowStore(t *testing.T) {
+	for name, read := range map[string]func(context.Context, Store) error{
+		"Read": func(ctx context.Context, store Store) error {
+			_, _, err := Read(ctx, store, "key")
+			return err
+		},
+		"ReadRange": func(ctx context.Context, store Store) error {
+			_, err := ReadRange(ctx, store, "key", 0, make([]byte, 1))
+			return err
+		},
+		"List": func(ctx context.Context, store Store) error {
+			_, err := List(ctx, store, "", "", 1)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := NewMemory()
+				require.NoError(t, Create(t.Context(), store, "key", []byte("value"), nil))
+				latency, nextLatency := time.Hour, time.Duration(0)
+				store.SetInterceptor(func(ctx context.Context, _ Request, apply func() error) error {
+					defer func() { latency = nextLatency }()
+					if !syncutil.Sleep(ctx, latency) {
+						return ctx.Err()
+					}
+					return apply()
+				})
+				startedAt := time.Now()
+				require.NoError(t, read(t.Context(), store))
+				require.LessOrEqual(t, time.Since(startedAt), firstReadTimeout+minRetryDelay)
+
+				latency, nextLatency = 9*time.Second, 9*time.Second
+				require.NoError(t, read(t.Context(), store))
+			})
+		})
+	}
 }
