@@ -3,7 +3,9 @@
 **Problem.** Conversion should use the store's spare bandwidth and leave search p99 flat, without tuning. Feedback arrives
 about 1.5 s late, and log PUT latency has p50 15 ms and p99 120 ms on an idle store.
 
-**Design.** Multiplicative decrease and an accelerating increase, on a binomial test: count the samples above a threshold
+## First design
+
+Multiplicative decrease and an accelerating increase, on a binomial test: count the samples above a threshold
 derived from a quiet baseline. The test works at 5 samples per second and at thousands, where a measured p99 would not.
 PUT latency is judged by its median. Congestion must show in two steps, because one process pause makes many searches
 slow at once. Traffic at the floor counts as quiet, so a slowdown with another cause becomes the baseline.
@@ -30,3 +32,34 @@ latency triples for another reason, the first 20 s average 68 MiB/s before the r
 
 The floor, the two limits and the treatment of bursts came later: see [compaction-debt.md](compaction-debt.md). With them, the same simulation
 gives 69–77% of the capacity and a worst window of 7.4–8.2 ms, and 132 MiB/s in the first 20 s after an unrelated slowdown.
+
+## Second design: test the cause
+
+The first design had grown to two limits, three detectors and 41 constants, in 542 lines. A peak of client traffic still cut the budget
+from 133 to 6 MiB/s for 45 s. It treated every slowdown as its own fault until it had reached the floor, and then remembered the rate
+of that congestion. Its replacement has one rate and one test for all signals, and 317 lines, which include a second limit in the bucket.
+
+A correlation between load and latency proves nothing, so the controller experiments: it pauses, and looks whether the slowdown ends.
+The figures are from the same simulation, whose bounds are 65% of the capacity and a worst window of 8.5 ms.
+
+| Order of events | Largest increase | Share of 300 MiB/s | Worst window p99 |
+| --- | --- | --- | --- |
+| Pause, resume, and decrease after three more slow steps | 7% | 69–72% | 10.4–11.5 ms |
+| The same, after one more slow step (12 settings) | 4–6% | 60–69% | 9.5–11.5 ms at worst |
+| Decrease to 75%, pause only if the slowdown persists, undo if it outlasts the pause | 7% | 73–77% | up to 9.1 ms |
+| | 6% | 72–76% | up to 7.9 ms, and 9.1 on a store of 40 MiB/s |
+| **Chosen** | **5%** | 72–78% | up to 7.8 ms |
+
+**Wrong guess.** I expected the pause to belong before every decrease, because no peak then lowers the rate at all. But each ordinary
+cycle paid 1.5 s of idleness, and repeated the harmful rate for the confirmation. Decreasing first is cheap when it is right, and is undone when it is wrong.
+
+The constants were selected on this simulation. During 30 s in which searches are 4 times slower for another reason, background work keeps 94% of its
+throughput; under a ramp to 10 times, 76–79%. The first 20 s after an unrelated slowdown average 218 MiB/s, against 132. The `headline` model of
+[compaction-debt.md](compaction-debt.md) converts in 136 to 152 s, against 142 to 157.
+
+- Means replace quantiles, so a signal is three sums and the error share needs no test of its own. The price is less sensitivity to a slowdown of 1% of the searches.
+- A constant error rate with another cause no longer lowers the budget. The test of the back-off now derives its errors from the store's capacity.
+- A request costs at least 128 KiB. At 300 MiB/s that allows 2,400 requests per second. This value is not measured.
+
+**The operator's limit** capped compaction too, so 14 MiB/s stopped all writes after 7 minutes. It is now a second balance that only conversions draw on. In the
+`headline` model, limits of 1 and 14 MiB/s refuse no write in 30 minutes, at a pressure of at most 1.63.

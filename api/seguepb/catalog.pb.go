@@ -216,7 +216,7 @@ type ClusterRecord struct {
 	Gate             *Gate                  `protobuf:"bytes,3,opt,name=gate,proto3" json:"gate,omitempty"`
 	LogCount         uint32                 `protobuf:"varint,4,opt,name=log_count,json=logCount,proto3" json:"log_count,omitempty"`
 	ConversionPaused bool                   `protobuf:"varint,5,opt,name=conversion_paused,json=conversionPaused,proto3" json:"conversion_paused,omitempty"`
-	// The operator's cap on the background budget; 0 means no cap.
+	// The operator's cap on the bandwidth of conversion; 0 means no cap.
 	ConversionLimitBytesPerSecond uint64 `protobuf:"varint,6,opt,name=conversion_limit_bytes_per_second,json=conversionLimitBytesPerSecond,proto3" json:"conversion_limit_bytes_per_second,omitempty"`
 	// The highest generation for which no data file or log record of an older format remains.
 	ConvertedGeneration uint32 `protobuf:"varint,7,opt,name=converted_generation,json=convertedGeneration,proto3" json:"converted_generation,omitempty"`

@@ -33,7 +33,7 @@ func newConversionCommand(connection *connectionFlags) *cobra.Command {
 		return client.SetConversionPaused(ctx, false)
 	})
 	var mibPerSecond float64
-	limit := newCommand("limit", "Cap the bandwidth of conversion and compaction", func(ctx context.Context, client *admin.Client) (*seguepb.ClusterStatus, error) {
+	limit := newCommand("limit", "Cap the bandwidth of conversion", func(ctx context.Context, client *admin.Client) (*seguepb.ClusterStatus, error) {
 		if math.IsNaN(mibPerSecond) || mibPerSecond < 0 || mibPerSecond > maxLimitMiBPerSecond {
 			return nil, fmt.Errorf("--mib-per-second is %v, expected 0 to %d", mibPerSecond, maxLimitMiBPerSecond)
 		}

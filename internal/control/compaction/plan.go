@@ -231,17 +231,20 @@ func (p *planner) needsConversion(segment *seguepb.Segment) bool {
 }
 
 // planDeadRowMerge merges all runs of a shard with many dead rows. Rewriting the segments in their runs
-// would cost as much, and leave the merge of the runs to do. A conversion drops the dead rows itself,
-// and a merge would rewrite the segments that it has finished.
+// would cost as much, and leave the merge of the runs to do. It omits the runs that are being converted, which
+// drops their dead rows. The others are then merged early, so that a slow conversion does not overload the shard.
 func (p *planner) planDeadRowMerge() {
-	runs := p.listMergeableRuns()
-	if len(runs) < 2 || slices.ContainsFunc(p.listSegments(), func(segment *seguepb.Segment) bool {
+	awaitsConversion := func(segment *seguepb.Segment) bool {
 		return p.needsConversion(segment) && p.Failures[segment.GetId()].Count == 0
-	}) {
+	}
+	runs := slices.DeleteFunc(p.listMergeableRuns(), func(run run) bool {
+		return slices.ContainsFunc(run.segments, awaitsConversion)
+	})
+	if len(runs) < 2 {
 		return
 	}
 	threshold := maxDeadRatio
-	if p.MergeEarly || len(runs) > maxRunCount {
+	if p.MergeEarly || len(runs) > maxRunCount || slices.ContainsFunc(p.listSegments(), awaitsConversion) {
 		threshold /= 2
 	}
 	// The smaller runs of a shard whose largest run is in a task do not justify a merge.

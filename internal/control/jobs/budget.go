@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -20,7 +21,7 @@ import (
 const (
 	maxWaitingRequests = 1 << 14
 	maxRequestBytes    = 1 << 32
-	// maxStepSamples bounds the latencies of one signal in one step.
+	// maxStepSamples bounds the search latencies of one step.
 	maxStepSamples = 1 << 16
 )
 
@@ -35,24 +36,28 @@ type Budget struct {
 	controller  *throttle.Controller
 	bucket      throttle.Bucket
 	observation throttle.Observation
-	// limit is the operator's cap, or 0.
-	limit                 uint64
+	// conversionLimit is the operator's cap, or infinite.
+	conversionLimit float64
+	// searchLatencies are those of the current step.
+	searchLatencies       []uint32
 	searchP99Milliseconds float32
 	requiredRate          float64
-	// limitedTime is when a request last had to wait.
-	limitedTime time.Time
+	// limitedTime is when a request last waited for the rate, and waitTime when one last waited for either limit.
+	limitedTime, waitTime time.Time
 }
 
 func newBudget(termEnded <-chan struct{}, isDisabled bool, logger *slog.Logger) *Budget {
 	return &Budget{
-		termEnded: termEnded, isDisabled: isDisabled, logger: logger, wake: make(chan struct{}, 1), controller: throttle.NewController(),
+		termEnded: termEnded, isDisabled: isDisabled, logger: logger, wake: make(chan struct{}, 1),
+		controller: throttle.NewController(), conversionLimit: math.Inf(1),
 	}
 }
 
-func (b *Budget) setLimit(bytesPerSecond uint64) {
+// setConversionLimit removes the limit if bytesPerSecond is 0.
+func (b *Budget) setConversionLimit(bytesPerSecond uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.limit = bytesPerSecond
+	b.conversionLimit = cmp.Or(float64(bytesPerSecond), math.Inf(1))
 }
 
 // SetRequiredRate sets the rate that compaction needs to keep up with the writes.
@@ -62,25 +67,37 @@ func (b *Budget) SetRequiredRate(bytesPerSecond float64) {
 	b.requiredRate = bytesPerSecond
 }
 
-// GetUsage returns the rate, which may be infinite, and the last time at which a request waited.
-func (b *Budget) GetUsage(now time.Time) (bytesPerSecond float64, limitedTime time.Time) {
+// Usage is the budget as one kind of task sees it.
+type Usage struct {
+	// BytesPerSecond may be infinite.
+	BytesPerSecond float64
+	// WaitTime is the last time at which a request of that kind had to wait, or would have.
+	WaitTime time.Time
+}
+
+// GetUsage returns the usage for conversions and that for other tasks.
+func (b *Budget) GetUsage(now time.Time) (conversion, compaction Usage) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.bucket.CountWaiting() > 0 {
-		return b.getRateLocked(), now
+	b.recordWaitsLocked(now)
+	rate := b.getRateLocked()
+	return Usage{min(rate, b.conversionLimit), b.waitTime}, Usage{rate, b.limitedTime}
+}
+
+func (b *Budget) recordWaitsLocked(now time.Time) {
+	if b.bucket.IsLimited() {
+		b.observation.Limited, b.limitedTime = true, now
 	}
-	return b.getRateLocked(), b.limitedTime
+	if b.bucket.CountWaiting() > 0 {
+		b.waitTime = now
+	}
 }
 
 func (b *Budget) getRateLocked() float64 {
-	rate := math.Inf(1)
-	if !b.isDisabled {
-		rate = b.controller.GetRate()
+	if b.isDisabled {
+		return math.Inf(1)
 	}
-	if b.limit > 0 {
-		rate = min(rate, float64(b.limit))
-	}
-	return rate
+	return b.controller.GetRate()
 }
 
 // FillStatus sets the rate and the search latency in storage.
@@ -93,20 +110,24 @@ func (b *Budget) FillStatus(storage *seguepb.StorageStatus) {
 	storage.SearchP99Ms = b.searchP99Milliseconds
 }
 
-func appendSamples(samples, added []uint32) []uint32 {
-	return append(samples, added[:min(len(added), maxStepSamples-len(samples))]...)
-}
-
 // ObserveReport takes the latencies and errors of a report.
 func (b *Budget) ObserveReport(report *seguepb.NodeReport) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.observation.SearchLatencies = appendSamples(b.observation.SearchLatencies, report.GetSearchLatenciesUs())
-	for _, log := range report.GetLogs() {
-		b.observation.PutLatencies = appendSamples(b.observation.PutLatencies, log.GetPutLatenciesUs())
+	latencies := report.GetSearchLatenciesUs()
+	latencies = latencies[:min(len(latencies), maxStepSamples-len(b.searchLatencies))]
+	b.searchLatencies = append(b.searchLatencies, latencies...)
+	for _, latency := range latencies {
+		b.observation.SearchLatencies.Add(float64(latency), 1)
 	}
-	b.observation.RequestCount += report.GetStoreRequestCount()
-	b.observation.ErrorCount += report.GetStoreErrorCount()
+	for _, log := range report.GetLogs() {
+		for _, latency := range log.GetPutLatenciesUs() {
+			b.observation.PutLatencies.Add(float64(latency), 1)
+		}
+	}
+	errorCount := report.GetStoreErrorCount()
+	b.observation.StoreErrors.Add(1, errorCount)
+	b.observation.StoreErrors.Add(0, max(report.GetStoreRequestCount(), errorCount)-errorCount)
 }
 
 // Run adjusts the rate and grants requests until ctx ends.
@@ -133,24 +154,22 @@ func (b *Budget) stepLocked() {
 		b.logger.Info("budget lowered", "cause", congestion, "bytes_per_second", uint64(b.controller.GetRate()), "required_bytes_per_second", uint64(b.requiredRate))
 	}
 	b.searchP99Milliseconds = 0
-	if latencies := b.observation.SearchLatencies; len(latencies) > 0 {
+	if latencies := b.searchLatencies; len(latencies) > 0 {
 		slices.Sort(latencies)
 		b.searchP99Milliseconds = float32(latencies[len(latencies)*99/100]) / 1000
 	}
-	b.observation = throttle.Observation{SearchLatencies: b.observation.SearchLatencies[:0], PutLatencies: b.observation.PutLatencies[:0]}
+	b.observation, b.searchLatencies = throttle.Observation{}, b.searchLatencies[:0]
 }
 
 // grantLocked releases the requests that the bucket permits, and returns the time until the next, or 0.
 func (b *Budget) grantLocked(now time.Time) time.Duration {
-	b.bucket.SetRate(now, b.getRateLocked())
-	granted, delay := b.bucket.Grant(now)
+	b.bucket.SetRates(now, b.getRateLocked(), b.conversionLimit)
+	granted, costBytes, delay := b.bucket.Grant(now)
 	for _, request := range granted {
-		b.observation.GrantedBytes += request.ByteCount
 		close(request.Granted)
 	}
-	if delay > 0 {
-		b.observation.Limited, b.limitedTime = true, now
-	}
+	b.observation.GrantedBytes += costBytes
+	b.recordWaitsLocked(now)
 	return delay
 }
 

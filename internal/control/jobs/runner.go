@@ -58,7 +58,7 @@ func (r *Runner) WaitForJobs() { r.running.Wait() }
 // RefreshLocked reads the nodes and the operator's limit, and cancels the attempts that can no longer commit.
 func (r *Runner) RefreshLocked(now time.Time) {
 	record := r.cluster.Record
-	r.Budget.setLimit(record.GetConversionLimitBytesPerSecond())
+	r.Budget.setConversionLimit(record.GetConversionLimitBytesPerSecond())
 	r.Pool.refresh(r.cluster.Host.ListNodes(), record.GetGate(), now)
 	for _, attempts := range r.attempts {
 		for _, attempt := range attempts {

@@ -84,12 +84,17 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 		end := min(first+max(max(slotCount/conversionSlotDivisor, 1)-len(running[true]), 0), len(candidates))
 		candidates = slices.Concat(candidates[first:end], candidates[:first], candidates[end:])
 	}
-	bytesPerSecond, limitedTime := m.runner.Budget.GetUsage(now)
+	conversionUsage, compactionUsage := m.runner.Budget.GetUsage(now)
 	for _, candidate := range candidates {
 		if freeCount <= 0 {
 			return
 		}
-		if !running.admitsTask(candidate.task, bytesPerSecond, min(now.Sub(limitedTime), now.Sub(m.compactionStartTime))) {
+		usage := compactionUsage
+		if candidate.task.Trigger == compaction.TriggerConversion {
+			usage = conversionUsage
+		}
+		unusedDuration := min(now.Sub(usage.WaitTime), now.Sub(m.compactionStartTime))
+		if !running.admitsTask(candidate.task, usage.BytesPerSecond, unusedDuration) {
 			continue
 		}
 		request := jobs.WorkerRequest{Capability: getCapability(candidate.task), Inputs: candidate.task.Inputs, LastResortID: candidate.shard.FailedNodeID}

@@ -20,7 +20,7 @@ type Config struct {
 	SplitBytes, SplitRows uint64
 	// GracePeriod delays the deletion of an unreferenced file. Default: 10 s. Negative means no delay.
 	GracePeriod time.Duration
-	// DisableThrottle grants every budget request at once, except for the operator's cap. It shortens
+	// DisableThrottle grants every budget request at once, except for the conversion limit. It shortens
 	// conversion but lets it saturate the store, so use it only for control runs.
 	// See journal/throttle.md.
 	DisableThrottle bool

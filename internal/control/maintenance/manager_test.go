@@ -378,24 +378,25 @@ func TestSplitResumesAfterACrashAtEachSwap(t *testing.T) {
 	}
 }
 
-func TestBudgetFollowsTheOperatorCapAlsoWithoutTheThrottle(t *testing.T) {
+func TestOnlyConversionFollowsTheOperatorCapAlsoWithoutTheThrottle(t *testing.T) {
 	runWithCluster(t, Config{DisableThrottle: true}, func(t *testing.T, c *testCluster) {
-		transfer := func() time.Duration {
+		transfer := func(isConversion bool) time.Duration {
 			start := time.Now()
 			for range 100 {
-				_, err := c.manager.AcquireBudget(t.Context(), &seguepb.BudgetRequest{Bytes: 1 << 20})
+				_, err := c.manager.AcquireBudget(t.Context(), &seguepb.BudgetRequest{Bytes: 1 << 20, Conversion: isConversion})
 				require.NoError(t, err)
 			}
 			return time.Since(start)
 		}
-		require.Zero(t, transfer())
+		require.Zero(t, transfer(true))
 		_, err := c.keeper.Update(t.Context(), func(cluster *seguepb.ClusterRecord) error {
 			cluster.ConversionLimitBytesPerSecond = 10 << 20
 			return nil
 		})
 		require.NoError(t, err)
 		time.Sleep(time.Second)
-		require.InDelta(t, 10, transfer().Seconds(), 0.3)
+		require.InDelta(t, 10, transfer(true).Seconds(), 0.3)
+		require.Zero(t, transfer(false))
 	})
 }
 

@@ -347,3 +347,24 @@ func TestStoreThatCannotSustainTheWritesCausesBackpressure(t *testing.T) {
 		require.Zero(t, result.refusedFraction)
 	})
 }
+
+func TestConversionLimitRefusesNoWrite(t *testing.T) {
+	for _, limitMiBPerSecond := range []uint64{1, 14} {
+		t.Run(fmt.Sprint(limitMiBPerSecond, " MiB per second"), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := newSoakCluster(t, 1, 2, 300)
+				_, err := c.keeper.Update(t.Context(), func(cluster *seguepb.ClusterRecord) error {
+					cluster.ConversionLimitBytesPerSecond = limitMiBPerSecond * mebibyte
+					return nil
+				})
+				require.NoError(t, err)
+				time.Sleep(time.Minute)
+				c.armGate()
+				result := c.measurePeriod(30 * time.Minute)
+				require.Zero(t, result.refusedFraction)
+				require.Less(t, result.maxPressure, alertPressure)
+			})
+		})
+	}
+}

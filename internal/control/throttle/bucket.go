@@ -1,4 +1,4 @@
-// Package throttle limits the object-store bandwidth of background work. A Controller sets the rate
+// Package throttle limits the object-store bytes and requests of background work. A Controller sets the rate
 // from foreground latencies, and a Bucket shares it between the waiting transfers. Neither does I/O,
 // reads a clock, or is safe for concurrent use.
 package throttle
@@ -14,6 +14,8 @@ const (
 	conversionShare = 0.5
 	// burstDuration bounds the unused budget that accumulates.
 	burstDuration = 50 * time.Millisecond
+	// minRequestBytes is the least that a request costs, so the rate also bounds the requests per second.
+	minRequestBytes = 128 << 10
 )
 
 // Request is a transfer that waits for budget.
@@ -24,31 +26,45 @@ type Request struct {
 	Granted chan struct{}
 }
 
-// Bucket is a token bucket with two priorities. A request is granted when the balance is not
-// negative, so one of any size passes, and the next waits for its cost.
+// getCost returns the bytes that the request is charged.
+func (r *Request) getCost() uint64 { return max(r.ByteCount, minRequestBytes) }
+
+// tokens is a balance in bytes that grows at a rate, which may be infinite.
+type tokens struct {
+	bytesPerSecond, balance float64
+	refillTime              time.Time
+}
+
+func (t *tokens) refill(now time.Time) {
+	if math.IsInf(t.bytesPerSecond, 1) {
+		t.balance = 0
+	} else {
+		t.balance += t.bytesPerSecond * now.Sub(t.refillTime).Seconds()
+		t.balance = min(t.balance, t.bytesPerSecond*burstDuration.Seconds())
+	}
+	t.refillTime = now
+}
+
+// getDelay returns the time until the balance is not negative, or a second if that is less.
+func (t *tokens) getDelay() time.Duration {
+	return time.Duration(math.Ceil(min(max(-t.balance/t.bytesPerSecond, 0), 1) * float64(time.Second)))
+}
+
+// Bucket is a token bucket with two priorities, and a second limit for conversion. A request is granted when the
+// balance is not negative, so one of any size passes, and the next waits for its cost.
 type Bucket struct {
-	bytesPerSecond float64
-	balance        float64
-	refillTime     time.Time
+	total, conversionLimit tokens
 
 	compaction, conversion []*Request
 	// conversionCredit is what conversion is owed for the bytes that overtook it.
 	conversionCredit float64
 }
 
-// SetRate changes the rate from now on. It may be infinite.
-func (b *Bucket) SetRate(now time.Time, bytesPerSecond float64) {
-	b.refill(now)
-	b.bytesPerSecond = bytesPerSecond
-}
-
-func (b *Bucket) refill(now time.Time) {
-	if math.IsInf(b.bytesPerSecond, 1) {
-		b.balance = 0
-	} else if b.bytesPerSecond > 0 {
-		b.balance = min(b.balance+b.bytesPerSecond*now.Sub(b.refillTime).Seconds(), b.bytesPerSecond*burstDuration.Seconds())
-	}
-	b.refillTime = now
+// SetRates changes the rate of all requests, and the limit of conversion, from now on. Both may be infinite.
+func (b *Bucket) SetRates(now time.Time, bytesPerSecond, conversionBytesPerSecond float64) {
+	b.total.refill(now)
+	b.conversionLimit.refill(now)
+	b.total.bytesPerSecond, b.conversionLimit.bytesPerSecond = bytesPerSecond, conversionBytesPerSecond
 }
 
 func (b *Bucket) getQueue(request *Request) *[]*Request {
@@ -73,29 +89,40 @@ func (b *Bucket) Remove(request *Request) {
 // CountWaiting returns the number of queued requests.
 func (b *Bucket) CountWaiting() int { return len(b.compaction) + len(b.conversion) }
 
-// Grant returns the requests that may proceed now. If others remain, delay is the time until the next.
-func (b *Bucket) Grant(now time.Time) (granted []*Request, delay time.Duration) {
-	b.refill(now)
-	for b.CountWaiting() > 0 && b.balance >= 0 {
-		isContended := len(b.compaction) > 0 && len(b.conversion) > 0
+func (b *Bucket) hasEligibleConversion() bool {
+	return len(b.conversion) > 0 && b.conversionLimit.getDelay() == 0
+}
+
+// IsLimited reports whether a request waits for the rate of all requests, and not only for the limit of conversion.
+func (b *Bucket) IsLimited() bool { return len(b.compaction) > 0 || b.hasEligibleConversion() }
+
+// Grant returns the requests that may proceed now, and their cost. If others remain, delay is the time until the next.
+func (b *Bucket) Grant(now time.Time) (granted []*Request, costBytes uint64, delay time.Duration) {
+	b.total.refill(now)
+	b.conversionLimit.refill(now)
+	for b.IsLimited() && b.total.getDelay() == 0 {
+		isContended := len(b.compaction) > 0 && b.hasEligibleConversion()
 		queue := &b.compaction
 		if len(b.compaction) == 0 || isContended && b.conversionCredit > 0 {
 			queue = &b.conversion
 		}
 		request := (*queue)[0]
-		*queue, granted = (*queue)[1:], append(granted, request)
-		byteCount := float64(request.ByteCount)
-		if !math.IsInf(b.bytesPerSecond, 1) {
-			b.balance -= byteCount
+		*queue, granted, costBytes = (*queue)[1:], append(granted, request), costBytes+request.getCost()
+		cost := float64(request.getCost())
+		b.total.balance -= cost
+		if request.Conversion {
+			b.conversionLimit.balance -= float64(request.ByteCount)
 		}
 		if isContended && request.Conversion {
-			b.conversionCredit -= (1 - conversionShare) * byteCount
+			b.conversionCredit -= (1 - conversionShare) * cost
 		} else if isContended {
-			b.conversionCredit += conversionShare * byteCount
+			b.conversionCredit += conversionShare * cost
 		}
 	}
-	if b.CountWaiting() > 0 {
-		delay = time.Duration(min(-b.balance/max(b.bytesPerSecond, 1), 1)*float64(time.Second)) + time.Microsecond
+	if b.IsLimited() {
+		delay = b.total.getDelay()
+	} else if len(b.conversion) > 0 {
+		delay = b.conversionLimit.getDelay()
 	}
-	return granted, delay
+	return granted, costBytes, delay
 }

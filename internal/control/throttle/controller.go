@@ -1,24 +1,33 @@
 package throttle
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // StepInterval is the time between two calls of Controller.Step.
 const StepInterval = 500 * time.Millisecond
 
-// The largest increases per step. Feedback is about three steps late, so the rate overshoots by the
-// cube of its increase, and searches must stay flat through that. journal/throttle.md has the measurements.
+// Rates are in bytes per second. journal/throttle.md has the measurements.
 const (
-	searchIncrease = 1.07
-	storeIncrease  = 1.12
-	// fastIncrease applies without searches, and below initialRate.
-	fastIncrease = 1.5
+	// minRate guarantees progress.
+	minRate     = 4 << 20
+	initialRate = 32 << 20
+	// phaseSteps is the length of a slowdown that counts, and of a pause. It outlasts the delay of the reports, a
+	// flush, and the pause of a process.
+	phaseSteps = 3
+
+	decreaseFactor = 0.75
+	// The increase per step grows by acceleration in each step since a decrease. Feedback is three steps late, so
+	// the rate overshoots by the cube of the increase, which maxSearchIncrease bounds while there are searches.
+	acceleration                   = 0.0015
+	maxSearchIncrease, maxIncrease = 0.05, 0.5
 )
 
 // Observation is what happened during one step.
 type Observation struct {
-	// Latencies are in microseconds.
-	SearchLatencies, PutLatencies []uint32
-	RequestCount, ErrorCount      uint64
+	// Latencies are in microseconds. StoreErrors has 1 for a request that failed, and 0 for any other.
+	SearchLatencies, PutLatencies, StoreErrors Samples
 	// GrantedBytes is the budget that was used, and Limited is set if a request waited for it.
 	GrantedBytes uint64
 	Limited      bool
@@ -26,91 +35,101 @@ type Observation struct {
 	RequiredRate float64
 }
 
-// Controller finds the highest background rate that leaves foreground latencies and store errors at
-// their baselines. It is the lower of two limits. Store congestion can lower the rate to MinRate. Search
-// latency can lower it only to the required rate, because missing compaction slows searches too.
+// Controller finds the highest background rate that does not slow clients down. A slowdown lowers the rate. If it
+// persists, a pause of the background work tests its cause. One that also outlasts the pause, as a peak of client
+// traffic does, becomes the baseline, and the decrease is undone.
 type Controller struct {
-	search, put             latencySignal
-	errors                  errorSignal
-	searchLimit, storeLimit limiter
-	// throughput is the smoothed granted rate.
-	throughput float64
+	signals [3]signal
+	// previousRate is the rate before the last decrease, and throughput is the smoothed granted rate outside pauses.
+	rate, previousRate, throughput float64
+	stepsSinceDecrease             float64
+	pause                          pause
+}
+
+// pause holds the rate at the floor of a signal, which was slow in the step of samples.
+type pause struct {
+	signal         *signal
+	samples        Samples
+	remainingSteps int
 }
 
 // NewController returns a controller without baselines.
 func NewController() *Controller {
-	return &Controller{
-		// The baseline spans about 25 s, so that its p99 includes bursts of traffic.
-		search: latencySignal{quantile: 0.99, factor: 1.15, marginMicroseconds: 1000, slowFraction: 0.015, minSteps: 2, decay: 0.98},
-		// PUT latency has a long tail even on an idle store, so its median is the usable statistic. A flush
-		// and its downloads, which the budget does not limit, can raise it in two steps.
-		put:         latencySignal{quantile: 0.5, factor: 2, marginMicroseconds: 20_000, slowFraction: 0.3, minSteps: 3, decay: shortDecay},
-		searchLimit: newLimiter(), storeLimit: newLimiter(),
-	}
+	return &Controller{rate: initialRate, stepsSinceDecrease: math.Inf(1), signals: [...]signal{
+		{name: "search latency", margin: 100},
+		{name: "PUT latency", margin: 20_000},
+		{name: "store errors", margin: 0.005},
+	}}
 }
 
 // GetRate returns the current budget in bytes per second.
-func (c *Controller) GetRate() float64 { return min(c.searchLimit.getRate(), c.storeLimit.getRate()) }
+func (c *Controller) GetRate() float64 {
+	if c.pause.remainingSteps > 0 {
+		return c.pause.signal.floor
+	}
+	return c.rate
+}
 
-// Step updates the rate. If it has lowered a limit, it returns the name of the congested signals.
+// Step updates the rate. If it has lowered it for congestion, it returns the name of the signal.
 func (c *Controller) Step(observation Observation) (congestion string) {
 	stepThroughput := float64(observation.GrantedBytes) / StepInterval.Seconds()
-	c.throughput = (c.throughput + stepThroughput) / 2
-	input := limiterInput{
-		budget: c.GetRate(), stepThroughput: stepThroughput, throughput: c.throughput, isLimited: observation.Limited,
-		requiredRate: observation.RequiredRate, hasSearches: len(observation.SearchLatencies) > 0,
+	if c.pause.remainingSteps == 0 {
+		c.throughput = (c.throughput + stepThroughput) / 2
 	}
-	if c.stepSearchLimit(observation, input) {
-		congestion = "search latency"
+	// Missing compaction slows searches too, so only the store can hold the rate below the required one.
+	floors := [...]float64{max(observation.RequiredRate, minRate), minRate, minRate}
+	samples := [...]Samples{observation.SearchLatencies, observation.PutLatencies, observation.StoreErrors}
+	usedRate, slowest := min(c.GetRate(), c.throughput), 0
+	for index := range c.signals {
+		c.signals[index].observeStep(samples[index], floors[index], usedRate)
+		if c.signals[index].slowStepCount > c.signals[slowest].slowStepCount {
+			slowest = index
+		}
 	}
-	if c.stepStoreLimit(observation, input) {
-		congestion = "store latency or errors"
+	c.stepsSinceDecrease++
+	switch signal := &c.signals[slowest]; {
+	case c.pause.remainingSteps > 0:
+		return c.continuePause()
+	case signal.slowStepCount == 0:
+		c.followDemand(observation, stepThroughput)
+	case signal.slowStepCount < phaseSteps:
+	case c.stepsSinceDecrease <= 2*phaseSteps:
+		c.pause = pause{signal: signal, samples: samples[slowest], remainingSteps: phaseSteps}
+	default:
+		return c.decreaseRate(signal, usedRate)
 	}
-	if congestion != "" {
-		// The samples so far must not cause a second decrease, by either limit.
-		c.search.window, c.put.window, c.errors.window = nil, nil, nil
-	}
-	return congestion
+	return ""
 }
 
-func (c *Controller) stepSearchLimit(observation Observation, input limiterInput) (hasDecreased bool) {
-	limit := &c.searchLimit
-	limit.beginStep(input.stepThroughput, max(observation.RequiredRate, MinRate))
-	input.isCongested = observeLatencies(&c.search, limit, observation.SearchLatencies)
-	input.isSuspect, input.maxIncrease = c.search.isSuspect(), searchIncrease
-	if input.isCongested && limit.isQuiet() && limit.isBackingOff {
-		// Backing off to the floor has not helped, so background traffic is not the cause.
-		c.search.clearBaseline()
-		limit.undoDecreases()
-		return false
+func (c *Controller) decreaseRate(cause *signal, usedRate float64) (congestion string) {
+	c.previousRate, c.rate, c.stepsSinceDecrease = c.rate, max(decreaseFactor*usedRate, cause.floor), 0
+	for index := range c.signals {
+		c.signals[index].slowStepCount = 0
 	}
-	return limit.adjustRate(input)
+	return cause.name
 }
 
-func (c *Controller) stepStoreLimit(observation Observation, input limiterInput) (hasDecreased bool) {
-	limit := &c.storeLimit
-	limit.beginStep(input.stepThroughput, MinRate)
-	input.isCongested, input.maxIncrease = observeLatencies(&c.put, limit, observation.PutLatencies), storeIncrease
-	errors := exceedance{float64(observation.ErrorCount), float64(observation.RequestCount)}
-	if limit.hasCurrentSamples() && c.errors.observe(errors) {
-		input.isCongested = true
+func (c *Controller) continuePause() (congestion string) {
+	c.pause.remainingSteps--
+	switch signal := c.pause.signal; {
+	case c.pause.remainingSteps > 0:
+	case signal.baseline.count > 0 && signal.isHigher(c.pause.samples, signal.baseline):
+		return c.decreaseRate(signal, c.rate)
+	default:
+		c.rate, c.stepsSinceDecrease = c.previousRate, math.Inf(1)
 	}
-	if limit.isQuiet() {
-		c.errors.addToBaseline(errors)
-	}
-	return limit.adjustRate(input)
+	return ""
 }
 
-// observeLatencies tests one step's latencies for congestion, and maintains the signal's baseline.
-func observeLatencies(signal *latencySignal, limit *limiter, latencies []uint32) (isCongested bool) {
-	if limit.hasCurrentSamples() {
-		isCongested = signal.observe(latencies, limit.isQuiet())
+// followDemand raises a rate that limits the work. An unused one is no evidence of spare bandwidth, so it decays.
+func (c *Controller) followDemand(observation Observation, stepThroughput float64) {
+	increase := maxIncrease
+	if observation.SearchLatencies.count > 0 {
+		increase = maxSearchIncrease
 	}
-	// A rare signal would need too long a probe, so its first samples count at any rate.
-	isRare := len(latencies) < minBaselineWeight/2
-	signal.addSamples(latencies, limit.isQuiet() || !signal.hasBaseline() && isRare)
-	if !signal.hasBaseline() && !isRare {
-		limit.startProbe()
+	target := max(initialRate, observation.RequiredRate, min(c.rate, 2*c.throughput))
+	if observation.Limited && stepThroughput > c.rate/2 {
+		target = math.Inf(1)
 	}
-	return isCongested
+	c.rate = min(max(target, c.rate*(1-maxSearchIncrease)), c.rate*(1+min(increase, acceleration*c.stepsSinceDecrease)))
 }

@@ -45,7 +45,8 @@ func (s *simulation) run(duration time.Duration) (throughput, worstP99 float64) 
 		offered := min(s.controller.GetRate()/mebibyte, s.demand)
 		used := min(offered, s.capacity)
 		overload := max(min(offered/s.capacity, 1.2)-0.8, 0) / 0.2
-		next, slowdown := Observation{RequestCount: 200, RequiredRate: s.requiredRate * mebibyte}, s.searchSlowdown
+		next, slowdown := Observation{RequiredRate: s.requiredRate * mebibyte}, s.searchSlowdown
+		var searchLatencies []uint32
 		if s.stepCount++; s.burstSlowdown > 0 && s.stepCount%20 < 2 {
 			slowdown *= s.burstSlowdown
 		}
@@ -54,11 +55,14 @@ func (s *simulation) run(duration time.Duration) (throughput, worstP99 float64) 
 			if s.affectsSearch {
 				latency *= 1 + overload*overload
 			}
-			next.SearchLatencies = append(next.SearchLatencies, uint32(latency))
+			searchLatencies = append(searchLatencies, uint32(latency))
 		}
 		// One step in 20 has a pause that delays 3% of its searches.
-		for index := range len(next.SearchLatencies) * 3 / 100 * (s.random.IntN(20) / 19) {
-			next.SearchLatencies[index] += 15_000
+		for index := range len(searchLatencies) * 3 / 100 * (s.random.IntN(20) / 19) {
+			searchLatencies[index] += 15_000
+		}
+		for _, latency := range searchLatencies {
+			next.SearchLatencies.Add(float64(latency), 1)
 		}
 		for range int(s.putRate*StepInterval.Seconds() + s.random.Float64()) {
 			// The median is 15 ms, and p99 is 120 ms.
@@ -66,15 +70,17 @@ func (s *simulation) run(duration time.Duration) (throughput, worstP99 float64) 
 			if s.affectsPut {
 				latency += 60_000 * overload * overload
 			}
-			next.PutLatencies = append(next.PutLatencies, uint32(latency))
+			next.PutLatencies.Add(latency, 1)
 		}
-		for range next.RequestCount {
+		for range 200 {
 			if s.random.Float64() < s.errorFraction || s.affectsErrors && s.random.Float64() < 0.05*overload*overload {
-				next.ErrorCount++
+				next.StoreErrors.Add(1, 1)
+			} else {
+				next.StoreErrors.Add(0, 1)
 			}
 		}
 		// The slowest 1% of a window is above 4 ms.
-		steps = append(steps, slices.DeleteFunc(slices.Clone(next.SearchLatencies), func(latency uint32) bool { return latency < 4000 }))
+		steps = append(steps, slices.DeleteFunc(searchLatencies, func(latency uint32) bool { return latency < 4000 }))
 		if len(steps) >= 20 && s.searchRate > 0 {
 			latencies := slices.Sorted(slices.Values(slices.Concat(steps[len(steps)-20:]...)))
 			worstP99 = max(worstP99, float64(latencies[len(latencies)-int(s.searchRate/10)])/1000)
@@ -128,7 +134,9 @@ func TestControllerBacksOffWithinTwoSecondsAndRecovers(t *testing.T) {
 	for name, disturb := range map[string]func(*simulation){
 		"search latency": func(s *simulation) { s.affectsPut, s.capacity = false, 50 },
 		"PUT latency":    func(s *simulation) { s.affectsSearch, s.capacity = false, 50 },
-		"errors":         func(s *simulation) { s.errorFraction = 0.1 },
+		"errors": func(s *simulation) {
+			s.affectsSearch, s.affectsPut, s.affectsErrors, s.capacity = false, false, true, 50
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(1)
@@ -136,11 +144,15 @@ func TestControllerBacksOffWithinTwoSecondsAndRecovers(t *testing.T) {
 			s.run(30 * time.Second)
 			rate := s.controller.GetRate()
 			disturb(s)
-			s.run(2 * time.Second)
-			require.Less(t, s.controller.GetRate(), 0.8*rate)
+			lowestRate := rate
+			for range 2 * time.Second / StepInterval {
+				s.run(StepInterval)
+				lowestRate = min(lowestRate, s.controller.GetRate())
+			}
+			require.Less(t, lowestRate, 0.8*rate)
 			s.run(10 * time.Second)
 			require.Less(t, s.controller.GetRate(), 0.4*rate)
-			s.capacity, s.errorFraction = 300, 0
+			s.capacity = 300
 			s.run(25 * time.Second)
 			throughput, _ := s.run(30 * time.Second)
 			require.Greater(t, throughput, 200.0)
@@ -194,36 +206,71 @@ func TestOnlyStoreCongestionLowersTheRateBelowTheRequiredRate(t *testing.T) {
 	}
 }
 
-func TestBucketKeepsItsRateAndGivesConversionAMinimumShare(t *testing.T) {
-	var bucket Bucket
-	start := time.Now()
-	bucket.SetRate(start, 100*mebibyte)
-	for _, conversion := range []bool{false, true, false, true} {
-		bucket.Add(&Request{ByteCount: mebibyte, Conversion: conversion})
-	}
-	grantCounts := map[bool]int{}
-	for now := start; now.Sub(start) < 10*time.Second; {
-		granted, delay := bucket.Grant(now)
-		for _, request := range granted {
-			grantCounts[request.Conversion]++
-			bucket.Add(request)
+func TestPeakOfClientTrafficLowersTheRateOnlyOnce(t *testing.T) {
+	for name, getSlowdown := range map[string]func(second int) float64{
+		"step":     func(int) float64 { return 4 },
+		"ramp":     func(second int) float64 { return 1 + 0.3*float64(second) },
+		"triangle": func(second int) float64 { return 5.5 - 0.3*math.Abs(float64(second-15)) },
+	} {
+		for seed := range uint64(10) {
+			s := newSimulation(seed)
+			s.capacity = 1000
+			s.startWork()
+			s.run(10 * time.Second)
+			s.demand = s.controller.rate / mebibyte
+			meanThroughput := 0.0
+			for second := range 30 {
+				s.searchSlowdown = getSlowdown(second)
+				throughput, _ := s.run(time.Second)
+				meanThroughput += throughput / 30
+				require.Greater(t, s.controller.rate/mebibyte, 0.7*s.demand, "%s, seed %d", name, seed)
+			}
+			t.Logf("%s, seed %d: %.2f of the demand", name, seed, meanThroughput/s.demand)
+			require.Greater(t, meanThroughput, 0.65*s.demand, "%s, seed %d", name, seed)
 		}
-		now = now.Add(delay)
 	}
-	require.InDelta(t, 500, grantCounts[false], 3)
-	require.InDelta(t, 500, grantCounts[true], 3)
+}
+
+func TestBucketSharesItsRate(t *testing.T) {
+	for name, test := range map[string]struct {
+		requestBytes                     uint64
+		conversionLimit                  float64
+		compactionCount, conversionCount int
+	}{
+		"conversion gets half":           {mebibyte, math.Inf(1), 500, 500},
+		"compaction gets what is left":   {mebibyte, 10 * mebibyte, 900, 100},
+		"small requests have a min cost": {1, math.Inf(1), 4000, 4000},
+	} {
+		var bucket Bucket
+		start := time.Now()
+		bucket.SetRates(start, 100*mebibyte, test.conversionLimit)
+		for _, conversion := range []bool{false, true, false, true} {
+			bucket.Add(&Request{ByteCount: test.requestBytes, Conversion: conversion})
+		}
+		grantCounts := map[bool]int{}
+		for now := start; now.Sub(start) < 10*time.Second; {
+			granted, _, delay := bucket.Grant(now)
+			for _, request := range granted {
+				grantCounts[request.Conversion]++
+				bucket.Add(request)
+			}
+			now = now.Add(delay)
+		}
+		require.InDelta(t, test.compactionCount, grantCounts[false], 3, name)
+		require.InDelta(t, test.conversionCount, grantCounts[true], 3, name)
+	}
 }
 
 func TestBucketDoesNotGrantARemovedRequest(t *testing.T) {
 	var bucket Bucket
 	now, first, second := time.Now(), &Request{ByteCount: 1 << 30}, &Request{ByteCount: 1}
-	bucket.SetRate(now, mebibyte)
+	bucket.SetRates(now, mebibyte, math.Inf(1))
 	bucket.Add(first)
 	bucket.Add(second)
-	granted, _ := bucket.Grant(now)
+	granted, _, _ := bucket.Grant(now)
 	require.Equal(t, []*Request{first}, granted)
 	bucket.Remove(second)
-	granted, delay := bucket.Grant(now.Add(time.Hour))
+	granted, _, delay := bucket.Grant(now.Add(time.Hour))
 	require.Empty(t, granted)
 	require.Zero(t, delay)
 }

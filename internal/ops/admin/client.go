@@ -237,7 +237,7 @@ func (c *Client) SetConversionPaused(ctx context.Context, paused bool) (*seguepb
 	return callWithRetry(ctx, c, c.service.SetConversion, &seguepb.SetConversionRequest{Paused: &paused})
 }
 
-// SetConversionLimit caps the background budget. A bytesPerSecond of 0 removes the cap.
+// SetConversionLimit caps the bandwidth of conversion. A bytesPerSecond of 0 removes the cap.
 func (c *Client) SetConversionLimit(ctx context.Context, bytesPerSecond uint64) (*seguepb.ClusterStatus, error) {
 	return callWithRetry(ctx, c, c.service.SetConversion, &seguepb.SetConversionRequest{LimitBytesPerSecond: &bytesPerSecond})
 }
