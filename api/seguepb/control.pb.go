@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FilterStructure int32
+
+const (
+	FilterStructure_FILTER_STRUCTURE_UNSPECIFIED FilterStructure = 0
+	// A scalar index in each segment, merged index and set of unflushed rows.
+	FilterStructure_FILTER_STRUCTURE_SCALAR_INDEX FilterStructure = 1
+	// A copy of the field's values in each merged index.
+	FilterStructure_FILTER_STRUCTURE_COPIED_COLUMN FilterStructure = 2
+)
+
+// Enum value maps for FilterStructure.
+var (
+	FilterStructure_name = map[int32]string{
+		0: "FILTER_STRUCTURE_UNSPECIFIED",
+		1: "FILTER_STRUCTURE_SCALAR_INDEX",
+		2: "FILTER_STRUCTURE_COPIED_COLUMN",
+	}
+	FilterStructure_value = map[string]int32{
+		"FILTER_STRUCTURE_UNSPECIFIED":   0,
+		"FILTER_STRUCTURE_SCALAR_INDEX":  1,
+		"FILTER_STRUCTURE_COPIED_COLUMN": 2,
+	}
+)
+
+func (x FilterStructure) Enum() *FilterStructure {
+	p := new(FilterStructure)
+	*p = x
+	return p
+}
+
+func (x FilterStructure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FilterStructure) Descriptor() protoreflect.EnumDescriptor {
+	return file_seguepb_control_proto_enumTypes[0].Descriptor()
+}
+
+func (FilterStructure) Type() protoreflect.EnumType {
+	return &file_seguepb_control_proto_enumTypes[0]
+}
+
+func (x FilterStructure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FilterStructure.Descriptor instead.
+func (FilterStructure) EnumDescriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{0}
+}
+
 type VersionRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Min           uint32                 `protobuf:"varint,1,opt,name=min,proto3" json:"min,omitempty"`
@@ -224,6 +275,8 @@ type NodeReport struct {
 	DrainPermitted bool `protobuf:"varint,13,opt,name=drain_permitted,json=drainPermitted,proto3" json:"drain_permitted,omitempty"`
 	// The node decodes directives that refer to the previous one.
 	AcceptsDeltas bool `protobuf:"varint,14,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
+	// Query nodes, by collection ID: the uses that the directive lacks, or has with an earlier expiry.
+	FilterUses map[uint64]*FilterUses `protobuf:"bytes,40,rep,name=filter_uses,json=filterUses,proto3" json:"filter_uses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The CPU time of the process per second, as a moving average.
 	UsedCores float32 `protobuf:"fixed32,30,opt,name=used_cores,json=usedCores,proto3" json:"used_cores,omitempty"`
 	// Nodes that query or compact: the lowest memory limit of the process, what it can still allocate, and the
@@ -354,6 +407,13 @@ func (x *NodeReport) GetAcceptsDeltas() bool {
 		return x.AcceptsDeltas
 	}
 	return false
+}
+
+func (x *NodeReport) GetFilterUses() map[uint64]*FilterUses {
+	if x != nil {
+		return x.FilterUses
+	}
+	return nil
 }
 
 func (x *NodeReport) GetUsedCores() float32 {
@@ -639,8 +699,12 @@ type ReplicaAssignment struct {
 	Manifest *Manifest `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// If set, an absent collection or manifest is that of this replica in the stream's previous directive.
 	BaseCollectionId uint64 `protobuf:"varint,4,opt,name=base_collection_id,json=baseCollectionId,proto3" json:"base_collection_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// What the recent reads of the collection have needed on any node. It is omitted like the manifest.
+	FilterUses *FilterUses `protobuf:"bytes,5,opt,name=filter_uses,json=filterUses,proto3" json:"filter_uses,omitempty"`
+	// Equal for the shards that have the same nodes, which a proxy reads in one call; 0 if unknown.
+	GroupId       uint64 `protobuf:"fixed64,6,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaAssignment) Reset() {
@@ -701,6 +765,142 @@ func (x *ReplicaAssignment) GetBaseCollectionId() uint64 {
 	return 0
 }
 
+func (x *ReplicaAssignment) GetFilterUses() *FilterUses {
+	if x != nil {
+		return x.FilterUses
+	}
+	return nil
+}
+
+func (x *ReplicaAssignment) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+type FilterUses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uses          []*FilterUse           `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilterUses) Reset() {
+	*x = FilterUses{}
+	mi := &file_seguepb_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilterUses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilterUses) ProtoMessage() {}
+
+func (x *FilterUses) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilterUses.ProtoReflect.Descriptor instead.
+func (*FilterUses) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FilterUses) GetUses() []*FilterUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+// States that filters on a field, or on a path in it, need a derived structure. It affects only speed.
+type FilterUse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Structure FilterStructure        `protobuf:"varint,1,opt,name=structure,proto3,enum=segue.FilterStructure" json:"structure,omitempty"`
+	FieldId   uint32                 `protobuf:"varint,2,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
+	Path      []*PathStep            `protobuf:"bytes,3,rep,name=path,proto3" json:"path,omitempty"`
+	// The filters test the elements of the array at path.
+	IsElements        bool  `protobuf:"varint,4,opt,name=is_elements,json=isElements,proto3" json:"is_elements,omitempty"`
+	ExpiryUnixSeconds int64 `protobuf:"varint,5,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FilterUse) Reset() {
+	*x = FilterUse{}
+	mi := &file_seguepb_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilterUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilterUse) ProtoMessage() {}
+
+func (x *FilterUse) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilterUse.ProtoReflect.Descriptor instead.
+func (*FilterUse) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FilterUse) GetStructure() FilterStructure {
+	if x != nil {
+		return x.Structure
+	}
+	return FilterStructure_FILTER_STRUCTURE_UNSPECIFIED
+}
+
+func (x *FilterUse) GetFieldId() uint32 {
+	if x != nil {
+		return x.FieldId
+	}
+	return 0
+}
+
+func (x *FilterUse) GetPath() []*PathStep {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *FilterUse) GetIsElements() bool {
+	if x != nil {
+		return x.IsElements
+	}
+	return false
+}
+
+func (x *FilterUse) GetExpiryUnixSeconds() int64 {
+	if x != nil {
+		return x.ExpiryUnixSeconds
+	}
+	return 0
+}
+
 type Routing struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	DirectoryRevision uint64                 `protobuf:"varint,1,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
@@ -712,7 +912,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_seguepb_control_proto_msgTypes[6]
+	mi := &file_seguepb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +924,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[6]
+	mi := &file_seguepb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +937,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Routing) GetDirectoryRevision() uint64 {
@@ -781,7 +981,7 @@ type CollectionRoute struct {
 
 func (x *CollectionRoute) Reset() {
 	*x = CollectionRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[7]
+	mi := &file_seguepb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +993,7 @@ func (x *CollectionRoute) String() string {
 func (*CollectionRoute) ProtoMessage() {}
 
 func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[7]
+	mi := &file_seguepb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +1006,7 @@ func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRoute.ProtoReflect.Descriptor instead.
 func (*CollectionRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CollectionRoute) GetName() string {
@@ -870,7 +1070,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1082,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1095,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardRoute) GetAddresses() []string {
@@ -922,7 +1122,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1134,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1147,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BudgetRequest) GetBytes() uint64 {
@@ -972,7 +1172,7 @@ type BudgetResponse struct {
 
 func (x *BudgetResponse) Reset() {
 	*x = BudgetResponse{}
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1184,7 @@ func (x *BudgetResponse) String() string {
 func (*BudgetResponse) ProtoMessage() {}
 
 func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1197,7 @@ func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetResponse.ProtoReflect.Descriptor instead.
 func (*BudgetResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
 }
 
 type CreateCollectionRequest struct {
@@ -1013,7 +1213,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1225,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1238,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -1093,7 +1293,7 @@ type AlterCollectionRequest struct {
 
 func (x *AlterCollectionRequest) Reset() {
 	*x = AlterCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1305,7 @@ func (x *AlterCollectionRequest) String() string {
 func (*AlterCollectionRequest) ProtoMessage() {}
 
 func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1318,7 @@ func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterCollectionRequest.ProtoReflect.Descriptor instead.
 func (*AlterCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AlterCollectionRequest) GetCollectionId() uint64 {
@@ -1165,7 +1365,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1377,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1390,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -1215,7 +1415,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1427,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1440,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -1281,7 +1481,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1493,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1506,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CatalogChange) GetCollectionId() uint64 {
@@ -1325,7 +1525,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1537,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1550,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CollectionRequest) GetCollectionId() uint64 {
@@ -1373,7 +1573,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1585,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1598,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CollectionState) GetSegments() []*Segment {
@@ -1436,7 +1636,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1648,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1661,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Assignment) GetNodeIds() []string {
@@ -1503,7 +1703,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1715,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1728,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -1551,7 +1751,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1763,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1776,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -1613,7 +1813,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1825,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1838,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -1674,7 +1874,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1886,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1899,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -1727,7 +1927,7 @@ var File_seguepb_control_proto protoreflect.FileDescriptor
 
 const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x15seguepb/control.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x11seguepb/log.proto\"2\n" +
+	"\x15seguepb/control.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\x1a\x11seguepb/log.proto\"2\n" +
 	"\fVersionRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
 	"\x03max\x18\x02 \x01(\rR\x03max\"\xe4\x04\n" +
@@ -1752,7 +1952,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\x86\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\x9c\a\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -1768,12 +1968,17 @@ const file_seguepb_control_proto_rawDesc = "" +
 	" \x01(\x04R\x11storeRequestCount\x12*\n" +
 	"\x11store_error_count\x18\v \x01(\x04R\x0fstoreErrorCount\x12'\n" +
 	"\x0fdrain_permitted\x18\r \x01(\bR\x0edrainPermitted\x12%\n" +
-	"\x0eaccepts_deltas\x18\x0e \x01(\bR\racceptsDeltas\x12\x1d\n" +
+	"\x0eaccepts_deltas\x18\x0e \x01(\bR\racceptsDeltas\x12B\n" +
+	"\vfilter_uses\x18( \x03(\v2!.segue.NodeReport.FilterUsesEntryR\n" +
+	"filterUses\x12\x1d\n" +
 	"\n" +
 	"used_cores\x18\x1e \x01(\x02R\tusedCores\x12,\n" +
 	"\x12memory_limit_bytes\x18\x1f \x01(\x04R\x10memoryLimitBytes\x124\n" +
 	"\x16memory_available_bytes\x18  \x01(\x04R\x14memoryAvailableBytes\x12-\n" +
-	"\x10cache_free_bytes\x18! \x01(\x04H\x00R\x0ecacheFreeBytes\x88\x01\x01B\x13\n" +
+	"\x10cache_free_bytes\x18! \x01(\x04H\x00R\x0ecacheFreeBytes\x88\x01\x01\x1aP\n" +
+	"\x0fFilterUsesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +
 	"\x11_cache_free_bytesJ\x04\b\f\x10\r\"\xdd\x03\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
@@ -1800,14 +2005,27 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\breplicas\x18\a \x03(\v2\x18.segue.ReplicaAssignmentR\breplicas\x12)\n" +
 	"\x10replica_ordinals\x18\x14 \x03(\rR\x0freplicaOrdinals\x12(\n" +
 	"\arouting\x18\b \x01(\v2\x0e.segue.RoutingR\arouting\x12+\n" +
-	"\x11routing_unchanged\x18\t \x01(\bR\x10routingUnchanged\"\xc2\x01\n" +
+	"\x11routing_unchanged\x18\t \x01(\bR\x10routingUnchanged\"\x91\x02\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +
 	"collection\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12+\n" +
 	"\bmanifest\x18\x03 \x01(\v2\x0f.segue.ManifestR\bmanifest\x12,\n" +
-	"\x12base_collection_id\x18\x04 \x01(\x04R\x10baseCollectionId\"\xe5\x01\n" +
+	"\x12base_collection_id\x18\x04 \x01(\x04R\x10baseCollectionId\x122\n" +
+	"\vfilter_uses\x18\x05 \x01(\v2\x11.segue.FilterUsesR\n" +
+	"filterUses\x12\x19\n" +
+	"\bgroup_id\x18\x06 \x01(\x06R\agroupId\"2\n" +
+	"\n" +
+	"FilterUses\x12$\n" +
+	"\x04uses\x18\x01 \x03(\v2\x10.segue.FilterUseR\x04uses\"\xd2\x01\n" +
+	"\tFilterUse\x124\n" +
+	"\tstructure\x18\x01 \x01(\x0e2\x16.segue.FilterStructureR\tstructure\x12\x19\n" +
+	"\bfield_id\x18\x02 \x01(\rR\afieldId\x12#\n" +
+	"\x04path\x18\x03 \x03(\v2\x0f.segue.PathStepR\x04path\x12\x1f\n" +
+	"\vis_elements\x18\x04 \x01(\bR\n" +
+	"isElements\x12.\n" +
+	"\x13expiry_unix_seconds\x18\x05 \x01(\x03R\x11expiryUnixSeconds\"\xe5\x01\n" +
 	"\aRouting\x12-\n" +
 	"\x12directory_revision\x18\x01 \x01(\x04R\x11directoryRevision\x128\n" +
 	"\vcollections\x18\x02 \x03(\v2\x16.segue.CollectionRouteR\vcollections\x125\n" +
@@ -1907,7 +2125,11 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\vDrainRecord\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
 	"\x12operator_requested\x18\x02 \x01(\bR\x11operatorRequested\x12\x1c\n" +
-	"\tpermitted\x18\x03 \x01(\bR\tpermitted2\xe6\x04\n" +
+	"\tpermitted\x18\x03 \x01(\bR\tpermitted*z\n" +
+	"\x0fFilterStructure\x12 \n" +
+	"\x1cFILTER_STRUCTURE_UNSPECIFIED\x10\x00\x12!\n" +
+	"\x1dFILTER_STRUCTURE_SCALAR_INDEX\x10\x01\x12\"\n" +
+	"\x1eFILTER_STRUCTURE_COPIED_COLUMN\x10\x022\xe6\x04\n" +
 	"\vCoordinator\x123\n" +
 	"\x04Sync\x12\x11.segue.NodeReport\x1a\x14.segue.NodeDirective(\x010\x01\x12<\n" +
 	"\rAcquireBudget\x12\x14.segue.BudgetRequest\x1a\x15.segue.BudgetResponse\x12H\n" +
@@ -1931,105 +2153,117 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 	return file_seguepb_control_proto_rawDescData
 }
 
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_seguepb_control_proto_goTypes = []any{
-	(*VersionRange)(nil),            // 0: segue.VersionRange
-	(*NodeRegistration)(nil),        // 1: segue.NodeRegistration
-	(*NodeReport)(nil),              // 2: segue.NodeReport
-	(*ReplicaReport)(nil),           // 3: segue.ReplicaReport
-	(*NodeDirective)(nil),           // 4: segue.NodeDirective
-	(*ReplicaAssignment)(nil),       // 5: segue.ReplicaAssignment
-	(*Routing)(nil),                 // 6: segue.Routing
-	(*CollectionRoute)(nil),         // 7: segue.CollectionRoute
-	(*ShardRoute)(nil),              // 8: segue.ShardRoute
-	(*BudgetRequest)(nil),           // 9: segue.BudgetRequest
-	(*BudgetResponse)(nil),          // 10: segue.BudgetResponse
-	(*CreateCollectionRequest)(nil), // 11: segue.CreateCollectionRequest
-	(*AlterCollectionRequest)(nil),  // 12: segue.AlterCollectionRequest
-	(*DropCollectionRequest)(nil),   // 13: segue.DropCollectionRequest
-	(*SetAliasRequest)(nil),         // 14: segue.SetAliasRequest
-	(*CatalogChange)(nil),           // 15: segue.CatalogChange
-	(*CollectionRequest)(nil),       // 16: segue.CollectionRequest
-	(*CollectionState)(nil),         // 17: segue.CollectionState
-	(*Assignment)(nil),              // 18: segue.Assignment
-	(*GraceTimes)(nil),              // 19: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 20: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 21: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 22: segue.DrainRecord
-	nil,                             // 23: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 24: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 25: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 26: segue.Routing.AliasesEntry
-	nil,                             // 27: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 28: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 29: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 30: segue.GraceTimes.CollectionsEntry
-	nil,                             // 31: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 32: segue.LogReport
-	(*ClusterRecord)(nil),           // 33: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 34: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 35: segue.CollectionRecord
-	(*Manifest)(nil),                // 36: segue.Manifest
-	(*Schema)(nil),                  // 37: segue.Schema
-	(*Segment)(nil),                 // 38: segue.Segment
-	(*Shard)(nil),                   // 39: segue.Shard
-	(Metric)(0),                     // 40: segue.Metric
+	(FilterStructure)(0),            // 0: segue.FilterStructure
+	(*VersionRange)(nil),            // 1: segue.VersionRange
+	(*NodeRegistration)(nil),        // 2: segue.NodeRegistration
+	(*NodeReport)(nil),              // 3: segue.NodeReport
+	(*ReplicaReport)(nil),           // 4: segue.ReplicaReport
+	(*NodeDirective)(nil),           // 5: segue.NodeDirective
+	(*ReplicaAssignment)(nil),       // 6: segue.ReplicaAssignment
+	(*FilterUses)(nil),              // 7: segue.FilterUses
+	(*FilterUse)(nil),               // 8: segue.FilterUse
+	(*Routing)(nil),                 // 9: segue.Routing
+	(*CollectionRoute)(nil),         // 10: segue.CollectionRoute
+	(*ShardRoute)(nil),              // 11: segue.ShardRoute
+	(*BudgetRequest)(nil),           // 12: segue.BudgetRequest
+	(*BudgetResponse)(nil),          // 13: segue.BudgetResponse
+	(*CreateCollectionRequest)(nil), // 14: segue.CreateCollectionRequest
+	(*AlterCollectionRequest)(nil),  // 15: segue.AlterCollectionRequest
+	(*DropCollectionRequest)(nil),   // 16: segue.DropCollectionRequest
+	(*SetAliasRequest)(nil),         // 17: segue.SetAliasRequest
+	(*CatalogChange)(nil),           // 18: segue.CatalogChange
+	(*CollectionRequest)(nil),       // 19: segue.CollectionRequest
+	(*CollectionState)(nil),         // 20: segue.CollectionState
+	(*Assignment)(nil),              // 21: segue.Assignment
+	(*GraceTimes)(nil),              // 22: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 23: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 24: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 25: segue.DrainRecord
+	nil,                             // 26: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 27: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 28: segue.NodeReport.FilterUsesEntry
+	nil,                             // 29: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 30: segue.Routing.AliasesEntry
+	nil,                             // 31: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 32: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 33: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 34: segue.GraceTimes.CollectionsEntry
+	nil,                             // 35: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 36: segue.LogReport
+	(*ClusterRecord)(nil),           // 37: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 38: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 39: segue.CollectionRecord
+	(*Manifest)(nil),                // 40: segue.Manifest
+	(*PathStep)(nil),                // 41: segue.PathStep
+	(*Schema)(nil),                  // 42: segue.Schema
+	(*Segment)(nil),                 // 43: segue.Segment
+	(*Shard)(nil),                   // 44: segue.Shard
+	(Metric)(0),                     // 45: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
-	23, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	24, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
-	1,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
-	3,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	32, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
-	25, // 5: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	33, // 6: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	34, // 7: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	5,  // 8: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	6,  // 9: segue.NodeDirective.routing:type_name -> segue.Routing
-	35, // 10: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	36, // 11: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	7,  // 12: segue.Routing.collections:type_name -> segue.CollectionRoute
-	26, // 13: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	35, // 14: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	8,  // 15: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	37, // 16: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	27, // 17: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	28, // 18: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	29, // 19: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	38, // 20: segue.CollectionState.segments:type_name -> segue.Segment
-	21, // 21: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	22, // 22: segue.Assignment.drains:type_name -> segue.DrainRecord
-	30, // 23: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	31, // 24: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	39, // 25: segue.ShardAssignment.shard:type_name -> segue.Shard
-	1,  // 26: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	0,  // 27: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	0,  // 28: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	40, // 29: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	20, // 30: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	2,  // 31: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	9,  // 32: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	11, // 33: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	12, // 34: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	13, // 35: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	14, // 36: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	16, // 37: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	16, // 38: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	16, // 39: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	4,  // 40: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	10, // 41: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	15, // 42: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	15, // 43: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	15, // 44: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	15, // 45: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	17, // 46: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	17, // 47: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	17, // 48: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	40, // [40:49] is the sub-list for method output_type
-	31, // [31:40] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	27, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	2,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
+	4,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
+	36, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
+	28, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	29, // 6: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	37, // 7: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	38, // 8: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	6,  // 9: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	9,  // 10: segue.NodeDirective.routing:type_name -> segue.Routing
+	39, // 11: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	40, // 12: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	7,  // 13: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	8,  // 14: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 15: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	41, // 16: segue.FilterUse.path:type_name -> segue.PathStep
+	10, // 17: segue.Routing.collections:type_name -> segue.CollectionRoute
+	30, // 18: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	39, // 19: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	11, // 20: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	42, // 21: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	31, // 22: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	32, // 23: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	33, // 24: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	43, // 25: segue.CollectionState.segments:type_name -> segue.Segment
+	24, // 26: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	25, // 27: segue.Assignment.drains:type_name -> segue.DrainRecord
+	34, // 28: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	35, // 29: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	44, // 30: segue.ShardAssignment.shard:type_name -> segue.Shard
+	2,  // 31: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	1,  // 32: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	1,  // 33: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 34: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	45, // 35: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	23, // 36: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	3,  // 37: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	12, // 38: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	14, // 39: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	15, // 40: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	16, // 41: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	17, // 42: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	19, // 43: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	19, // 44: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	19, // 45: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	5,  // 46: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	13, // 47: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	18, // 48: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	18, // 49: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	18, // 50: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	18, // 51: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	20, // 52: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	20, // 53: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	20, // 54: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	46, // [46:55] is the sub-list for method output_type
+	37, // [37:46] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -2039,6 +2273,7 @@ func file_seguepb_control_proto_init() {
 	}
 	file_seguepb_schema_proto_init()
 	file_seguepb_catalog_proto_init()
+	file_seguepb_filter_proto_init()
 	file_seguepb_log_proto_init()
 	file_seguepb_control_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
@@ -2046,13 +2281,14 @@ func file_seguepb_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   32,
+			NumEnums:      1,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_seguepb_control_proto_goTypes,
 		DependencyIndexes: file_seguepb_control_proto_depIdxs,
+		EnumInfos:         file_seguepb_control_proto_enumTypes,
 		MessageInfos:      file_seguepb_control_proto_msgTypes,
 	}.Build()
 	File_seguepb_control_proto = out.File

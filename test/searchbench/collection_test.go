@@ -299,7 +299,7 @@ func (c *collection) loadShard(shardIndex int, collectionRecord *seguepb.Collect
 // refreshViews waits for the merges that the searches so far have requested.
 func (c *collection) refreshViews() {
 	runParallel(c.shardCount, func(shardIndex int) {
-		require.NoError(c.b, c.indexes[shardIndex].Update(c.b.Context()))
+		require.NoError(c.b, c.indexes[shardIndex].Update(c.b.Context(), c.replicas[shardIndex]))
 		c.views[shardIndex].Release()
 		c.views[shardIndex], _ = c.replicas[shardIndex].AcquireView()
 	})

@@ -51,7 +51,12 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 	for _, assignment := range next.GetReplicas() {
 		key := replicaKey{assignment.GetCollection().GetId(), assignment.GetShardId()}
 		if sent := assignments[key]; sent != nil {
-			encoded := &seguepb.ReplicaAssignment{BaseCollectionId: key.collectionID, ShardId: key.shardID}
+			encoded := &seguepb.ReplicaAssignment{
+				BaseCollectionId: key.collectionID, ShardId: key.shardID, GroupId: assignment.GetGroupId(),
+			}
+			if assignment.GetFilterUses() != sent.GetFilterUses() {
+				encoded.FilterUses = assignment.GetFilterUses()
+			}
 			if assignment.GetCollection() != sent.GetCollection() {
 				encoded.Collection = assignment.GetCollection()
 			}
@@ -101,6 +106,9 @@ func DecodeDirective(previous, delta *seguepb.NodeDirective) error {
 		}
 		if assignment.BaseCollectionId = 0; assignment.Collection == nil {
 			assignment.Collection = base.GetCollection()
+		}
+		if assignment.FilterUses == nil {
+			assignment.FilterUses = base.GetFilterUses()
 		}
 		if assignment.Manifest == nil {
 			assignment.Manifest = base.GetManifest()

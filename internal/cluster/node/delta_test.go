@@ -40,7 +40,16 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 				if manifest == nil || random.IntN(10) == 0 {
 					manifest = &seguepb.Manifest{Contents: &seguepb.ShardContents{FlushSequence: step}}
 				}
-				assignments[collection][shard] = &seguepb.ReplicaAssignment{Collection: route.Collection, ShardId: uint32(shard), Manifest: manifest}
+				uses := assignment.GetFilterUses()
+				if random.IntN(50) == 0 {
+					uses = &seguepb.FilterUses{}
+					if random.IntN(2) == 0 {
+						uses.Uses = append(uses.Uses, &seguepb.FilterUse{FieldId: uint32(step)})
+					}
+				}
+				assignments[collection][shard] = &seguepb.ReplicaAssignment{
+					Collection: route.Collection, ShardId: uint32(shard), Manifest: manifest, FilterUses: uses, GroupId: step / 100,
+				}
 				next.Replicas = append(next.Replicas, assignments[collection][shard])
 			}
 		}
@@ -59,7 +68,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 // A field that EncodeDirective does not copy would reach a node only in a stream's first directive.
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
-		&seguepb.NodeDirective{}: 10, &seguepb.ReplicaAssignment{}: 4, &seguepb.Routing{}: 3,
+		&seguepb.NodeDirective{}: 10, &seguepb.ReplicaAssignment{}: 6, &seguepb.Routing{}: 3,
 		// CollectionRoute.alias is never sent.
 		&seguepb.CollectionRoute{}: 7,
 	} {

@@ -309,8 +309,8 @@ func (c *collection) measureSearches(queries [][]float32, s searchCase) measurem
 	}
 	// The first search names the columns that the merged indexes need.
 	c.searchShards(queries[0], expression, s.adjust)
-	for _, index := range c.indexes {
-		require.NoError(c.t, index.Update(c.t.Context()))
+	for position, index := range c.indexes {
+		require.NoError(c.t, index.Update(c.t.Context(), c.replicas[position]))
 	}
 	result, earlierBytes := measurement{minRecall: 1}, c.countReadBytes()
 	for _, query := range queries {

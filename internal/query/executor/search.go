@@ -83,7 +83,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	e.query = ivf.Query{
 		Metric: search.GetMetric(), K: int(e.request.GetLimit()), Exact: search.GetExact(),
 		MinDistance: search.MinDistance, MaxDistance: search.MaxDistance, HashFraction: search.GetHashFraction(), CompareTies: e.compareHits,
-		ReturnsShare: search.GetReturnsShare(),
+		ReturnsShare: search.GetReturnsShare(), Checkpoint: &e.checkpoint,
 	}
 	if search.GetIsProbeCountFixed() {
 		e.query.ProbeCount = int(search.GetProbeCount())
@@ -95,7 +95,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	vectors := column.Cast[float32](search.GetVectors())
 	e.response.HitCounts = slices.Grow(e.response.HitCounts, len(vectors)/dimension)[:len(vectors)/dimension]
 	for index := range e.response.HitCounts {
-		if index > 0 && e.checkpoint.ShouldStop(100*time.Microsecond) {
+		if e.checkpoint.ShouldStop(10 * time.Microsecond) {
 			return e.checkpoint.Err()
 		}
 		e.query.Vector = vectors[index*dimension : (index+1)*dimension]

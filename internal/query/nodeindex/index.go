@@ -25,7 +25,7 @@ type Index struct {
 	// bindMutex is held while the segments or the Binding of a loaded replica change.
 	bindMutex sync.Mutex
 
-	// mutex guards replicas. No other lock is taken while it is held.
+	// mutex guards replicas and their groupID. No other lock is taken while it is held.
 	mutex    sync.Mutex
 	replicas []*indexedReplica
 }
@@ -37,6 +37,8 @@ func New(collection *seguepb.Schema) *Index { return &Index{uses: newUseList(col
 type indexedReplica struct {
 	index   *Index
 	replica *shard.Replica
+	// The replicas with one groupID other than 0 share their merged indexes.
+	groupID uint64
 	// ctx is the context of the background work.
 	ctx                                    context.Context
 	isUpdateScheduled, isIndexingUnflushed atomic.Bool
@@ -55,6 +57,22 @@ func (x *Index) NewReplica(ctx context.Context, config shard.Config) (*shard.Rep
 	defer x.mutex.Unlock()
 	x.replicas = append(x.replicas, r)
 	return r.replica, nil
+}
+
+// SetGroup makes replica share its merged indexes with the others of groupID, or with none if that is 0. A search
+// that reads only a part of a group is right, but scans the codes of all of it.
+func (x *Index) SetGroup(replica *shard.Replica, groupID uint64) {
+	isChanged := false
+	x.mutex.Lock()
+	for _, r := range x.replicas {
+		if r.replica == replica && r.groupID != groupID {
+			r.groupID, isChanged = groupID, true
+		}
+	}
+	x.mutex.Unlock()
+	if isChanged {
+		x.scheduleUpdates()
+	}
 }
 
 func (x *Index) listReplicas() []*indexedReplica {
@@ -108,8 +126,9 @@ func (r *indexedReplica) replaceView(ctx context.Context, next *shard.View, inst
 // ObserveClose implements shard.Indexer.
 func (r *indexedReplica) ObserveClose() {
 	r.index.mutex.Lock()
-	defer r.index.mutex.Unlock()
 	r.index.replicas = slices.DeleteFunc(r.index.replicas, func(other *indexedReplica) bool { return other == r })
+	r.index.mutex.Unlock()
+	r.index.scheduleUpdates()
 }
 
 // group is one acquired view of each loaded replica that shares merged indexes.
@@ -118,9 +137,25 @@ type group struct {
 	views    []*shard.View
 }
 
+func (r *indexedReplica) listGroup() []*indexedReplica {
+	r.index.mutex.Lock()
+	defer r.index.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.index.replicas), func(other *indexedReplica) bool {
+		return other != r && (r.groupID == 0 || other.groupID != r.groupID)
+	})
+}
+
+// acquireGroup omits the other replicas that are damaged, so that they fail no load of r.
 func (r *indexedReplica) acquireGroup() (g group) {
-	if view, isLoaded := r.replica.AcquireView(); isLoaded {
-		g.replicas, g.views = append(g.replicas, r), append(g.views, view)
+	for _, member := range r.listGroup() {
+		view, isLoaded := member.replica.AcquireView()
+		switch {
+		case !isLoaded:
+		case member != r && view.GetFiles().GetDamage() != nil:
+			view.Release()
+		default:
+			g.replicas, g.views = append(g.replicas, member), append(g.views, view)
+		}
 	}
 	return g
 }
@@ -131,14 +166,19 @@ func (g group) release() {
 	}
 }
 
-// listMerged returns a copy of the group's list of merged indexes.
-func (g group) listMerged() []*Merged {
+// listMerged returns the merged indexes of the group. If its replicas have different ones, those with the most rows.
+func (g group) listMerged() (largest []*Merged) {
+	maxRowCount := 0
 	for _, view := range g.views {
-		if list := GetBinding(view).list; len(list) > 0 {
-			return slices.Clone(list)
+		list, rowCount := GetBinding(view).list, 0
+		for _, merged := range list {
+			rowCount += merged.Source.RowCount
+		}
+		if rowCount > maxRowCount {
+			largest, maxRowCount = list, rowCount
 		}
 	}
-	return nil
+	return largest
 }
 
 func (g group) hasList(list []*Merged) bool {

@@ -2,20 +2,22 @@ package nodeindex
 
 import (
 	"context"
+
+	"github.com/segue-db/segue/internal/query/shard"
 )
 
 // A merged index is rebuilt, with all smaller ones, if those and its dead rows exceed 1/staleRowRatio of their rows.
 const staleRowRatio = 10
 
-// Update returns when the structures are those that the reads so far need. The replicas do the same in their first
-// load, and in the background after each other load and after a read has filtered on a new field.
-func (x *Index) Update(ctx context.Context) error {
+// Update returns when replica has the structures of all uses so far. A replica does the same in its first load, and
+// in the background after each other load and each new use.
+func (x *Index) Update(ctx context.Context, replica *shard.Replica) error {
 	for _, r := range x.listReplicas() {
-		if err := r.updateGroup(ctx); err != nil {
-			return err
+		if r.replica == replica {
+			return r.updateGroup(ctx)
 		}
 	}
-	return nil
+	return shard.ErrNotLoaded
 }
 
 func (x *Index) scheduleUpdates() {

@@ -20,28 +20,27 @@ const (
 	maxInitialStringLength = 1024
 	// useTimeout is the time without a read after which a structure is dropped.
 	useTimeout = 30 * time.Minute
+	// An expiry time is a multiple of expiryStep, so that it rarely has to be shared again.
+	expiryStep = 10 * time.Minute
 )
 
-// structure is a kind of derived data.
-type structure int
-
 const (
-	// structureScalarIndex is a scalar index in each segment, merged index and set of unflushed rows.
-	structureScalarIndex structure = iota
-	// structureCopiedColumn is a copy of a field's values in each merged index.
-	structureCopiedColumn
+	scalarIndex  = seguepb.FilterStructure_FILTER_STRUCTURE_SCALAR_INDEX
+	copiedColumn = seguepb.FilterStructure_FILTER_STRUCTURE_COPIED_COLUMN
 )
 
 // use is the need of one structure for one target.
 type use struct {
 	target    filter.IndexTarget
-	structure structure
+	structure seguepb.FilterStructure
 	// isRead is set by a read, and cleared when expiryTime is extended for it.
 	isRead atomic.Bool
-	// useList.mutex guards the fields below.
-	expiryTime time.Time
-	// isInitial is set until a read has needed the structure.
-	isInitial bool
+
+	// useList.mutex guards the fields below. expiryTime follows the reads of all nodes, and sharedExpiryTime is
+	// its value on the coordinator. Both are zero if no read has had the use.
+	expiryTime, sharedExpiryTime time.Time
+	// A declared use does not expire. An initial one is a guess, which lasts until the reads are known.
+	isDeclared, isInitial bool
 }
 
 // needs is the structures to build. It is immutable.
@@ -49,15 +48,36 @@ type needs struct {
 	uses          []*use
 	scalarTargets []filter.IndexTarget
 	copiedColumns filter.ColumnSet
+	// undeclaredCount is the part of scalarTargets that maxScalarTargets bounds.
+	undeclaredCount int
 }
 
-func (n *needs) findUse(target filter.IndexTarget, kind structure) *use {
+func newNeeds(uses []*use) *needs {
+	needed := &needs{uses: uses}
+	for _, known := range uses {
+		if known.structure == copiedColumn {
+			needed.copiedColumns |= known.target.GetColumns()
+			continue
+		}
+		needed.scalarTargets = append(needed.scalarTargets, known.target)
+		if !known.isDeclared {
+			needed.undeclaredCount++
+		}
+	}
+	return needed
+}
+
+func (n *needs) findUse(target filter.IndexTarget, structure seguepb.FilterStructure) *use {
 	for _, known := range n.uses {
-		if known.structure == kind && known.target.Equal(target) {
+		if known.structure == structure && known.target.Equal(target) {
 			return known
 		}
 	}
 	return nil
+}
+
+func (n *needs) isFull(structure seguepb.FilterStructure) bool {
+	return structure == scalarIndex && n.undeclaredCount >= maxScalarTargets
 }
 
 // useList decides which structures a collection has.
@@ -65,9 +85,10 @@ type useList struct {
 	schema *seguepb.Schema
 	// fieldTargets has the target of each scalar field.
 	fieldTargets []filter.IndexTarget
-	// mutex serializes the stores to needs.
-	mutex sync.Mutex
-	needs atomic.Pointer[needs]
+	// mutex serializes the stores to needs, and guards initialExpiryTime.
+	mutex             sync.Mutex
+	needs             atomic.Pointer[needs]
+	initialExpiryTime time.Time
 }
 
 func isInitialField(field *seguepb.Field) bool {
@@ -77,100 +98,161 @@ func isInitialField(field *seguepb.Field) bool {
 }
 
 func newUseList(collection *seguepb.Schema) *useList {
-	l := &useList{schema: collection}
-	var uses []*use
-	initialCount := 0
+	l := &useList{schema: collection, initialExpiryTime: time.Now().Add(useTimeout)}
+	l.needs.Store(&needs{})
 	for _, field := range collection.GetFields() {
 		if schema.IsVector(field) {
 			continue
 		}
 		target := filter.GetFieldTarget(collection, field.GetId())
 		l.fieldTargets = append(l.fieldTargets, target)
-		if !isInitialField(field) || initialCount == maxInitialFields {
-			continue
-		}
-		initialCount++
-		for _, kind := range []structure{structureScalarIndex, structureCopiedColumn} {
-			uses = append(uses, &use{target: target, structure: kind, expiryTime: time.Now().Add(useTimeout), isInitial: true})
+		if isInitialField(field) && len(l.getNeeds().scalarTargets) < maxInitialFields {
+			l.ensureUseLocked(target, scalarIndex).isInitial = true
+			l.ensureUseLocked(target, copiedColumn).isInitial = true
 		}
 	}
-	l.storeUses(uses)
 	return l
 }
 
 func (l *useList) getNeeds() *needs { return l.needs.Load() }
 
-func (l *useList) storeUses(uses []*use) {
-	needed := &needs{uses: uses}
-	for _, known := range uses {
-		switch known.structure {
-		case structureScalarIndex:
-			needed.scalarTargets = append(needed.scalarTargets, known.target)
-		case structureCopiedColumn:
-			needed.copiedColumns |= known.target.GetColumns()
-		}
+// ensureUseLocked returns the use, which it adds if it is new. target must not alias a request.
+func (l *useList) ensureUseLocked(target filter.IndexTarget, structure seguepb.FilterStructure) *use {
+	needed := l.getNeeds()
+	if known := needed.findUse(target, structure); known != nil {
+		return known
 	}
-	l.needs.Store(needed)
+	added := &use{target: target, structure: structure}
+	l.needs.Store(newNeeds(append(slices.Clone(needed.uses), added)))
+	return added
+}
+
+// admitUseLocked is ensureUseLocked for the use of a read. It returns nil if that is invalid or exceeds the limit.
+func (l *useList) admitUseLocked(encoded *seguepb.FilterUse) *use {
+	structure := encoded.GetStructure()
+	target, err := filter.NewIndexTarget(l.schema, encoded.GetFieldId(), encoded.GetPath(), encoded.GetIsElements())
+	if err != nil || structure != scalarIndex && structure != copiedColumn {
+		return nil
+	}
+	if needed := l.getNeeds(); needed.isFull(structure) {
+		return needed.findUse(target, structure)
+	}
+	return l.ensureUseLocked(target, structure)
+}
+
+func encodeUse(target filter.IndexTarget, structure seguepb.FilterStructure) *seguepb.FilterUse {
+	fieldID, path, isElements := target.GetParameters()
+	return &seguepb.FilterUse{Structure: structure, FieldId: fieldID, Path: path, IsElements: isElements}
 }
 
 // recordRead reports whether the read has added a use.
 func (l *useList) recordRead(targets []filter.IndexTarget, filteredColumns filter.ColumnSet) (isAdded bool) {
 	for _, target := range targets {
-		isAdded = l.recordUse(target, structureScalarIndex) || isAdded
+		isAdded = l.recordUse(target, scalarIndex) || isAdded
 	}
 	for _, target := range l.fieldTargets {
 		if filteredColumns&target.GetColumns() != 0 {
-			isAdded = l.recordUse(target, structureCopiedColumn) || isAdded
+			isAdded = l.recordUse(target, copiedColumn) || isAdded
 		}
 	}
 	return isAdded
 }
 
-func (n *needs) isFull(kind structure) bool {
-	return kind == structureScalarIndex && len(n.scalarTargets) >= maxScalarTargets
-}
-
-func (l *useList) recordUse(target filter.IndexTarget, kind structure) (isAdded bool) {
+func (l *useList) recordUse(target filter.IndexTarget, structure seguepb.FilterStructure) (isAdded bool) {
 	needed := l.getNeeds()
-	if known := needed.findUse(target, kind); known != nil {
+	if known := needed.findUse(target, structure); known != nil {
 		// The load avoids a store to a cache line that every read shares.
 		if !known.isRead.Load() {
 			known.isRead.Store(true)
 		}
 		return false
 	}
-	if needed.isFull(kind) {
+	if needed.isFull(structure) {
 		return false
 	}
-	// The copy does not alias the request.
-	fieldID, path, isElements := target.GetParameters()
-	target, err := filter.NewIndexTarget(l.schema, fieldID, path, isElements)
-
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	needed = l.getNeeds()
-	if err != nil || needed.isFull(kind) || needed.findUse(target, kind) != nil {
-		return false
+	added := l.admitUseLocked(encodeUse(target, structure))
+	if added != nil {
+		added.isRead.Store(true)
 	}
-	added := &use{target: target, structure: kind, expiryTime: time.Now().Add(useTimeout)}
-	l.storeUses(append(slices.Clone(needed.uses), added))
-	return true
+	return added != nil
 }
 
-// expireUses drops the uses that no read has had for useTimeout, and the initial columns once a search has
-// had a filter.
+// expireUses extends the uses that reads have had since the last call, and drops those that have expired.
 func (l *useList) expireUses() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	uses, now, hasFilteredSearch := l.getNeeds().uses, time.Now(), false
-	for _, known := range uses {
+	l.expireUsesLocked()
+}
+
+func (l *useList) expireUsesLocked() {
+	now := time.Now()
+	var retained []*use
+	for _, known := range l.getNeeds().uses {
 		if known.isRead.Swap(false) {
-			known.expiryTime, known.isInitial = now.Add(useTimeout), false
+			known.extendExpiry(now.Add(useTimeout + expiryStep).Truncate(expiryStep))
 		}
-		hasFilteredSearch = hasFilteredSearch || known.structure == structureCopiedColumn && !known.isInitial
+		if known.isDeclared || now.Before(known.expiryTime) || known.isInitial && now.Before(l.initialExpiryTime) {
+			retained = append(retained, known)
+		}
 	}
-	l.storeUses(slices.DeleteFunc(slices.Clone(uses), func(known *use) bool {
-		isSuperseded := known.isInitial && known.structure == structureCopiedColumn && hasFilteredSearch
-		return isSuperseded || !now.Before(known.expiryTime)
-	}))
+	l.needs.Store(newNeeds(retained))
+}
+
+func (u *use) extendExpiry(expiryTime time.Time) {
+	if expiryTime.After(u.expiryTime) {
+		u.expiryTime = expiryTime
+	}
+}
+
+// setExternalUses reports whether it has added a use.
+func (l *useList) setExternalUses(declared []filter.IndexTarget, shared []*seguepb.FilterUse) (isAdded bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previous := l.getNeeds()
+	for _, known := range previous.uses {
+		known.isDeclared, known.sharedExpiryTime = false, time.Time{}
+	}
+	if len(shared) > 0 {
+		l.initialExpiryTime = time.Time{}
+	}
+	for _, target := range declared {
+		l.ensureUseLocked(target, scalarIndex).isDeclared = true
+		fieldID, _, _ := target.GetParameters()
+		l.ensureUseLocked(filter.GetFieldTarget(l.schema, fieldID), copiedColumn).isInitial = true
+	}
+	// This makes room for the shared uses.
+	l.expireUsesLocked()
+	for _, encoded := range shared {
+		if known := l.admitUseLocked(encoded); known != nil {
+			known.sharedExpiryTime = time.Unix(encoded.GetExpiryUnixSeconds(), 0)
+			known.extendExpiry(known.sharedExpiryTime)
+		}
+	}
+	l.expireUsesLocked()
+	return slices.ContainsFunc(l.getNeeds().uses, func(known *use) bool { return !slices.Contains(previous.uses, known) })
+}
+
+// SetExternalUses sets the targets that the collection declares, and the uses that the coordinator has from all nodes.
+// A replica that loads afterwards builds their structures before LoadManifest returns.
+func (x *Index) SetExternalUses(declared []filter.IndexTarget, shared *seguepb.FilterUses) {
+	if x.uses.setExternalUses(declared, shared.GetUses()) {
+		x.scheduleUpdates()
+	}
+}
+
+// ListUnsharedUses returns the uses that SetExternalUses has not received, or only with an earlier expiry.
+func (x *Index) ListUnsharedUses() (unshared []*seguepb.FilterUse) {
+	x.uses.mutex.Lock()
+	defer x.uses.mutex.Unlock()
+	x.uses.expireUsesLocked()
+	for _, known := range x.uses.getNeeds().uses {
+		if known.expiryTime.After(known.sharedExpiryTime) && time.Now().Before(known.expiryTime) {
+			encoded := encodeUse(known.target, known.structure)
+			encoded.ExpiryUnixSeconds = known.expiryTime.Unix()
+			unshared = append(unshared, encoded)
+		}
+	}
+	return unshared
 }

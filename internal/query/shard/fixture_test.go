@@ -164,7 +164,7 @@ func (c *testCluster) addReplica(
 }
 
 func (c *testCluster) updateIndex(replica *shard.Replica) {
-	assert.NoError(c.t, c.indexes[replica].Update(c.t.Context()))
+	assert.NoError(c.t, c.indexes[replica].Update(c.t.Context(), replica))
 }
 
 func (c *testCluster) getLatest() records     { return c.history[len(c.history)-1] }

@@ -34,9 +34,15 @@ func newSegmentedCluster(t *testing.T) *testCluster {
 
 // loadWithoutUpdates returns a replica that does no background work.
 func (c *testCluster) loadWithoutUpdates() *shard.Replica {
+	return c.loadInto(nodeindex.New(c.schema), wholeRange, 0)
+}
+
+// loadInto is loadWithoutUpdates for a replica of index.
+func (c *testCluster) loadInto(index *nodeindex.Index, hashRange *seguepb.HashRange, groupID uint64) *shard.Replica {
 	canceled, cancel := context.WithCancel(c.t.Context())
 	cancel()
-	replica := c.addReplica(canceled, nodeindex.New(c.schema), wholeRange)
+	replica := c.addReplica(canceled, index, hashRange)
+	index.SetGroup(replica, groupID)
 	c.loadRecords(replica, c.getLatest())
 	return replica
 }
@@ -186,7 +192,7 @@ func TestSearchAmongIdenticalVectorsSkipsTheRowsOfReplacedSegments(t *testing.T)
 	}
 }
 
-func TestMergedIndexHasTheInitialColumnsUntilASearchHasAFilter(t *testing.T) {
+func TestMergedIndexHasTheInitialColumnsUntilTheReadsAreKnown(t *testing.T) {
 	c := newSegmentedCluster(t)
 	replica := c.loadWithoutUpdates()
 	require.NotEmpty(t, listMerged(replica, c.getColumn(serialFieldID)))
@@ -196,6 +202,9 @@ func TestMergedIndexHasTheInitialColumnsUntilASearchHasAFilter(t *testing.T) {
 	require.Empty(t, listMerged(replica, c.getColumn(labelFieldID)), "only a search needs the copy")
 
 	c.searchWithFilter(replica, "label == 'label3'")
+	index := c.indexes[replica]
+	index.SetExternalUses(nil, &seguepb.FilterUses{Uses: index.ListUnsharedUses()})
+	require.Empty(t, index.ListUnsharedUses())
 	c.updateIndex(replica)
 	require.Empty(t, listMerged(replica, c.getColumn(serialFieldID)))
 	merged := listMerged(replica, c.getColumn(labelFieldID))[0]
@@ -241,4 +250,48 @@ func TestNewSegmentHasItsScalarIndexesBeforeItServes(t *testing.T) {
 	c.writeChunk(testWrite{record.Insert, makeKeyRange(1000, 1600)})
 	c.loadRecords(replica, c.flushLog(c.getEndSequence()))
 	require.Equal(t, 600, replica.PeekView().Parts[1].Table.CountIndexedRows(filter.GetFieldTarget(c.schema, labelFieldID)))
+}
+
+func TestFirstLoadBuildsTheDeclaredIndexesAndThoseOfItsPeer(t *testing.T) {
+	c := newSegmentedCluster(t)
+	peer := c.loadWithoutUpdates()
+	c.searchWithFilter(peer, "label == 'label3'")
+	label, key := filter.GetFieldTarget(c.schema, labelFieldID), filter.GetFieldTarget(c.schema, keyFieldID)
+	index, shared := nodeindex.New(c.schema), &seguepb.FilterUses{Uses: c.indexes[peer].ListUnsharedUses()}
+	index.SetExternalUses([]filter.IndexTarget{key}, shared)
+	c.compactSegments(c.getEndSequence(), selectAll)
+	replica := c.loadInto(index, wholeRange, 0)
+
+	require.Equal(t, 6*segmentKeyCount, listMerged(replica, label.GetColumns())[0].Table.CountIndexedRows(label))
+	segment := replica.PeekView().Parts[0]
+	require.Equal(t, segment.RowCount, segment.Table.CountIndexedRows(label))
+	require.Equal(t, segment.RowCount, segment.Table.CountIndexedRows(key))
+	require.Zero(t, segment.Table.CountIndexedRows(filter.GetFieldTarget(c.schema, serialFieldID)), "no read uses it")
+
+	index.SetExternalUses(nil, nil)
+	require.Len(t, index.ListUnsharedUses(), len(shared.GetUses()), "a new coordinator learns the inherited uses")
+}
+
+func TestShardsOfAGroupShareTheirMergedIndexes(t *testing.T) {
+	c := newSegmentedCluster(t)
+	index := nodeindex.New(c.schema)
+	lower, upper := c.loadInto(index, halfRanges[0], 1), c.loadInto(index, halfRanges[1], 1)
+	checkGroup := func() {
+		c.checkReads(lower)
+		c.checkReads(upper)
+		c.checkRandomReads(rand.New(rand.NewPCG(1, 1)), []*shard.View{acquireView(t, lower), acquireView(t, upper)})
+	}
+	require.Equal(t, []int{6 * segmentKeyCount}, listRowCounts(lower))
+	require.Same(t, listMerged(lower, 0)[0].Merged, listMerged(upper, 0)[0].Merged)
+	checkGroup()
+
+	c.loadRecords(upper, c.compactSegments(c.getEndSequence(), selectAll))
+	require.Equal(t, []int{6 * segmentKeyCount}, listRowCounts(upper))
+	require.Same(t, listMerged(lower, 0)[0].Merged, listMerged(upper, 0)[0].Merged)
+	checkGroup()
+
+	index.SetGroup(upper, 2)
+	c.updateIndex(lower)
+	require.Equal(t, []int{lower.PeekView().CountLiveRows()}, listRowCounts(lower))
+	checkGroup()
 }

@@ -185,7 +185,11 @@ func TestReplicaAgreesWithLogInAnyOrderOfAppliesAndLoads(t *testing.T) {
 				if step == 25 {
 					// A split: the children load the parent's files and mask half of the rows.
 					replicas[0].Close()
-					replicas, revisions = []*shard.Replica{c.newReplica(halfRanges[0]), c.newReplica(halfRanges[1])}, []int{revisions[0], revisions[0]}
+					nodeIndex := c.indexes[replicas[0]]
+					replicas, revisions = nil, []int{revisions[0], revisions[0]}
+					for _, hashRange := range halfRanges {
+						replicas = append(replicas, c.addReplica(t.Context(), nodeIndex, hashRange))
+					}
 					c.loadRecords(replicas[0], c.history[revisions[0]])
 					c.loadRecords(replicas[1], c.history[revisions[1]])
 				}
@@ -198,6 +202,7 @@ func TestReplicaAgreesWithLogInAnyOrderOfAppliesAndLoads(t *testing.T) {
 						return nil
 					}
 					require.NoError(t, applyChunk())
+					c.indexes[replica].SetGroup(replica, uint64(min(random.IntN(8), 1)))
 					if random.IntN(4) == 0 {
 						revisions[index] = min(revisions[index]+1+random.IntN(2), len(c.history)-1)
 						c.beforeOpen = []func() error{nil, nil, applyChunk}[random.IntN(3)]

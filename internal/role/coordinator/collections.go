@@ -78,6 +78,8 @@ type collectionState struct {
 	routedShards []*shardState
 	routedRecord *seguepb.CollectionRecord
 	route        *seguepb.CollectionRoute
+	// filterUses is replaced, never modified.
+	filterUses *seguepb.FilterUses
 }
 
 func (c *collectionState) findParent(child *shardState) *shardState {

@@ -97,6 +97,7 @@ func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 	replicasByNode := map[string][]*seguepb.ReplicaAssignment{}
 	ordinalsByNode := map[string][]uint32{}
 	for _, shard := range shards {
+		s.updateIndexHintsLocked(shard)
 		for _, id := range s.replicas[shard.key] {
 			replicasByNode[id] = append(replicasByNode[id], shard.assignment)
 			ordinalsByNode[id] = append(ordinalsByNode[id], getReplicaOrdinal(shard.route, s.nodes[id]))

@@ -207,7 +207,8 @@ func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
 	s.setLiveLocked(node, node.gateChecked, now)
 	servingChanged := s.indexReplicasLocked(node, report.GetReplicas())
 	awaited := report.GetDirectiveRevision() != previous.GetDirectiveRevision() && node.hasCapability(placement.CapabilityProxy)
-	if servingChanged || awaited || !node.adopted || report.GetReady() != previous.GetReady() ||
+	usesChanged := s.mergeFilterUsesLocked(report, now)
+	if servingChanged || usesChanged || awaited || !node.adopted || report.GetReady() != previous.GetReady() ||
 		report.GetDrainRequested() != previous.GetDrainRequested() ||
 		!slices.EqualFunc(report.GetLogs(), previous.GetLogs(), func(left, right *seguepb.LogReport) bool {
 			return left.GetLog() == right.GetLog() && left.GetActive() == right.GetActive()

@@ -163,6 +163,7 @@ type testNode struct {
 	// neverLoads keeps new replicas from serving.
 	neverLoads bool
 	usedCores  float32
+	filterUses map[uint64]*seguepb.FilterUses
 }
 
 func newRegistration(id string, generation format.Generation, capabilities ...string) *seguepb.NodeRegistration {
@@ -416,6 +417,7 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 	report := &seguepb.NodeReport{
 		Registration: s.node.registration, DirectiveRevision: s.revision, Ready: s.node.directive != nil,
 		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(), UsedCores: s.node.usedCores,
+		FilterUses: s.node.filterUses,
 	}
 	for key := range s.node.loadTimes {
 		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{

@@ -3,7 +3,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -18,7 +17,6 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
-	"github.com/segue-db/segue/internal/query/nodeindex"
 	"github.com/segue-db/segue/internal/query/scheduler"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -39,7 +37,7 @@ type component struct {
 	directiveMutex sync.Mutex
 	directive      *seguepb.NodeDirective
 	// indexes is keyed by collection ID.
-	indexes map[uint64]*nodeindex.Index
+	indexes map[uint64]*collectionIndex
 	// replicas is replaced, never modified.
 	replicas atomic.Pointer[map[replicaKey]*replica]
 	// ctx ends when Run's context does.
@@ -99,7 +97,7 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			var err error
 			background := c.scheduler.NewBackground()
 			ctx := background.WrapContext(c.ctx)
-			held, err = startReplica(ctx, c.env, c.codebooks, c.indexes[key.collectionID], assignment, c.reloadReplica)
+			held, err = startReplica(ctx, c.env, c.codebooks, c.indexes[key.collectionID].Index, assignment, c.reloadReplica)
 			if err != nil {
 				c.env.Logger.Error("invalid replica assignment", "collection", key.collectionID, "shard", key.shardID, "error", err)
 				continue
@@ -111,6 +109,7 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			ordinal = ordinals[index]
 		}
 		held.background.SetOrdinal(ordinal)
+		held.index.SetGroup(held.shard, assignment.GetGroupId())
 		held.offerTarget(assignment.GetCollection(), assignment.GetManifest())
 		replicas[key] = held
 	}
@@ -122,21 +121,8 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 	}
 }
 
-// updateIndexesLocked leaves one index for each collection of the directive.
-func (c *component) updateIndexesLocked() {
-	indexes := map[uint64]*nodeindex.Index{}
-	for _, assignment := range c.directive.GetReplicas() {
-		collection := assignment.GetCollection()
-		index := cmp.Or(indexes[collection.GetId()], c.indexes[collection.GetId()])
-		if index == nil {
-			index = nodeindex.New(collection.GetSchema())
-		}
-		indexes[collection.GetId()] = index
-	}
-	c.indexes = indexes
-}
-
 func (c *component) FillReport(report *seguepb.NodeReport) {
+	c.reportFilterUses(report)
 	for _, held := range *c.replicas.Load() {
 		report.Replicas = append(report.Replicas, held.buildReport())
 	}

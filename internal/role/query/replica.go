@@ -41,6 +41,7 @@ type replica struct {
 	schema   *seguepb.Schema
 	selector wal.Selector
 	shard    *shard.Replica
+	index    *nodeindex.Index
 	stop     context.CancelFunc
 	// background paces the work under the context of startReplica.
 	background *scheduler.Background
@@ -90,7 +91,7 @@ func startReplica(
 		env: env, logger: env.Logger.With("collection", collection.GetId(), "shard", description.GetId()),
 		shardID: description.GetId(), schema: collection.GetSchema(),
 		selector: wal.Selector{Log: description.GetLog(), CollectionID: collection.GetId(), Range: description.GetRange()},
-		shard:    rows, stop: stop, reload: reload, targetChanges: make(chan struct{}, 1),
+		shard:    rows, index: index, stop: stop, reload: reload, targetChanges: make(chan struct{}, 1),
 	}
 	r.pinnedRevision.Store(assignment.GetManifest().GetHeader().GetRevision())
 	go r.run(ctx)
@@ -258,10 +259,14 @@ func (r *replica) discardLostChunk(sequence uint64) {
 	}
 }
 
+// catchUp returns when the replica is fresh, and has the indexes that its peers have reported meanwhile.
 func (r *replica) catchUp(ctx context.Context) error {
 	end, err := r.env.Log.ReadIndex(ctx, r.selector.Log)
 	if err == nil {
 		err = r.shard.WaitForSequence(ctx, end)
+	}
+	if err == nil {
+		err = r.index.Update(ctx, r.shard)
 	}
 	// A long catch-up ends behind the log, and must be repeated.
 	if err == nil && !r.isFresh() {

@@ -1,0 +1,46 @@
+package query
+
+import (
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/query/nodeindex"
+)
+
+// collectionIndex is the node index of one collection, and the sources of its external uses.
+type collectionIndex struct {
+	*nodeindex.Index
+	collection *seguepb.CollectionRecord
+	sharedUses *seguepb.FilterUses
+}
+
+// updateIndexesLocked leaves one index for each collection of the directive.
+func (c *component) updateIndexesLocked() {
+	indexes := map[uint64]*collectionIndex{}
+	for _, assignment := range c.directive.GetReplicas() {
+		collection, sharedUses := assignment.GetCollection(), assignment.GetFilterUses()
+		if indexes[collection.GetId()] != nil {
+			continue
+		}
+		index := c.indexes[collection.GetId()]
+		if index == nil {
+			index = &collectionIndex{Index: nodeindex.New(collection.GetSchema())}
+		}
+		if index.collection != collection || index.sharedUses != sharedUses {
+			index.collection, index.sharedUses = collection, sharedUses
+			index.SetExternalUses(milvusapi.ListDeclaredTargets(collection), sharedUses)
+		}
+		indexes[collection.GetId()] = index
+	}
+	c.indexes = indexes
+}
+
+func (c *component) reportFilterUses(report *seguepb.NodeReport) {
+	c.directiveMutex.Lock()
+	defer c.directiveMutex.Unlock()
+	report.FilterUses = map[uint64]*seguepb.FilterUses{}
+	for id, index := range c.indexes {
+		if uses := index.ListUnsharedUses(); len(uses) > 0 {
+			report.FilterUses[id] = &seguepb.FilterUses{Uses: uses}
+		}
+	}
+}
