@@ -3,6 +3,8 @@ package shard
 import (
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/segue-db/segue/internal/base/simd"
 )
 
 // deleteSet marks deleted rows. A copy of the struct is a snapshot, although it shares the slices:
@@ -25,10 +27,24 @@ func newDeleteSet(capacity int) *deleteSet {
 // isMarked reports whether row is deleted in the newest state. It does not read count.
 func (d *deleteSet) isMarked(row uint32) bool { return d.bitmap[row/64].Load()>>(row%64)&1 != 0 }
 
+// countMarked returns the number of deleted rows in the newest state. It may run concurrently with markDeleted.
+func (d *deleteSet) countMarked() (rowCount int) {
+	for index := range d.bitmap {
+		rowCount += bits.OnesCount64(d.bitmap[index].Load())
+	}
+	return rowCount
+}
+
 // isDeleted reports whether row was deleted when this copy was made.
 func (d *deleteSet) isDeleted(row uint32) bool {
 	// Most copies are current, which saves the cache miss of the ordinal.
 	return d.isMarked(row) && (d.newestCount.Load() == d.count || d.ordinals[row] <= d.count)
+}
+
+// prefetchRow starts loading what markDeleted writes.
+func (d *deleteSet) prefetchRow(row uint32) {
+	simd.PrefetchValue(&d.bitmap[row/64])
+	simd.PrefetchValue(&d.ordinals[row])
 }
 
 func (d *deleteSet) markDeleted(row uint32) {

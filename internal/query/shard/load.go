@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/tombstone"
@@ -71,7 +73,8 @@ type loader struct {
 
 	codebooks map[uint64]*ivf.Codebook
 	// privateSegments and privateTail are the parts of next that previous does not share. Apply does
-	// not reach them until the swap, so the loader replays the log on them.
+	// not reach them until the swap, so the loader replays the log on them. privateSegments is parallel to
+	// next.segments, and has zero entries for the shared ones.
 	privateSegments []liveSegment
 	privateTail     *tail
 	// replayedCount is the number of history steps of previous that have been replayed or skipped.
@@ -113,6 +116,9 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	if err := l.loadSegments(ctx); err != nil {
+		return err
+	}
+	if err := l.indexKeys(ctx); err != nil {
 		return err
 	}
 	l.prepareTail()
@@ -262,9 +268,10 @@ func (l *loader) loadSegments(ctx context.Context) error {
 		return err
 	}
 	l.next.segments = segments
-	for _, segment := range segments {
+	l.privateSegments = make([]liveSegment, len(segments))
+	for index, segment := range segments {
 		if segment.deletes != reusable[segment.metadata.GetId()].deletes {
-			l.privateSegments = append(l.privateSegments, segment)
+			l.privateSegments[index] = segment
 		}
 	}
 	return nil
@@ -286,7 +293,7 @@ func (l *loader) loadSegment(
 		if err != nil {
 			return result, err
 		}
-		err = result.forEachCoveredRow(tombstones, func(row uint32) {
+		err = result.forEachCoveredRow(ctx, tombstones, func(row uint32) {
 			if result.deletes.isMarked(row) {
 				return
 			}
@@ -308,7 +315,28 @@ func (l *loader) loadSegment(
 		return result, err
 	}
 	l.advisePaging(result)
-	return result, result.indexKeys(l.config.Shard.GetRange())
+	result.deleteRowsOutside(l.config.Shard.GetRange())
+	return result, nil
+}
+
+// indexKeys fills next.segmentKeys.
+func (l *loader) indexKeys(ctx context.Context) (err error) {
+	var members []keyindex.Member
+	for _, segment := range l.next.segments {
+		liveRowCount := segment.reader.RowCount() - segment.deletes.countMarked()
+		members = append(members, keyindex.Member{
+			Keys: segment.GetKeys(), IsDeleted: segment.deletes.isMarked, LiveRowCount: liveRowCount,
+		})
+	}
+	if l.start != nil {
+		l.next.segmentKeys = l.start.segmentKeys
+	}
+	checkpoint := preempt.NewCheckpoint(ctx)
+	l.next.segmentKeys, err = l.next.segmentKeys.ReplaceMembers(members, &checkpoint)
+	if errors.Is(err, keyindex.ErrDuplicateKey) {
+		return format.NewCorruptError(format.KindSegment, "%v", err)
+	}
+	return err
 }
 
 // mergeTombstones indexes the tombstone files that end above appliedSequence.
@@ -363,13 +391,14 @@ func (l *loader) replay(view *View) {
 	}
 	steps := view.history.steps[l.replayedCount:]
 	l.replayedCount = len(view.history.steps)
-	if l.privateTail == nil && len(l.privateSegments) == 0 {
+	if l.privateTail == nil && !slices.ContainsFunc(l.privateSegments, func(s liveSegment) bool { return s.deletes != nil }) {
 		return
 	}
+	target := mutationTarget{l.config.Shard.GetRange(), l.privateSegments, &l.next.segmentKeys, l.privateTail}
 	steps = steps[sort.Search(len(steps), func(index int) bool { return steps[index].sequence >= l.getFlushSequence() }):]
 	for len(steps) > 0 {
 		mutation := view.readMutation(steps, l.privateTail == nil)
-		applyMutation(l.config.Shard.GetRange(), l.privateSegments, l.privateTail, steps[0].sequence, mutation)
+		target.applyMutation(steps[0].sequence, mutation)
 		steps = steps[mutation.Rows.Len():]
 	}
 }

@@ -120,9 +120,10 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 	if batch.EndSequence <= current.endSequence {
 		return nil
 	}
+	target := mutationTarget{r.config.Shard.GetRange(), current.segments, &current.segmentKeys, current.tail}
 	for index, entry := range batch.Entries {
 		if sequence := entry.Position.Sequence(); sequence >= current.endSequence {
-			applyMutation(r.config.Shard.GetRange(), current.segments, current.tail, sequence, mutations[index])
+			target.applyMutation(sequence, mutations[index])
 		}
 	}
 	current.endSequence = batch.EndSequence

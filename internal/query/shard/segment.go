@@ -1,13 +1,16 @@
 package shard
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/segment"
 	"github.com/segue-db/segue/internal/model/column"
@@ -17,8 +20,7 @@ import (
 	"github.com/segue-db/segue/internal/search/keyindex"
 )
 
-// openSegment is a decoded segment. It aliases its files. Its key index omits the rows that were
-// already dead when it was opened.
+// openSegment is a decoded segment. It aliases its files.
 type openSegment struct {
 	RowSet
 	metadata *seguepb.Segment
@@ -35,7 +37,7 @@ func (s *openSegment) hasSameFiles(metadata *seguepb.Segment) bool {
 
 func equalMessages[Message proto.Message](left, right Message) bool { return proto.Equal(left, right) }
 
-// decodeSegment reads the columns and the vector indexes. It does not build the key index.
+// decodeSegment reads the columns and the vector indexes.
 func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) {
 	segmentCodec, err := l.config.Codecs.Segments.Find(metadata.GetFiles()[0].GetVersion())
 	if err != nil {
@@ -105,13 +107,16 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 }
 
 // forEachCoveredRow visits the rows that tombstones cover. Positions are read for this pass only.
-func (s *openSegment) forEachCoveredRow(tombstones *keyindex.Tombstones, visit func(row uint32)) error {
+func (s *openSegment) forEachCoveredRow(ctx context.Context, tombstones *keyindex.Tombstones, visit func(row uint32)) error {
 	positions, err := s.ReadPositions()
 	if err != nil {
 		return err
 	}
-	keys := s.GetKeys()
+	keys, checkpoint := s.GetKeys(), preempt.NewCheckpoint(ctx)
 	for row := range keys.Len() {
+		if checkpoint.ShouldStop(30 * time.Nanosecond) {
+			return checkpoint.Err()
+		}
 		if tombstones.CoversRow(keys.Bytes(row), schema.Position(positions.Int64(row))) {
 			visit(uint32(row))
 		}
@@ -119,8 +124,7 @@ func (s *openSegment) forEachCoveredRow(tombstones *keyindex.Tombstones, visit f
 	return nil
 }
 
-// indexKeys deletes the rows outside hashRange and indexes the remaining live rows.
-func (s liveSegment) indexKeys(hashRange *seguepb.HashRange) error {
+func (s liveSegment) deleteRowsOutside(hashRange *seguepb.HashRange) {
 	keys := s.GetKeys()
 	if stored := s.metadata.GetRange(); stored == nil || !schema.ContainsRange(hashRange, stored) {
 		for row := range keys.Len() {
@@ -129,14 +133,4 @@ func (s liveSegment) indexKeys(hashRange *seguepb.HashRange) error {
 			}
 		}
 	}
-	s.keyIndex = keyindex.New(keys.Len())
-	for row := range keys.Len() {
-		if s.deletes.isMarked(uint32(row)) {
-			continue
-		}
-		if other := s.keyIndex.Insert(keys, row, keyindex.HashKey(keys.Bytes(row))); other >= 0 {
-			return format.NewCorruptError(format.KindSegment, "live rows %d and %d have the same primary key", other, row)
-		}
-	}
-	return nil
 }

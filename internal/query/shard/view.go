@@ -1,9 +1,10 @@
 package shard
 
 import (
+	"bytes"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
-	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
@@ -18,7 +19,8 @@ type RowSet struct {
 	Table filter.Table
 	// Vectors has the same indexes as the columns. Only the entries of vector fields are set, and
 	// their RowCount and Filter are not.
-	Vectors  []ivf.Source
+	Vectors []ivf.Source
+	// keyIndex is set for the unflushed rows.
 	keyIndex keyindex.Index
 	// segment is nil for the unflushed rows.
 	segment *openSegment
@@ -75,6 +77,8 @@ type version struct {
 	codebookReferences map[uint64]*seguepb.CodebookReference
 	// segments is in the manifest's order. A view reads their deletes through its parts only.
 	segments []liveSegment
+	// segmentKeys omits the rows that were dead when it indexed their segment.
+	segmentKeys keyindex.Set
 	// attachment belongs to the Indexer, which can replace it between loads.
 	attachment any
 }
@@ -91,35 +95,6 @@ type state struct {
 type liveSegment struct {
 	*openSegment
 	deletes *deleteSet
-}
-
-// applyMutation deletes the older rows of the mutation's keys from segments and unflushed, and
-// appends its rows to unflushed. It ignores keys outside hashRange. unflushed may be nil.
-func applyMutation(hashRange *seguepb.HashRange, segments []liveSegment, unflushed *tail, sequence uint64, mutation record.Mutation) {
-	keys := mutation.Rows.Keys()
-	for row := range keys.Len() {
-		key := keys.Bytes(row)
-		if !schema.ContainsHash(hashRange, schema.HashKey(key)) {
-			continue
-		}
-		hash := keyindex.HashKey(key)
-		for _, segment := range segments {
-			segment.keyIndex.Prefetch(hash)
-		}
-		// Segment rows are below the flush sequence, so no position is needed to know that they are older.
-		for _, segment := range segments {
-			if older := segment.keyIndex.Find(segment.GetKeys(), key, hash); older >= 0 {
-				segment.deletes.markDeleted(uint32(older))
-			}
-		}
-		switch {
-		case unflushed == nil:
-		case mutation.Operation == record.Delete:
-			unflushed.deleteKey(sequence, key, hash)
-		default:
-			unflushed.putRow(sequence, mutation.Rows, row, hash)
-		}
-	}
 }
 
 // takeSnapshot costs time proportional to the number of segments and fields, plus the indexing of
@@ -173,11 +148,15 @@ func (v *View) GetUnflushedPart() *Part { return &v.Parts[len(v.Parts)-1] }
 // FindRow returns the live row of key, and the index of its part. That is -1 if there is no such row.
 func (v *View) FindRow(key []byte) (partIndex int, row uint32) {
 	hash := keyindex.HashKey(key)
-	for index := range v.Parts {
-		part := &v.Parts[index]
-		if row := part.keyIndex.Find(part.GetKeys(), key, hash); row >= 0 && !part.IsDeleted(uint32(row)) {
-			return index, uint32(row)
+	for _, location := range v.segmentKeys.AppendCandidates(make([]keyindex.Location, 0, 8), hash) {
+		part := &v.Parts[location.Member]
+		if !part.IsDeleted(location.Row) && bytes.Equal(part.GetKeys().Bytes(int(location.Row)), key) {
+			return location.Member, location.Row
 		}
+	}
+	unflushed := v.GetUnflushedPart()
+	if row := unflushed.keyIndex.Find(unflushed.GetKeys(), key, hash); row >= 0 && !unflushed.IsDeleted(uint32(row)) {
+		return len(v.Parts) - 1, uint32(row)
 	}
 	return -1, 0
 }

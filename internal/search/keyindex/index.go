@@ -48,6 +48,13 @@ func (x *Index) locateSlot(hash Hash) (slot int, tag uint32) {
 	return int(uint64(uint32(hash)) * uint64(len(x.slots)) >> 32), bits.Reverse32(uint32(hash>>32)) &^ x.rowMask
 }
 
+func (x *Index) getNextSlot(slot int) int {
+	if slot+1 == len(x.slots) {
+		return 0
+	}
+	return slot + 1
+}
+
 // Insert adds row of keys, which must exceed every row inserted before. It returns the row that
 // the key had until now, or -1.
 func (x *Index) Insert(keys *column.Column, row int, hash Hash) int {
@@ -58,9 +65,7 @@ func (x *Index) Insert(keys *column.Column, row int, hash Hash) int {
 			replaced = other
 			break
 		}
-		if slot++; slot == len(x.slots) {
-			slot = 0
-		}
+		slot = x.getNextSlot(slot)
 	}
 	if x.previous == nil {
 		x.slots[slot] = tag | uint32(row+1)
@@ -98,8 +103,6 @@ func (x *Index) Find(keys *column.Column, key []byte, hash Hash) int {
 				return row
 			}
 		}
-		if slot++; slot == len(x.slots) {
-			slot = 0
-		}
+		slot = x.getNextSlot(slot)
 	}
 }
