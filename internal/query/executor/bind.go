@@ -18,7 +18,7 @@ func (e *executor) addSource(table *filter.Table, rowCount int) *source {
 	e.sources = slices.Grow(e.sources, 1)[:len(e.sources)+1]
 	added := &e.sources[len(e.sources)-1]
 	added.rowCount, added.estimate = rowCount, -1
-	added.selection.Bind(e.program, table, rowCount)
+	added.selection.Bind(e.program, table, rowCount, &e.checkpoint)
 	return added
 }
 
@@ -52,7 +52,7 @@ func (e *executor) addMerged(view *shard.View, bound *nodeindex.BoundIndex) {
 	}
 }
 
-// bindSources adds each live row of the views to one source, and plans the filter on each.
+// bindSources adds each live row of the views to one source.
 func (e *executor) bindSources() {
 	columnIndex, filteredColumns := -1, filter.ColumnSet(0)
 	if search := e.request.GetSearch(); search != nil && !search.GetExact() {
@@ -76,17 +76,6 @@ func (e *executor) bindSources() {
 	if e.program != nil {
 		e.targets = e.program.AppendIndexTargets(e.targets)
 		e.binding.RecordUse(e.targets, filteredColumns)
-		e.planSelections()
-	}
-}
-
-// planSelections searches the scalar indexes of all sources in turns, which overlaps their cache misses.
-func (e *executor) planSelections() {
-	for isPending := true; isPending; {
-		isPending = false
-		for index := range e.sources {
-			isPending = e.sources[index].selection.AdvancePlan() || isPending
-		}
 	}
 }
 

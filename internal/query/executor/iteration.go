@@ -53,7 +53,7 @@ func computeFingerprint(
 		part := &view.Parts[index]
 		rows := source{part: part, rowCount: part.RowCount, liveRowCount: part.CountLiveRows()}
 		rows.hasDeadRows = rows.liveRowCount < rows.rowCount
-		rows.selection.Bind(program, &part.Table, part.RowCount)
+		rows.selection.Bind(program, &part.Table, part.RowCount, &checkpoint)
 		for _, row := range rows.findRows() {
 			vector := part.GetValue(columnIndex, int(row))
 			if checkpoint.ShouldStop(time.Duration(len(vector) / 4)) {

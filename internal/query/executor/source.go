@@ -128,13 +128,27 @@ func (s *source) AppendCandidates(rows []uint32) []uint32 {
 	return s.selection.AppendCandidates(rows)
 }
 
-// GetSketch implements ivf.IndexedFilter.
-func (s *source) GetSketch() (sketch ivf.Sketch) {
-	if !s.hasKeys {
-		sketch.Values, sketch.Low, sketch.High = s.selection.GetSketch()
+// EstimateListedRows implements ivf.IndexedFilter.
+func (s *source) EstimateListedRows() int {
+	if s.hasKeys {
+		return len(s.rows)
 	}
-	return sketch
+	return s.selection.EstimateListedRows()
 }
+
+// EstimateMaskedCount implements ivf.IndexedFilter.
+func (s *source) EstimateMaskedCount() int {
+	if s.hasKeys {
+		return -1
+	}
+	return s.selection.EstimateMaskedCount()
+}
+
+// MaskRows implements ivf.IndexedFilter. The masks include deleted rows.
+func (s *source) MaskRows(first, end uint32) []uint64 { return s.selection.MaskRows(first, end) }
+
+// PrefetchMasks implements ivf.IndexedFilter.
+func (s *source) PrefetchMasks(first, end uint32) { s.selection.PrefetchMasks(first, end) }
 
 // AppendRows appends the matching rows.
 func (s *source) AppendRows(rows []uint32) []uint32 { return append(rows, s.findRows()...) }

@@ -120,7 +120,9 @@ func (m *Merged) prepare(ctx context.Context, needed *needs) error {
 	if err := buildScalarIndexes(ctx, &m.Table, needed); err != nil {
 		return err
 	}
-	return nil
+	checkpoint := preempt.NewCheckpoint(ctx)
+	m.Table.CoverIndexes(needed.scalarTargets, &checkpoint)
+	return checkpoint.Err()
 }
 
 func (m *Merged) copyColumns(checkpoint *preempt.Checkpoint) {

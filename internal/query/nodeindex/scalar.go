@@ -22,16 +22,13 @@ func needsIndex(table *filter.Table, target filter.IndexTarget) bool {
 // buildScalarIndexes builds the indexes that table lacks, and drops those that are no longer needed.
 func buildScalarIndexes(ctx context.Context, table *filter.Table, needed *needs) error {
 	table.Indexes.Retain(needed.scalarTargets)
+	checkpoint := preempt.NewCheckpoint(ctx)
 	for _, target := range needed.scalarTargets {
-		if !needsIndex(table, target) {
-			continue
+		if checkpoint.Err() == nil && needsIndex(table, target) {
+			table.BuildIndex(target, &checkpoint)
 		}
-		if err := preempt.Yield(ctx); err != nil {
-			return err
-		}
-		table.BuildIndex(target)
 	}
-	return nil
+	return checkpoint.Err()
 }
 
 // ObserveAppend implements shard.Indexer.

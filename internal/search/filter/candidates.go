@@ -1,188 +1,202 @@
 package filter
 
 import (
+	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/segue-db/segue/internal/base/simd"
 )
 
-// minWideRanks is the size from which a range of ranks may include the rows up to its next fences.
-const minWideRanks = 8 * fenceStride
-
-// rankRange is the ranks [first, end) of an index. Its rows include every indexed row that matches.
-type rankRange struct {
-	index      *scalarIndex
-	first, end int
-	// isWide is set if the range extends to fences.
-	isWide bool
-	// The ranks [innerFirst, innerEnd) are certain to be in the interval.
-	innerFirst, innerEnd int
-}
-
-// intervalSearch finds the rankRange of one interval in steps.
-type intervalSearch struct {
-	bounds       *interval
-	index        *scalarIndex
-	isStarted    bool
-	lower, upper rankSearch
-}
-
-// advanceSearch returns a range with an index after its last step.
-func (i *intervalSearch) advanceSearch() rankRange {
-	if !i.isStarted {
-		i.isStarted, i.lower.key, i.upper.key = true, i.index.getSortKey(i.bounds.lower.value), i.index.getSortKey(i.bounds.upper.value)
-		i.index.prefetchTopKeys()
-		return rankRange{}
-	}
-	i.lower.advanceSearch(i.index, i.bounds.isReached)
-	i.upper.advanceSearch(i.index, i.bounds.isAbove)
-	isWide := i.lower.step == loadValues && i.upper.end-i.lower.first >= minWideRanks
-	if !isWide && i.lower.step != searchDone {
-		return rankRange{}
-	}
-	return rankRange{i.index, i.lower.first, max(i.lower.first, i.upper.end), isWide, i.lower.end, i.upper.first}
-}
-
-func getInterval(leaf predicate) *interval {
-	if integers, isInteger := leaf.(*integerInterval); isInteger {
-		return integers.interval
-	}
-	bounds, _ := leaf.(*interval)
-	return bounds
-}
-
-// startNextSearch starts on the next indexed interval that the filter requires, if there is one.
-func (s *Selection) startNextSearch() bool {
-	conjuncts, isConjunction := s.root.(conjunction)
-	if !isConjunction {
-		conjuncts = conjunction{s.root}
-	}
-	for s.nextConjunct < len(conjuncts) {
-		conjunct := conjuncts[s.nextConjunct]
-		s.nextConjunct++
-		if bounds, source := getInterval(conjunct), findIndexedReference(conjunct); bounds != nil && source != nil {
-			if index := s.table.Indexes.find(source.key); index != nil {
-				s.search = intervalSearch{bounds: bounds, index: index}
-				simd.PrefetchValue(index)
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// AdvancePlan does one step of the search of the scalar indexes, and reports whether more remain.
-// Calling it is optional. Advancing several selections in turns overlaps their cache misses.
-func (s *Selection) AdvancePlan() bool {
-	if s.search.index == nil {
-		return s.startNextSearch()
-	}
-	if hull := s.search.advanceSearch(); hull.index != nil {
-		if s.search.index = nil; s.hull.index == nil || hull.end-hull.first < s.hull.end-s.hull.first {
-			s.hull = hull
-			s.prepareSketch()
-		}
-	}
-	return true
-}
-
-// sketchTest decides most rows of a broad interval from one byte each.
-type sketchTest struct {
-	values []byte
-	// A row outside [low, high] does not match, and one inside [innerLow, innerEnd) does.
-	low, high, innerLow, innerEnd int
-}
-
-// minSketchValues is the width of an interval below which its sketch decides too few of the matches.
-const minSketchValues = 5
-
-func (s *Selection) prepareSketch() {
-	hull := &s.hull
-	if s.sketch = (sketchTest{}); hull.first == hull.end {
-		return
-	}
-	s.sketch.low, s.sketch.high = hull.index.getSketchValue(hull.first), hull.index.getSketchValue(hull.end-1)
-	if s.sketch.high-s.sketch.low+1 < minSketchValues {
-		return
-	}
-	if s.sketch.values = hull.index.sketch; getInterval(s.root) != nil {
-		s.sketch.innerLow, s.sketch.innerEnd = hull.index.getSketchValue(hull.innerFirst)+1, hull.index.getSketchValue(hull.innerEnd)
-	}
-}
-
-// PrefetchRow starts loading what Matches reads first.
-func (s *Selection) PrefetchRow(row uint32) {
-	if int(row) < len(s.sketch.values) {
-		simd.PrefetchValue(&s.sketch.values[row])
-		return
-	}
-	if s.firstReference == nil {
-		return
-	}
-	if values := &s.table.Columns[s.firstReference.columnIndex]; values.Width > 0 {
-		simd.PrefetchValue(&values.Data[int(row)*values.Width])
-	} else {
-		simd.PrefetchValue(&values.Offsets[row])
-	}
-}
-
-// isInterval completes the hull. It reports whether the filter is one interval, whose hull is then
-// about its matches.
-func (s *Selection) isInterval() bool {
-	for !s.isHullPlanned {
-		s.isHullPlanned = !s.AdvancePlan()
-	}
-	return s.hull.index != nil && getInterval(s.root) != nil
-}
-
-func (s *Selection) isWideInterval() bool { return s.isInterval() && s.hull.isWide }
+const (
+	chunkRows = MaxMaskCount * maskRows
+	// EstimateCandidateCount samples one mask for each rowsPerSampleMask rows of the table, within these bounds.
+	rowsPerSampleMask              = 1 << 15
+	minSampleMasks, maxSampleMasks = 4, 32
+)
 
 // EstimateCandidateCount approximates the number of rows that AppendCandidates appends. It returns
 // -1 if no index narrows the filter.
 func (s *Selection) EstimateCandidateCount() int {
-	if s.root == nil {
+	leader := s.getLeader()
+	if leader == nil || leader.indexedRowCount == 0 {
 		return -1
 	}
-	if s.isWideInterval() {
-		// On average, half of the rows up to each of the two fences match.
-		return (s.hull.end - s.hull.first - fenceStride) * s.rowCount / s.hull.index.rowCount
+	if s.candidateCount < 0 {
+		s.candidateCount = min(s.sampleCandidates(leader)*s.rowCount/leader.indexedRowCount, s.rowCount)
 	}
-	if s.ensurePlan(); s.indexedRowCount == 0 {
-		return -1
+	return s.candidateCount
+}
+
+// sampleCandidates approximates how many rows of the leader's spans pass maskRanks.
+func (s *Selection) sampleCandidates(leader *condition) int {
+	if len(s.conditions) == 1 || leader.spanRowCount == 0 {
+		return leader.spanRowCount
 	}
-	return min(countRows(s.spans)*s.rowCount/s.indexedRowCount, s.rowCount)
+	maskCount := min(max(s.rowCount/rowsPerSampleMask, minSampleMasks), maxSampleMasks)
+	stride := max(leader.spanRowCount/maskCount, maskRows)
+	var sampledCount, passedCount, offset int
+	for _, ranks := range leader.spans {
+		for ; offset < ranks.end-ranks.first; offset += stride {
+			sample := span{ranks.index, ranks.first + offset, min(ranks.first+offset+maskRows, ranks.end)}
+			sampledCount += sample.end - sample.first
+			passedCount += bits.OnesCount64(s.maskRanks(sample)[0])
+		}
+		offset -= ranks.end - ranks.first
+	}
+	// A sample without a candidate bounds their count only from above.
+	return max(2*passedCount, 1) * leader.spanRowCount / (2 * sampledCount)
+}
+
+// EstimateListedRows returns the number of index entries that AppendCandidates reads.
+func (s *Selection) EstimateListedRows() int {
+	if leader := s.getLeader(); leader != nil {
+		return leader.spanRowCount
+	}
+	return s.rowCount
+}
+
+// maskRanks returns a bit for each of at most chunkRows ranks of the leader. It is set if the row passes the
+// bucket tests of the other conditions.
+func (s *Selection) maskRanks(ranks span) []uint64 {
+	masks := fillMasks(s.scratch.masks[:], ranks.end-ranks.first)
+	for index := 1; index < len(s.conditions); index++ {
+		test := &s.conditions[index].bucketTest
+		if test.index == nil || test.index.rowCount < s.conditions[0].indexedRowCount {
+			continue
+		}
+		buckets := ranks.index.findCover(test.index)
+		if buckets != nil {
+			buckets = buckets[ranks.first:]
+		} else {
+			buckets = test.index.gatherBuckets(ranks.getRows(), s.scratch.buckets[:], nil)
+		}
+		if !test.narrowMasks(buckets, masks, &s.scratch.maskScratch) {
+			break
+		}
+	}
+	return masks
+}
+
+// appendIndexedCandidates appends, once each, the leader's indexed rows that pass maskRanks.
+func (s *Selection) appendIndexedCandidates(rows []uint32, leader *condition) []uint32 {
+	start, hasUnindexedRows := len(rows), false
+	for _, ranks := range leader.spans {
+		// An index can cover more rows than the table, or than another index.
+		hasUnindexedRows = hasUnindexedRows || ranks.index.rowCount > leader.indexedRowCount
+		for first := ranks.first; first < ranks.end; first += chunkRows {
+			chunk := span{ranks.index, first, min(first+chunkRows, ranks.end)}
+			if s.checkpoint.ShouldStop(time.Duration((chunk.end - first) * len(s.conditions))) {
+				return rows[:start]
+			}
+			listed := chunk.getRows()
+			if len(s.conditions) == 1 {
+				rows = append(rows, listed...)
+				continue
+			}
+			for word, mask := range s.maskRanks(chunk) {
+				for ; mask != 0; mask &= mask - 1 {
+					rows = append(rows, listed[maskRows*word+bits.TrailingZeros64(mask)])
+				}
+			}
+		}
+	}
+	if hasUnindexedRows {
+		isUnindexed := func(row uint32) bool { return int(row) >= leader.indexedRowCount }
+		rows = rows[:start+len(slices.DeleteFunc(rows[start:], isUnindexed))]
+	}
+	if leader.mayOverlap {
+		rows = rows[:start+len(s.removeDuplicates(rows[start:]))]
+	}
+	return rows
+}
+
+func (s *Selection) removeDuplicates(rows []uint32) []uint32 {
+	// Sorting a few rows costs less than clearing a bitmap of all.
+	if len(rows) <= chunkRows {
+		slices.Sort(rows)
+		return slices.Compact(rows)
+	}
+	seen := make([]uint64, s.rowCount/64+1)
+	return slices.DeleteFunc(rows, func(row uint32) bool {
+		isSeen := seen[row/64]>>(row%64)&1 != 0
+		seen[row/64] |= 1 << (row % 64)
+		return isSeen || s.checkpoint.ShouldStop(time.Nanosecond)
+	})
 }
 
 // AppendCandidates appends a superset of the matching rows, each once, in no particular order. It
 // evaluates the filter only on the rows that no index covers.
 func (s *Selection) AppendCandidates(rows []uint32) []uint32 {
-	start, indexedRowCount := len(rows), 0
-	if s.isWideInterval() {
-		rows, indexedRowCount = append(rows, s.hull.index.rows[s.hull.first:s.hull.end]...), s.hull.index.rowCount
-	} else {
-		s.ensurePlan()
-		for _, span := range s.spans {
-			rows = append(rows, span...)
-		}
-		indexedRowCount = s.indexedRowCount
+	leader := s.getLeader()
+	if leader == nil {
+		return s.appendScannedRows(rows, 0)
 	}
-	if !s.isInterval() || s.hull.index.rowCount > s.rowCount {
-		// An index can cover more rows than the table, or than another index.
-		indexedRowCount = min(indexedRowCount, s.rowCount)
-		rows = rows[:start+len(slices.DeleteFunc(rows[start:], func(row uint32) bool { return int(row) >= indexedRowCount }))]
-	}
-	if s.mayOverlap {
-		slices.Sort(rows[start:])
-		rows = rows[:start+len(slices.Compact(rows[start:]))]
-	}
-	return s.appendScannedRows(rows, indexedRowCount)
+	return s.appendScannedRows(s.appendIndexedCandidates(rows, leader), leader.indexedRowCount)
 }
 
-// GetSketch returns a byte for each of the first rows, or nil. A row whose byte is outside
-// [low, high] does not match.
-func (s *Selection) GetSketch() (values []byte, low, high byte) {
-	if s.isInterval(); s.hull.first == s.hull.end {
-		return nil, 0, 0
+// EstimateMaskedCount approximates the number of rows that MaskRows passes. It returns -1 if that is every row.
+func (s *Selection) EstimateMaskedCount() int {
+	leader := s.getLeader()
+	if len(s.rowTests) == 0 {
+		return -1
 	}
-	return s.hull.index.sketch, byte(s.sketch.low), byte(s.sketch.high)
+	if leader.index != nil && leader.spanRowCount > 0 {
+		return min(s.EstimateCandidateCount()*leader.passingRowCount/leader.spanRowCount, s.rowCount)
+	}
+	count := s.rowCount
+	for index := range s.conditions {
+		if planned := &s.conditions[index]; planned.index != nil {
+			count = count * planned.passingRowCount / max(planned.index.rowCount, 1)
+		}
+	}
+	return count
+}
+
+// MaskRows returns a bit for each of the rows [first, end), which is set if the row can match. Those are 1 to
+// 64 * MaxMaskCount rows of the table. The result is valid until the next call of any method but Matches.
+func (s *Selection) MaskRows(first, end uint32) []uint64 {
+	s.ensurePlan()
+	masks := fillMasks(s.scratch.masks[:], int(end-first))
+	for index := range s.rowTests {
+		if test := &s.rowTests[index]; !test.narrowMasks(test.index.buckets[first:], masks, &s.scratch.maskScratch) {
+			break
+		}
+	}
+	return masks
+}
+
+// PrefetchMasks starts loading what MaskRows reads.
+func (s *Selection) PrefetchMasks(first, end uint32) {
+	for index := range s.rowTests {
+		simd.Prefetch(s.rowTests[index].index.buckets[first:end])
+	}
+}
+
+// PrefetchRow starts loading what Matches reads first.
+func (s *Selection) PrefetchRow(row uint32) {
+	for index := range s.conditions {
+		planned := &s.conditions[index]
+		hasBucket := planned.index != nil && int(row) < len(planned.index.buckets)
+		if hasBucket {
+			simd.PrefetchValue(&planned.index.buckets[row])
+		}
+		if !hasBucket || planned.insideRowCount < planned.spanRowCount/2 {
+			s.prefetchValue(findIndexedReference(planned.predicate), row)
+		}
+	}
+	if len(s.residuals) > 0 || !s.isPlanned {
+		s.prefetchValue(s.firstReference, row)
+	}
+}
+
+func (s *Selection) prefetchValue(source *reference, row uint32) {
+	if source == nil {
+		return
+	}
+	if values := &s.columns[source.columnIndex]; values.Width > 0 {
+		simd.PrefetchValue(&values.Data[int(row)*values.Width])
+	} else {
+		simd.PrefetchValue(&values.Offsets[row])
+	}
 }

@@ -282,7 +282,7 @@ func (p *parser) buildLike(subject, pattern operand) operand {
 		p.fail(pattern.offset, "the pattern of %d bytes exceeds the limit of %d", len(pattern.constant.text), maxPatternLength)
 	}
 	if subject.expression == nil {
-		return makeConstant(subject.offset, makeBoolean(matchPattern(pattern.constant.text, subject.constant.text)))
+		return makeConstant(subject.offset, makeBoolean(matchPattern(pattern.constant.text, subject.constant.text, nil)))
 	}
 	return p.buildNode(operatorLike, kindBoolean, encodeValues(pattern.constant), subject)
 }

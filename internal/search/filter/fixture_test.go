@@ -79,7 +79,7 @@ func compileText(t testing.TB, text string, templates map[string]any) *Program {
 
 func selectRows(program *Program, table *Table) []uint32 {
 	var selection Selection
-	selection.Bind(program, table, table.Columns.Len())
+	selection.Bind(program, table, table.Columns.Len(), nil)
 	rows := selection.AppendRows([]uint32{})
 	slices.Sort(rows)
 	return rows
@@ -88,7 +88,7 @@ func selectRows(program *Program, table *Table) []uint32 {
 func buildIndexes(program *Program, table *Table) {
 	for _, target := range program.AppendIndexTargets(nil) {
 		if table.CountIndexedRows(target) == 0 {
-			table.BuildIndex(target)
+			table.BuildIndex(target, nil)
 		}
 	}
 }

@@ -308,7 +308,7 @@ func TestFiltersAgreeWithBruteForceModel(t *testing.T) {
 			for name, tables := range cases {
 				buildIndexes(program, tables[1])
 				var selection Selection
-				selection.Bind(program, tables[0], tables[0].Columns.Len())
+				selection.Bind(program, tables[0], tables[0].Columns.Len(), nil)
 				require.InDelta(t, len(expected), selection.EstimateCount(), 200, "seed %d, indexes %s: %s", seed, name, condition.text)
 				require.Equal(t, expected, selectRows(program, tables[0]), "seed %d, indexes %s: %s", seed, name, condition.text)
 				requireConsistentCandidates(t, program, tables[0], expected, condition.text)
@@ -331,7 +331,7 @@ func TestIndexedConditionHasExactCountAndReadsOnlyItsRange(t *testing.T) {
 		program := compileText(t, text, nil)
 		buildIndexes(program, table)
 		var selection Selection
-		selection.Bind(program, table, table.Columns.Len())
+		selection.Bind(program, table, table.Columns.Len(), nil)
 		require.Equal(t, expected, selection.EstimateCount(), text)
 		require.Equal(t, expected, countRows(selection.spans), text)
 		require.LessOrEqual(t, selection.EstimateScannedRows(), expected, text)

@@ -3,6 +3,7 @@ package filter
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
@@ -12,15 +13,16 @@ import (
 // the leaves, where an unknown result is false under either sign. So three-valued logic needs no
 // third result here.
 type predicate interface {
-	matchesRow(columns column.Batch, row int) bool
+	matchesRow(e *evaluator, row int) bool
 }
 
 // conjunction without operands is true.
 type conjunction []predicate
 
-func (c conjunction) matchesRow(columns column.Batch, row int) bool {
+func (c conjunction) matchesRow(e *evaluator, row int) bool {
+	e.checkpoint.ShouldStop(time.Duration(len(c)) * leafTime)
 	for _, child := range c {
-		if !child.matchesRow(columns, row) {
+		if !child.matchesRow(e, row) {
 			return false
 		}
 	}
@@ -30,9 +32,10 @@ func (c conjunction) matchesRow(columns column.Batch, row int) bool {
 // disjunction without operands is false.
 type disjunction []predicate
 
-func (d disjunction) matchesRow(columns column.Batch, row int) bool {
+func (d disjunction) matchesRow(e *evaluator, row int) bool {
+	e.checkpoint.ShouldStop(time.Duration(len(d)) * leafTime)
 	for _, child := range d {
-		if child.matchesRow(columns, row) {
+		if child.matchesRow(e, row) {
 			return true
 		}
 	}
@@ -46,8 +49,8 @@ type comparison struct {
 	negated     bool
 }
 
-func (c *comparison) matchesRow(columns column.Batch, row int) bool {
-	left, right := c.left.evaluate(columns, row), c.right.evaluate(columns, row)
+func (c *comparison) matchesRow(e *evaluator, row int) bool {
+	left, right := c.left.evaluate(e, row), c.right.evaluate(e, row)
 	if c.operator == operatorEqual {
 		return left.kind != kindNull && right.kind != kindNull && equalValues(left, right, 0) != c.negated
 	}
@@ -87,8 +90,8 @@ func (i *interval) isAbove(v value) bool {
 	return order > 0 || order == 0 && !i.upper.inclusive
 }
 
-func (i *interval) matchesRow(columns column.Batch, row int) bool {
-	v := i.subject.evaluate(columns, row)
+func (i *interval) matchesRow(e *evaluator, row int) bool {
+	v := i.subject.evaluate(e, row)
 	return !i.isBelow(v) && !i.isAbove(v)
 }
 
@@ -137,8 +140,8 @@ func (i *interval) specialize() predicate {
 	return &integerInterval{i, source.columnIndex, minimum, maximum}
 }
 
-func (i *integerInterval) matchesRow(columns column.Batch, row int) bool {
-	values := &columns[i.columnIndex]
+func (i *integerInterval) matchesRow(e *evaluator, row int) bool {
+	values := &e.columns[i.columnIndex]
 	return uint64(values.Int64(row)-i.minimum) <= uint64(i.maximum-i.minimum) && !values.IsNull(row)
 }
 
@@ -163,8 +166,8 @@ type membership struct {
 	requiredKind kind
 }
 
-func (m *membership) matchesRow(columns column.Batch, row int) bool {
-	v := m.subject.evaluate(columns, row)
+func (m *membership) matchesRow(e *evaluator, row int) bool {
+	v := m.subject.evaluate(e, row)
 	return v.kind != kindNull && (m.requiredKind == kindNull || v.kind == m.requiredKind) && (m.set.find(v) >= 0) != m.negated
 }
 
@@ -174,9 +177,9 @@ type patternMatch struct {
 	negated bool
 }
 
-func (p *patternMatch) matchesRow(columns column.Batch, row int) bool {
-	v := p.subject.evaluate(columns, row)
-	return v.kind == kindString && matchPattern(p.pattern, v.text) != p.negated
+func (p *patternMatch) matchesRow(e *evaluator, row int) bool {
+	v := p.subject.evaluate(e, row)
+	return v.kind == kindString && matchPattern(p.pattern, v.text, e.checkpoint) != p.negated
 }
 
 type nullTest struct {
@@ -184,8 +187,8 @@ type nullTest struct {
 	negated bool
 }
 
-func (n *nullTest) matchesRow(columns column.Batch, row int) bool {
-	return (n.subject.evaluate(columns, row).kind == kindNull) != n.negated
+func (n *nullTest) matchesRow(e *evaluator, row int) bool {
+	return (n.subject.evaluate(e, row).kind == kindNull) != n.negated
 }
 
 type containment struct {
@@ -197,8 +200,8 @@ type containment struct {
 	elements *reference
 }
 
-func (c *containment) matchesRow(columns column.Batch, row int) bool {
-	array := c.subject.evaluate(columns, row)
+func (c *containment) matchesRow(e *evaluator, row int) bool {
+	array := c.subject.evaluate(e, row)
 	return array.kind == kindArray && c.matchesArray(array) != c.negated
 }
 

@@ -57,109 +57,66 @@ func (x *scalarIndex) indexFences() {
 	}
 }
 
-func (x *scalarIndex) getSketchValue(rank int) int { return rank * 256 / len(x.rows) }
-
-// rankSearch finds the first rank that satisfies a monotonic condition. Each step prefetches what
-// the next one reads, so a caller can overlap the cache misses of several searches.
-type rankSearch struct {
-	// key is that of the value at which the condition changes, or 0 if that is unknown.
-	key  uint64
-	step searchStep
-	// After findFence, the rank is in [first, end].
-	first, end int
-}
-
-type searchStep uint8
-
-const (
-	findTopKey searchStep = iota
-	findFence
-	loadValues
-	findValueGroup
-	findValue
-	searchDone
-)
-
-func (x *scalarIndex) prefetchTopKeys() {
-	simd.Prefetch(column.Cast[byte](x.topKeys[:min(len(x.topKeys), 128)]))
-}
-
-// getFenceKeys returns the keys that follow the first topCount top keys, and the index of the first.
-func (x *scalarIndex) getFenceKeys(topCount int) (keys []uint64, first int) {
-	first = max(topCount-1, 0) * topStride
-	return x.fenceKeys[first:min(topCount*topStride, len(x.fenceKeys))], first
-}
-
-// prefetchValues loads the values of the last rank of each group of stride ranks.
-func (r *rankSearch) prefetchValues(x *scalarIndex, stride int) {
-	for rank := r.first + stride - 1; rank < r.end; rank += stride {
-		data := x.values.Bytes(int(x.rows[rank]))
-		simd.Prefetch(data[:min(len(data), 1)])
-	}
-}
-
-func (r *rankSearch) narrowRanks(x *scalarIndex, stride int, isReached func(value) bool) {
-	r.first += stride * sort.Search((r.end-r.first)/stride, func(group int) bool { return isReached(x.load(r.first + (group+1)*stride - 1)) })
-	r.end = min(r.end, r.first+stride-1)
-}
-
-func (r *rankSearch) advanceSearch(x *scalarIndex, isReached func(value) bool) {
-	switch r.step {
-	case findTopKey:
-		r.first, _ = slices.BinarySearch(x.topKeys, r.key)
-		keys, _ := x.getFenceKeys(r.first)
-		simd.Prefetch(column.Cast[byte](keys))
-	case findFence:
-		keys, fence := x.getFenceKeys(r.first)
-		offset, _ := slices.BinarySearch(keys, r.key)
-		if fence += offset; r.key == 0 || fence < len(x.fences) && x.fenceKeys[fence] == r.key {
-			fences := x.fences[fence:]
-			fence += sort.Search(len(fences), func(index int) bool { return isReached(fences[index]) })
-		}
-		r.first, r.end = max((fence-1)*fenceStride+1, 0), min(fence*fenceStride, len(x.rows))
-		simd.Prefetch(column.Cast[byte](x.rows[r.first:r.end]))
-	case loadValues:
-		r.prefetchValues(x, valueStride)
-	case findValueGroup:
-		r.narrowRanks(x, valueStride, isReached)
-		r.prefetchValues(x, 1)
-	case findValue:
-		r.narrowRanks(x, 1, isReached)
-	case searchDone:
-		return
-	}
-	r.step++
-}
-
 // search returns the first rank whose value satisfies isReached, which changes at boundary. A null
 // boundary means that it is unknown.
 func (x *scalarIndex) search(boundary value, isReached func(value) bool) int {
-	r := rankSearch{key: x.getSortKey(boundary)}
-	for r.step != searchDone {
-		r.advanceSearch(x, isReached)
+	if x.starts != nil {
+		return int(x.starts[sort.Search(len(x.dictionary), func(entry int) bool { return isReached(x.dictionary[entry]) })])
 	}
-	return r.first
+	fence := x.searchFences(x.getSortKey(boundary), isReached)
+	// The rank is in [first, end].
+	first, end := max((fence-1)*fenceStride+1, 0), min(fence*fenceStride, len(x.rows))
+	simd.Prefetch(column.Cast[byte](x.rows[first:end]))
+	for _, stride := range [...]int{valueStride, 1} {
+		for rank := first + stride - 1; rank < end; rank += stride {
+			data := x.values.Bytes(int(x.rows[rank]))
+			simd.Prefetch(data[:min(len(data), 1)])
+		}
+		isGroupReached := func(group int) bool { return isReached(x.load(first + (group+1)*stride - 1)) }
+		first += stride * sort.Search((end-first)/stride, isGroupReached)
+		end = min(end, first+stride-1)
+	}
+	return first
+}
+
+// searchFences returns the first fence that satisfies isReached. key is that of the boundary, or 0.
+func (x *scalarIndex) searchFences(key uint64, isReached func(value) bool) int {
+	topCount, _ := slices.BinarySearch(x.topKeys, key)
+	fence := max(topCount-1, 0) * topStride
+	keys := x.fenceKeys[fence:min(topCount*topStride, len(x.fenceKeys))]
+	simd.Prefetch(column.Cast[byte](keys))
+	offset, _ := slices.BinarySearch(keys, key)
+	fence += offset
+	if key == 0 || fence < len(x.fences) && x.fenceKeys[fence] == key {
+		fences := x.fences[fence:]
+		fence += sort.Search(len(fences), func(index int) bool { return isReached(fences[index]) })
+	}
+	return fence
 }
 
 func (i *interval) isReached(v value) bool { return !i.isBelow(v) }
 
-// findRanks returns the ranks [first, end) of the values in bounds.
-func (x *scalarIndex) findRanks(bounds *interval) (first, end int) {
-	first = x.search(bounds.lower.value, bounds.isReached)
-	return first, max(first, x.search(bounds.upper.value, bounds.isAbove))
+// span is the ranks [first, end) of an index.
+type span struct {
+	index      *scalarIndex
+	first, end int
 }
 
-// findRows returns the rows in bounds, in the order of their values.
-func (x *scalarIndex) findRows(bounds *interval) []uint32 {
-	first, end := x.findRanks(bounds)
-	return x.rows[first:end]
+func (s span) getRows() []uint32 { return s.index.rows[s.first:s.end] }
+
+// findSpan returns the ranks of the values in bounds.
+func (x *scalarIndex) findSpan(bounds *interval) span {
+	first := x.search(bounds.lower.value, bounds.isReached)
+	return span{x, first, max(first, x.search(bounds.upper.value, bounds.isAbove))}
 }
 
-// findPrefixRanks returns the ranks [first, end) of the strings that start with prefix.
-func (x *scalarIndex) findPrefixRanks(prefix value) (first, end int) {
-	return x.search(prefix, func(v value) bool { return compareValues(v, prefix) >= 0 }), x.search(value{}, func(v value) bool {
+// findPrefixSpan returns the ranks of the strings that start with prefix.
+func (x *scalarIndex) findPrefixSpan(prefix value) span {
+	first := x.search(prefix, func(v value) bool { return compareValues(v, prefix) >= 0 })
+	end := x.search(value{}, func(v value) bool {
 		return compareValues(v, prefix) > 0 && (v.kind != kindString || !strings.HasPrefix(v.text, prefix.text))
 	})
+	return span{x, first, end}
 }
 
 func (x *scalarIndex) countNulls() int {

@@ -3,6 +3,9 @@ package filter
 import (
 	"math/bits"
 	"slices"
+	"time"
+
+	"github.com/segue-db/segue/internal/base/preempt"
 )
 
 const (
@@ -15,189 +18,89 @@ const (
 // Selection is a Program bound to a Table. Binding does no work; the first call that needs the
 // scalar indexes searches them. A Selection can be bound again, and is not safe for concurrent use.
 type Selection struct {
+	evaluator
 	root           predicate
 	firstReference *reference
-	table          *Table
+	indexes        *Indexes
 	rowCount       int
 
 	isPlanned bool
-	// Every matching row below indexedRowCount is in one of spans. If isExact, each row in them matches.
-	spans           [][]uint32
-	indexedRowCount int
-	isExact         bool
-	// mayOverlap is set if a row can be in several spans.
-	mayOverlap bool
+	// Each conjunct of root is in conditions or in residuals. The first condition, the leader, has the fewest rows.
+	conditions []condition
+	residuals  []predicate
+	// rowTests has the bucket tests of conditions that apply to every row.
+	rowTests []bucketTest
+	// spans and ranges hold the elements of the conditions' slices.
+	spans  []span
+	ranges []bucketRange
+	// candidateCount caches EstimateCandidateCount, or is -1.
+	candidateCount int
+	scratch        *selectionScratch
+}
 
-	// hull is the smallest range among the indexed intervals that the filter requires.
-	hull          rankRange
-	isHullPlanned bool
-	search        intervalSearch
-	sketch        sketchTest
-	nextConjunct  int
+type selectionScratch struct {
+	maskScratch
+	masks   [MaxMaskCount]uint64
+	buckets [chunkRows]byte
 }
 
 // Bind selects the rows of table that match program. A nil program matches every row. The columns
-// that program reads have rowCount rows.
-func (s *Selection) Bind(program *Program, table *Table, rowCount int) {
+// that program reads have rowCount rows. Once checkpoint has stopped, every result is arbitrary.
+func (s *Selection) Bind(program *Program, table *Table, rowCount int, checkpoint *preempt.Checkpoint) {
 	s.Reset()
-	s.table, s.rowCount = table, rowCount
+	s.evaluator, s.indexes, s.rowCount = evaluator{table.Columns, checkpoint}, table.Indexes, rowCount
 	if program != nil {
 		s.root, s.firstReference = program.root, program.firstReference
+	}
+	if s.scratch == nil {
+		s.scratch = new(selectionScratch)
 	}
 }
 
 // Reset drops the references to the program and the table.
 func (s *Selection) Reset() {
+	clear(s.conditions)
+	clear(s.residuals)
+	clear(s.rowTests)
 	clear(s.spans)
-	*s = Selection{spans: s.spans[:0]}
+	*s = Selection{
+		conditions: s.conditions[:0], residuals: s.residuals[:0], rowTests: s.rowTests[:0], spans: s.spans[:0],
+		ranges: s.ranges[:0], candidateCount: -1, scratch: s.scratch,
+	}
+}
+
+// getLeader returns nil if no index narrows the filter.
+func (s *Selection) getLeader() *condition {
+	s.ensurePlan()
+	if len(s.conditions) == 0 {
+		return nil
+	}
+	return &s.conditions[0]
 }
 
 // Matches reports whether the filter is true for row, which must be in the table.
 func (s *Selection) Matches(row uint32) bool {
-	if sketch := &s.sketch; int(row) < len(sketch.values) {
-		if value := int(sketch.values[row]); value < sketch.low || value > sketch.high {
+	if !s.isPlanned {
+		return s.root == nil || s.root.matchesRow(&s.evaluator, int(row))
+	}
+	return s.matchesConditions(s.conditions, row)
+}
+
+// matchesConditions reports whether row matches conditions and the residuals.
+func (s *Selection) matchesConditions(conditions []condition, row uint32) bool {
+	s.checkpoint.ShouldStop(leafTime * time.Duration(len(conditions)+len(s.residuals)))
+	for index := range conditions {
+		passes, isInside := conditions[index].testRow(row)
+		if !passes || !isInside && !conditions[index].matchesRow(&s.evaluator, int(row)) {
 			return false
-		} else if value >= sketch.innerLow && value < sketch.innerEnd {
-			return true
 		}
 	}
-	return s.root == nil || s.root.matchesRow(s.table.Columns, int(row))
-}
-
-func (s *Selection) ensurePlan() {
-	if s.isPlanned {
-		return
-	}
-	s.isPlanned, s.indexedRowCount = true, s.rowCount
-	if s.isInterval() && !s.hull.isWide {
-		s.spans, s.isExact = append(s.spans, s.hull.index.rows[s.hull.first:s.hull.end]), true
-		s.indexedRowCount = min(s.rowCount, s.hull.index.rowCount)
-		return
-	}
-	var found bool
-	if found, s.isExact = s.appendSpans(s.root); !found {
-		s.indexedRowCount = 0
-	}
-}
-
-func (s *Selection) truncateSpans(length int) {
-	clear(s.spans[length:])
-	s.spans = s.spans[:length]
-}
-
-// appendSpans appends index ranges that contain the matches of root. It appends nothing if the
-// indexes cannot narrow root.
-func (s *Selection) appendSpans(root predicate) (found, isExact bool) {
-	start := len(s.spans)
-	switch children := root.(type) {
-	case conjunction:
-		bestCount := 0
-		for _, child := range children {
-			end := len(s.spans)
-			if childFound, _ := s.appendSpans(child); !childFound {
-				continue
-			}
-			if count := countRows(s.spans[end:]); !found || count < bestCount {
-				found, bestCount = true, count
-				s.spans = slices.Delete(s.spans, start, end)
-			} else {
-				s.truncateSpans(end)
-			}
-		}
-		return found, false
-	case disjunction:
-		s.mayOverlap = true
-		for _, child := range children {
-			// Overlapping children are abandoned early, so that the spans stay bounded.
-			if childFound, _ := s.appendSpans(child); !childFound || len(s.spans)-start > s.rowCount {
-				s.truncateSpans(start)
-				return false, false
-			}
-		}
-		return true, false
-	}
-	return s.appendLeafSpans(root)
-}
-
-func (s *Selection) appendLeafSpans(leaf predicate) (found, isExact bool) {
-	source := findIndexedReference(leaf)
-	if source == nil {
-		return false, false
-	}
-	index := s.table.Indexes.find(source.key)
-	if index == nil {
-		return false, false
-	}
-	isExact = true
-	switch typed := leaf.(type) {
-	case *interval:
-		s.spans = append(s.spans, index.findRows(typed))
-	case *integerInterval:
-		s.spans = append(s.spans, index.findRows(typed.interval))
-	case *nullTest:
-		if nullCount := index.countNulls(); typed.negated {
-			s.spans = append(s.spans, index.rows[nullCount:])
-		} else {
-			s.spans = append(s.spans, index.rows[:nullCount])
-		}
-	case *membership:
-		// Each value costs two binary searches, so a scan is faster for a large set.
-		if len(typed.set.scalars) > maxLinearSetSize+s.rowCount/(4*scanRatio) {
-			return false, false
-		}
-		s.appendMembershipSpans(index, typed)
-	case *containment:
-		s.appendContainmentSpans(index, typed)
-		isExact = len(typed.set.scalars) == 1
-	case *patternMatch:
-		prefix := makeString(getPatternPrefix(typed.pattern))
-		first, end := index.findPrefixRanks(prefix)
-		s.spans = append(s.spans, index.rows[first:end])
-		isExact = typed.pattern[len(prefix.text):] == "%"
-	}
-	s.indexedRowCount = min(s.indexedRowCount, index.rowCount)
-	return true, isExact
-}
-
-func (s *Selection) appendMembershipSpans(index *scalarIndex, leaf *membership) {
-	gapStart, lastGapEnd := 0, len(index.rows)
-	if leaf.requiredKind != kindNull {
-		gapStart, lastGapEnd = index.findRanks(&interval{kind: leaf.requiredKind})
-	} else if leaf.negated {
-		gapStart = index.countNulls()
-	}
-	for _, scalar := range leaf.set.scalars {
-		point := bound{scalar, true}
-		first, end := index.findRanks(&interval{kind: scalar.kind, lower: point, upper: point})
-		if leaf.negated {
-			first, end, gapStart = gapStart, first, end
-		}
-		s.spans = append(s.spans, index.rows[first:end])
-	}
-	if leaf.negated {
-		s.spans = append(s.spans, index.rows[gapStart:lastGapEnd])
-	}
-}
-
-// appendContainmentSpans appends the rows of every element, or of the rarest if all are required.
-func (s *Selection) appendContainmentSpans(index *scalarIndex, leaf *containment) {
-	start := len(s.spans)
-	for _, scalar := range leaf.set.scalars {
-		if rows := index.findElementRows(scalar); !leaf.requiresAll || len(s.spans) == start {
-			s.spans = append(s.spans, rows)
-		} else if len(rows) < len(s.spans[start]) {
-			s.spans[start] = rows
+	for _, residual := range s.residuals {
+		if !residual.matchesRow(&s.evaluator, int(row)) {
+			return false
 		}
 	}
-	s.mayOverlap = s.mayOverlap || len(s.spans)-start > 1
-}
-
-func countRows(spans [][]uint32) int {
-	count := 0
-	for _, span := range spans {
-		count += len(span)
-	}
-	return count
+	return true
 }
 
 // getSampleOffset returns the offset of one of sampleCount samples in [0, count). The offsets step by
@@ -210,34 +113,48 @@ func getSampleOffset(sample, count int) int {
 	return int(offset)
 }
 
-// EstimateCount approximates the number of matching rows. It is exact for one selective indexed condition.
+// EstimateCount approximates the number of matching rows. It is exact for one indexed condition.
 func (s *Selection) EstimateCount() int {
 	if s.root == nil {
 		return s.rowCount
 	}
-	if s.isWideInterval() {
-		return s.EstimateCandidateCount()
-	}
-	s.ensurePlan()
-	count := countRows(s.spans)
-	if !s.isExact && count > s.rowCount/4 {
+	leader := s.getLeader()
+	if leader != nil && leader.indexedRowCount >= max(s.rowCount/2, 1) {
+		if count, isKnown := s.estimateFromBuckets(); isKnown {
+			return count
+		}
 		// Wide spans can overlap, and a sample of the table is accurate for so many rows.
-		return s.estimateMatches(s.rowCount, func(offset int) uint32 { return uint32(offset) })
+		if leader.spanRowCount <= s.rowCount/4 {
+			count := s.estimateMatches(leader.spanRowCount, leader.findRow)
+			return min(count*s.rowCount/leader.indexedRowCount, s.rowCount)
+		}
 	}
-	if !s.isExact && count > 0 {
-		count = s.estimateMatches(count, func(offset int) uint32 {
-			span := 0
-			for ; offset >= len(s.spans[span]); span++ {
-				offset -= len(s.spans[span])
-			}
-			return s.spans[span][offset]
-		})
+	return s.estimateMatches(s.rowCount, func(offset int) uint32 { return uint32(offset) })
+}
+
+// estimateFromBuckets evaluates no row. It needs exact conditions, and a bucket test for each but the leader.
+func (s *Selection) estimateFromBuckets() (count int, isKnown bool) {
+	if len(s.residuals) > 0 || !s.conditions[0].isExact {
+		return 0, false
 	}
-	if s.indexedRowCount > 0 && s.indexedRowCount >= s.rowCount/2 {
-		return min(count*s.rowCount/s.indexedRowCount, s.rowCount)
+	share := 1.0
+	for index := 1; index < len(s.conditions); index++ {
+		planned := &s.conditions[index]
+		if !planned.isExact || planned.index == nil || planned.index.rowCount < s.conditions[0].indexedRowCount {
+			return 0, false
+		}
+		share *= float64(planned.spanRowCount) / float64(max(planned.passingRowCount, 1))
 	}
-	count += s.estimateMatches(s.rowCount-s.indexedRowCount, func(offset int) uint32 { return uint32(s.indexedRowCount + offset) })
-	return min(count, s.rowCount)
+	return int(share * float64(s.EstimateCandidateCount())), true
+}
+
+// findRow returns the row at an offset in the concatenated spans.
+func (c *condition) findRow(offset int) uint32 {
+	spans := c.spans
+	for ; offset >= spans[0].end-spans[0].first; spans = spans[1:] {
+		offset -= spans[0].end - spans[0].first
+	}
+	return spans[0].getRows()[offset]
 }
 
 func (s *Selection) estimateMatches(count int, getRow func(offset int) uint32) int {
@@ -256,77 +173,83 @@ func (s *Selection) estimateMatches(count int, getRow func(offset int) uint32) i
 
 // EstimateScannedRows returns the number of rows that AppendRows evaluates the filter on.
 func (s *Selection) EstimateScannedRows() int {
-	if s.isWideInterval() {
-		return max(s.rowCount-s.hull.index.rowCount, 0)
-	}
-	switch s.ensurePlan(); {
+	switch leader := s.getLeader(); {
 	case s.root == nil:
 		return 0
+	case !s.isIndexFaster() && len(s.rowTests) > 0:
+		return s.EstimateMaskedCount() + s.rowCount/maskRows
 	case !s.isIndexFaster():
 		return s.rowCount
-	case s.isExact:
-		return s.rowCount - s.indexedRowCount
+	case s.isLeaderSufficient():
+		return s.rowCount - leader.indexedRowCount
+	default:
+		return s.rowCount - leader.indexedRowCount + max(s.EstimateCandidateCount(), 0)
 	}
-	return s.rowCount - s.indexedRowCount + countRows(s.spans)
+}
+
+// isLeaderSufficient reports whether every row of the leader's spans matches the filter.
+func (s *Selection) isLeaderSufficient() bool {
+	return len(s.conditions) == 1 && len(s.residuals) == 0 && s.conditions[0].isExact
 }
 
 func (s *Selection) isIndexFaster() bool {
-	// Exact spans need no evaluation.
-	return s.isExact || countRows(s.spans) <= s.indexedRowCount/scanRatio
+	leader := s.getLeader()
+	return leader != nil && (s.isLeaderSufficient() || leader.spanRowCount <= leader.indexedRowCount/scanRatio)
 }
 
 // AppendRows appends every matching row once, in no particular order.
 func (s *Selection) AppendRows(rows []uint32) []uint32 {
-	s.ensurePlan()
-	firstScanned := 0
-	if s.isIndexFaster() {
-		start := len(rows)
-		for _, span := range s.spans {
-			for _, row := range span {
-				if int(row) < s.indexedRowCount && (s.isExact || s.Matches(row)) {
-					rows = append(rows, row)
-				}
-			}
-		}
-		if s.mayOverlap {
-			slices.Sort(rows[start:])
-			rows = rows[:start+len(slices.Compact(rows[start:]))]
-		}
-		firstScanned = s.indexedRowCount
+	if !s.isIndexFaster() {
+		return s.appendScannedRows(rows, 0)
 	}
-	return s.appendScannedRows(rows, firstScanned)
+	leader, start, undecided := s.getLeader(), len(rows), s.conditions
+	rows = s.appendIndexedCandidates(rows, leader)
+	if leader.isExact {
+		undecided = undecided[1:]
+	}
+	if !s.isLeaderSufficient() {
+		isRejected := func(row uint32) bool { return s.checkpoint.Err() != nil || !s.matchesConditions(undecided, row) }
+		rows = rows[:start+len(slices.DeleteFunc(rows[start:], isRejected))]
+	}
+	return s.appendScannedRows(rows, leader.indexedRowCount)
 }
 
 // appendScannedRows evaluates the filter on each row from firstScanned on.
 func (s *Selection) appendScannedRows(rows []uint32, firstScanned int) []uint32 {
-	if integers, isInteger := s.root.(*integerInterval); isInteger {
-		return integers.appendRows(rows, s.table.Columns, firstScanned, s.rowCount)
-	}
-	for row := uint32(firstScanned); int(row) < s.rowCount; row++ {
-		if s.Matches(row) {
-			rows = append(rows, row)
+	for first := firstScanned; first < s.rowCount && !s.checkpoint.ShouldStop(chunkRows); first += chunkRows {
+		end := min(first+chunkRows, s.rowCount)
+		if integers, isInteger := s.root.(*integerInterval); isInteger {
+			rows = integers.appendRows(rows, s.columns, first, end)
+			continue
+		}
+		for word, mask := range s.MaskRows(uint32(first), uint32(end)) {
+			for ; mask != 0; mask &= mask - 1 {
+				if row := uint32(first + maskRows*word + bits.TrailingZeros64(mask)); s.Matches(row) {
+					rows = append(rows, row)
+				}
+			}
 		}
 	}
 	return rows
 }
 
 // FindSortedCandidates returns a superset of the matching rows below indexedRowCount, in ascending
-// order of target. It may include rows beyond the table. Without an index, indexedRowCount is 0.
+// order of target. Without an index, indexedRowCount is 0.
 func (s *Selection) FindSortedCandidates(target IndexTarget) (rows []uint32, indexedRowCount int) {
-	index := s.table.Indexes.find(target.source.key)
+	index := s.indexes.find(target.source.key)
 	if index == nil {
 		return nil, 0
 	}
-	conjuncts, isConjunction := s.root.(conjunction)
-	if !isConjunction {
-		conjuncts = conjunction{s.root}
-	}
-	for _, conjunct := range conjuncts {
-		if bounds := getInterval(conjunct); bounds != nil {
-			if source := findIndexedReference(bounds); source != nil && source.key == target.source.key {
-				return index.findRows(bounds), len(index.rows)
-			}
+	s.ensurePlan()
+	rows = index.rows
+	for position := range s.conditions {
+		if spans := s.conditions[position].spans; len(spans) == 1 && spans[0].index == index {
+			rows = spans[0].getRows()
+			break
 		}
 	}
-	return index.rows, len(index.rows)
+	if index.rowCount > s.rowCount {
+		rows = slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool { return int(row) >= s.rowCount })
+	}
+	return rows, min(index.rowCount, s.rowCount)
 }

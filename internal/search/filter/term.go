@@ -2,18 +2,29 @@ package filter
 
 import (
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
-// term computes a value from a row.
-type term interface {
-	evaluate(columns column.Batch, row int) value
+// leafTime is the work of a simple condition on one row, for a Checkpoint.
+const leafTime = 10 * time.Nanosecond
+
+// evaluator is the input of predicates and terms. Once checkpoint has stopped, their results are arbitrary.
+type evaluator struct {
+	columns    column.Batch
+	checkpoint *preempt.Checkpoint
 }
 
-func (v value) evaluate(column.Batch, int) value { return v }
+// term computes a value from a row.
+type term interface {
+	evaluate(e *evaluator, row int) value
+}
+
+func (v value) evaluate(*evaluator, int) value { return v }
 
 // reference reads a field, or a path in a JSON or array field.
 type reference struct {
@@ -34,8 +45,17 @@ type referenceKey struct {
 	isElements bool
 }
 
-func (r *reference) evaluate(columns column.Batch, row int) value {
-	return r.load(&columns[r.columnIndex], row)
+func (r *reference) evaluate(e *evaluator, row int) value {
+	values := &e.columns[r.columnIndex]
+	if e.checkpoint.ShouldStop(estimateLoadTime(values, row)) {
+		return value{}
+	}
+	return r.load(values, row)
+}
+
+// estimateLoadTime includes one pass over the value.
+func estimateLoadTime(values *column.Column, row int) time.Duration {
+	return leafTime + time.Duration(len(values.Bytes(row)))
 }
 
 func (r *reference) isInteger() bool {
@@ -66,14 +86,14 @@ type arithmetic struct {
 	left, right term
 }
 
-func (a *arithmetic) evaluate(columns column.Batch, row int) value {
-	return calculate(a.operator, a.left.evaluate(columns, row), a.right.evaluate(columns, row))
+func (a *arithmetic) evaluate(e *evaluator, row int) value {
+	return calculate(a.operator, a.left.evaluate(e, row), a.right.evaluate(e, row))
 }
 
 type arrayLength struct{ subject term }
 
-func (a *arrayLength) evaluate(columns column.Batch, row int) value {
-	array := a.subject.evaluate(columns, row)
+func (a *arrayLength) evaluate(e *evaluator, row int) value {
+	array := a.subject.evaluate(e, row)
 	if array.kind != kindArray {
 		return value{}
 	}
@@ -144,7 +164,7 @@ const maxPatternLength = 4096
 
 // matchPattern implements "like": % matches any characters, _ matches one, and a backslash makes
 // the next character literal.
-func matchPattern(pattern, text string) bool {
+func matchPattern(pattern, text string, checkpoint *preempt.Checkpoint) bool {
 	// After a mismatch, the last % consumes one more character. Earlier ones need no retry.
 	retryPattern, retryText := -1, 0
 	for p, t := 0, 0; ; {
@@ -170,7 +190,7 @@ func matchPattern(pattern, text string) bool {
 				continue
 			}
 		}
-		if retryPattern < 0 {
+		if retryPattern < 0 || checkpoint.ShouldStop(time.Duration(p-retryPattern+1)) {
 			return false
 		}
 		_, size := utf8.DecodeRuneInString(text[retryText:])

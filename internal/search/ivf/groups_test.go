@@ -39,9 +39,9 @@ func TestNodesExtendTheLevelsOfTheProxy(t *testing.T) {
 		return c.codebook.Rank(nil, vector, ivf.RankOptions{K: 10, ProbeCount: 1, Filtered: true})
 	}
 	require.Less(t, len(rankQuery(c.queries[0])), c.codebook.ListCount()*3/4)
-	for _, hasSketch := range []bool{false, true} {
+	for _, hasMasks := range []bool{false, true} {
 		for name, matches := range map[string]func([]float32) bool{"random": matchRandomShare(0.03), "correlated": matchNearestShare(c.rows, c.codebook.Dimension(), 0.03)} {
-			sources := indexFilters(filterSources(c.sources, matches), 0.03, hasSketch)
+			sources := indexFilters(filterSources(c.sources, matches), hasMasks)
 			var recall float64
 			for index, vector := range c.queries[:50] {
 				// Every fifth query has truncated levels.
@@ -57,7 +57,7 @@ func TestNodesExtendTheLevelsOfTheProxy(t *testing.T) {
 					require.Equal(t, searchSources(query, sources), hits)
 				}
 			}
-			assert.GreaterOrEqual(t, recall, 0.95, "%s, hasSketch = %v", name, hasSketch)
+			assert.GreaterOrEqual(t, recall, 0.95, "%s, hasMasks = %v", name, hasMasks)
 		}
 	}
 }

@@ -5,24 +5,8 @@ import (
 	"github.com/segue-db/segue/internal/format/rabitq"
 )
 
-const (
-	// A search of at most this many matching rows is exact.
-	alwaysExactRows = 256
-	// candidatesPerResult is about how many matching rows pass the bound for each result.
-	candidatesPerResult = 12
-)
-
-// Costs in nanoseconds, measured on memory that is not in the cache. Only their ratios matter.
-const (
-	exactRowCost, exactDimensionCost     = 50, 0.3
-	refinedRowCost, refinedDimensionCost = 50, 0.1
-	codeRowCost, codeDimensionCost       = 0.2, 0.007
-	sliceCost                            = 50
-	filterCallCost                       = 15
-	// listedRowCost finds the list of a row, and sketchRowCost tests its sketch.
-	listedRowCost, sketchRowCost = 6, 0.1
-	blockCost                    = 25
-)
+// A search of at most alwaysExactRows matching rows is exact.
+const alwaysExactRows = 256
 
 // plan is the part of a search that uses one codebook.
 type plan struct {
@@ -39,17 +23,17 @@ type plan struct {
 	depth                    float32
 	targetCount, probedCount int
 	probedLists              []uint64
-	// The next round starts at probes[nextProbe], and for scanListed at nextLevel.
-	nextProbe, nextLevel int
+	// The next round starts at probes[nextProbe].
+	nextProbe int
 	// The first sortedCount probes are in rank order.
 	sortedCount               int
 	tableVariance, deviations float32
-	// candidateShare is the share of the rows that a sparse search sees, and otherwise 1.
+	// totalRowCount is the number of rows in the sources of all plans.
+	totalRowCount float32
+	// concentration is the result of measureConcentration.
+	concentration float32
+	// candidateShare is the share of the best lists' rows whose codes are scanned.
 	candidateShare float32
-	// hasFewCandidates is set if the filter selects at most smallTenantRows of the collection.
-	hasFewCandidates bool
-	// testsSketches is set if the scan of whole slices applies the filters' sketches.
-	testsSketches bool
 	evidence
 	// listMeasures is valid for the lists in measuredLists.
 	listMeasures  []listMeasure
@@ -64,9 +48,9 @@ type listMeasure struct {
 
 // sourceState is what the handling of a candidate reads about its source.
 type sourceState struct {
-	// positionSketch is the filter's sketch if a position equals its row.
-	positionSketch Sketch
-	filter         IndexedFilter
+	filter IndexedFilter
+	// masks is nil unless the method is scanMasked. It is valid for the positions of the queued slices.
+	masks []uint64
 }
 
 func (p *plan) hasMethod(method scanMethod) bool {
@@ -90,11 +74,9 @@ type probedSource struct {
 	exactCost, appendCost float32
 
 	method scanMethod
-	// filter is nil unless the source can be scanned sparsely.
-	filter         IndexedFilter
-	sketch         Sketch
-	candidateCount float32
-	// A scanListed source has listedRows[listedStart:listedEnd].
+	filterEstimate
+	// Once isListed is set, the candidates that remain to be scanned are listedRows[listedStart:listedEnd].
+	isListed               bool
 	listedStart, listedEnd int
 }
 
@@ -128,7 +110,7 @@ func (s *Searcher) findPlan(source *Source) *plan {
 	}
 	p := &s.plans[len(s.plans)-1]
 	p.codebook, p.isPrepared, p.sources, p.difficulty, p.targetCount, p.probedCount = codebook, false, p.sources[:0], 1, 0, 0
-	p.nextProbe, p.nextLevel, p.candidateShare, p.testsSketches = 0, 0, 1, false
+	p.nextProbe, p.candidateShare = 0, 1
 	p.resetEvidence(&s.query)
 	return p
 }
@@ -153,17 +135,9 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 		probed.layout, probed.replacedLists = &source.Index.layout, source.Index.replacedLists
 		probed.firstList, probed.listCount = probed.layout.FirstList, uint32(len(probed.layout.Offsets)-1)
 	}
-	probed.candidateCount, s.states[sourceIndex] = probed.rowCount, sourceState{}
-	filter, isIndexed := source.Filter.(IndexedFilter)
-	if s.states[sourceIndex].filter = filter; isIndexed && filter.EstimateCandidateCount() >= 0 {
-		probed.sketch = filter.GetSketch()
-		if probed.layout != nil && len(probed.layout.Rows) == 0 {
-			s.states[sourceIndex].positionSketch = probed.sketch
-		}
-		if probed.layout == nil || len(probed.layout.Rows) == 0 {
-			probed.filter, probed.candidateCount = filter, float32(filter.EstimateCandidateCount())
-		}
-	}
+	filter, _ := source.Filter.(IndexedFilter)
+	s.states[sourceIndex] = sourceState{filter: filter}
+	probed.estimateFilter(filter)
 	probed.exactCost = exactRowCount * (exactRowCost + exactDimensionCost*dimension)
 	if source.isRefinable() {
 		probed.exactCost = probed.matchCount * min(refinedRowCost+refinedDimensionCost*dimension, exactRowCost+exactDimensionCost*dimension)
@@ -215,12 +189,14 @@ func (s *Searcher) planSearch() (isProbing bool) {
 			continue
 		}
 		s.preparePlan(p)
-		hasProbes := p.decodeProbes(s.query.Probes)
-		if s.selectMethods(p, rowCount); len(p.sources) == 0 {
-			continue
-		}
-		if !hasProbes {
+		if !p.decodeProbes(s.query.Probes) {
 			p.rankLists(RankOptions{K: s.query.K, ProbeCount: s.query.ProbeCount})
+		}
+		p.totalRowCount, p.concentration = rowCount, s.measureConcentration(p)
+		p.depth = max(p.depth/p.concentration, float32(s.query.K))
+		s.selectMethods(p)
+		if len(p.sources) == 0 {
+			continue
 		}
 		p.sortedCount, p.targetCount = len(p.probes), p.limitCount(s.getProbeCount(p))
 		if s.query.ProbeCount <= 0 {
@@ -228,10 +204,6 @@ func (s *Searcher) planSearch() (isProbing bool) {
 		}
 		p.targetCount = max(p.targetCount, min(s.query.MinProbeCount, p.codebook.ListCount()))
 		p.deviations = getCodeDeviations(s.query.K, s.query.HashFraction, p.difficulty)
-		s.listCandidates(p)
-		if p.candidateShare < 1 && p.hasFewCandidates && s.areCandidatesClustered(p) {
-			s.moveToExact(p)
-		}
 		for index, probe := range p.probes {
 			p.setListDistance(probe.list, probe.distance)
 			p.listMeasures[probe.list].rank = uint32(index + 1)
@@ -250,59 +222,6 @@ func (s *Searcher) moveToExact(p *plan) {
 	p.sources = p.sources[:0]
 }
 
-// selectMethods gives each source of p its cheapest method, or moves it to exactSources.
-func (s *Searcher) selectMethods(p *plan, totalRowCount float32) {
-	// The sources that cannot be scanned sparsely must be a minority, because nothing measures their depth.
-	var rowCount, indexedCount, candidateCount float32
-	for index := range p.sources {
-		probed := &p.sources[index]
-		if rowCount += probed.rowCount; probed.filter != nil {
-			indexedCount, candidateCount = indexedCount+probed.rowCount, candidateCount+probed.candidateCount
-		}
-	}
-	isSparse := indexedCount > rowCount/2 && candidateCount <= maxSparseShare*indexedCount
-	if p.candidateShare, p.testsSketches = 1, !isSparse && indexedCount > 0; isSparse {
-		p.candidateShare = max(candidateCount, 1) / indexedCount
-	}
-	p.hasFewCandidates = candidateCount <= smallTenantRows*s.query.HashFraction
-	probeCount, remaining := s.getProbeCount(p), 0
-	for index := range p.sources {
-		probed := &p.sources[index]
-		cost := s.estimateProbeCost(p, probed, probeCount, totalRowCount)
-		if probed.method = scanSlices; isSparse && probed.filter != nil {
-			probed.method, cost = p.selectSparseMethod(probed, probeCount, cost)
-		}
-		if probed.exactCost+probed.appendCost <= cost {
-			s.exactSources = append(s.exactSources, probed.source)
-			continue
-		}
-		if remaining != index {
-			p.sources[remaining] = *probed
-		}
-		remaining++
-	}
-	p.sources = p.sources[:remaining]
-}
-
-// selectSparseMethod returns the cheapest method for a source, given the cost of scanSlices.
-func (p *plan) selectSparseMethod(probed *probedSource, probeCount, slicesCost float32) (method scanMethod, cost float32) {
-	listShare := min(probeCount/float32(p.codebook.ListCount()), 1)
-	rowCost := blockCost + simd.GroupRows*(codeRowCost+codeDimensionCost*float32(p.codebook.CodeDimension))
-	if probed.layout == nil {
-		rowCost = exactRowCost + exactDimensionCost*float32(p.codebook.CodeDimension)
-	}
-	method, cost = scanListed, probed.candidateCount*(listedRowCost+listShare*rowCost)
-	if probed.layout != nil && len(probed.sketch.Values) > 0 && !p.hasFewCandidates {
-		if sketchCost := listShare * (float32(probed.listCount)*sliceCost + probed.rowCount*(sketchRowCost+probed.sketch.getShare()*rowCost)); sketchCost < cost {
-			method, cost = scanSketch, sketchCost
-		}
-	}
-	if probed.layout == nil && slicesCost < cost {
-		return scanSlices, slicesCost
-	}
-	return method, cost
-}
-
 func (s *Searcher) preparePlan(p *plan) {
 	if !p.isPrepared {
 		p.isPrepared = true
@@ -319,13 +238,4 @@ func (s *Searcher) getProbeCount(p *plan) float32 {
 		return float32(s.query.ProbeCount) * (p.codebook.getProbeCount(p.depth) / p.codebook.getProbeCount(float32(s.query.K)))
 	}
 	return p.difficulty * p.codebook.getDefaultProbeCount(p.depth*p.depthScale)
-}
-
-// estimateProbeCost prices probeCount lists of one source, in a search of totalRowCount rows.
-func (s *Searcher) estimateProbeCost(p *plan, probed *probedSource, probeCount, totalRowCount float32) float32 {
-	listShare := min(probeCount/float32(p.codebook.ListCount()), 1)
-	scannedRows := listShare * probed.rowCount
-	testedRows := min(scannedRows, candidatesPerResult*p.depth*s.query.HashFraction*probed.rowCount/totalRowCount)
-	return scannedRows*(codeRowCost+codeDimensionCost*float32(p.codebook.CodeDimension)) + listShare*float32(probed.listCount)*sliceCost +
-		testedRows*(filterCallCost+probed.exactCost/probed.rowCount)
 }

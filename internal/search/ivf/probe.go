@@ -33,14 +33,12 @@ func (s *Searcher) probeLists() (isProbing bool) {
 		if p.probedCount >= p.targetCount {
 			continue
 		}
-		if p.hasMethod(scanSlices) || p.hasMethod(scanSketch) {
+		s.reviseMethods(p)
+		if p.hasMethod(scanSlices) || p.hasMethod(scanMasked) {
 			s.scanProbes(p)
 		}
 		if p.hasMethod(scanListed) {
-			if level := int(p.findLevel(p.targetCount)); level >= p.nextLevel {
-				s.scanListedRows(p, level)
-				p.nextLevel = level + 1
-			}
+			s.scanListedRows(p)
 		}
 		s.scanSlices(p)
 		s.rerankCandidates(p, math.MaxInt)
@@ -97,12 +95,8 @@ func (p *plan) prefetchLookups(probes []probe) {
 					simd.PrefetchValue(list)
 				}
 			}
-		case len(probed.sketch.Values) > 0:
-			for _, probe := range probes {
-				if list := probe.list - probed.firstList; list < probed.listCount {
-					probed.sketch.prefetchRows(probed.layout.Offsets[list], probed.layout.Offsets[list+1])
-				}
-			}
+		case probed.method == scanMasked:
+			probed.prefetchMasks(probes)
 		}
 	}
 }
@@ -141,8 +135,8 @@ func (s *Searcher) collectSlices(p *plan, probes []probe) {
 			if probed.method == scanListed {
 				continue
 			}
-			if probed.locateSlice(&slice); probed.method == scanSketch {
-				s.collectSketchedRows(p, &slice, &probed.sketch)
+			if probed.locateSlice(&slice); probed.method == scanMasked {
+				s.collectMaskedRows(p, probed, &slice)
 				continue
 			}
 			s.addSlice(p, &slice)

@@ -100,7 +100,7 @@ func (s *Searcher) addCandidates(p *plan, count int, cutoff float32) {
 				bound = -infinity
 			}
 			s.output.Bounds[index] = infinity
-			if !p.testsSketches || s.states[slice.Source].positionSketch.mayMatch(position) {
+			if masks := s.states[slice.Source].masks; masks == nil || testBit(masks, position) {
 				s.candidates = append(s.candidates, candidate{bound, slice.Source, slice.List, position})
 			}
 		}

@@ -31,9 +31,10 @@ type Searcher struct {
 	sliceBatch
 	// keptCount is the number of candidates that the last rerank has left.
 	keptCount int
-	// listedRows holds the filter's candidates in the scanListed sources, and listedLists their lists.
-	listedRows, listedLists []uint32
-	candidates, reordered   []candidate
+	listedScratch
+	// maskBuffers holds the memory of each source's masks.
+	maskBuffers           [][]uint64
+	candidates, reordered []candidate
 	// rejectedCount is the number of candidates that the filters have rejected.
 	rejectedCount int
 	rows          []uint32

@@ -398,7 +398,7 @@ func FuzzProbes(f *testing.F) {
 	rows := dataset.GetRows(gaussianSource(8), 0, 3000)
 	codebook := trainCodebook(f, rows, 8, metricL2)
 	sources := buildMixedSources(f, codebook, rows)
-	filtered := indexFilters(filterSources(sources, matchRandomShare(0.3)), 0.3, true)
+	filtered := indexFilters(filterSources(sources, matchRandomShare(0.3)), true)
 	probes := codebook.Rank(nil, rows[:8], ivf.RankOptions{K: 10})
 	f.Add(probes)
 	f.Add(codebook.Rank(nil, rows[:8], ivf.RankOptions{K: 10, Filtered: true}))

@@ -38,16 +38,19 @@ type IndexedFilter interface {
 	AppendCandidates(rows []uint32) []uint32
 	// PrefetchRow starts loading what Matches reads. row is below Source.RowCount.
 	PrefetchRow(row uint32)
-	// GetSketch may return the zero Sketch.
-	GetSketch() Sketch
+	// EstimateListedRows returns how many index entries AppendCandidates reads.
+	EstimateListedRows() int
+	// EstimateMaskedCount approximates the number of rows that MaskRows passes, or returns -1 if that is all.
+	EstimateMaskedCount() int
+	// MaskRows returns a bit for each of the rows [first, end), which is set if the row can match. Those are 1 to
+	// MaxMaskedRows rows below Source.RowCount. The caller may modify the result, until its next call.
+	MaskRows(first, end uint32) []uint64
+	// PrefetchMasks starts loading what MaskRows reads.
+	PrefetchMasks(first, end uint32)
 }
 
-// Sketch excludes the rows whose value is outside [Low, High]. Values may omit the last rows, and
-// each of the 256 values is about equally frequent.
-type Sketch struct {
-	Values    []byte
-	Low, High byte
-}
+// MaxMaskedRows bounds the rows of one call of IndexedFilter.MaskRows.
+const MaxMaskedRows = 2048
 
 // Source is one set of rows to search. At most one of Index and Buffer is set. A source with
 // neither, or whose codebook has another metric than the query, is scanned exactly.

@@ -11,32 +11,47 @@ import (
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
-// indexedFilter has candidates that do not match, and a sketch that omits the last rows.
+// indexedFilter has candidates that do not match.
 type indexedFilter struct {
 	ivf.Filter
-	candidates []uint32
-	sketch     ivf.Sketch
+	candidates  []uint32
+	isCandidate []bool
+	hasMasks    bool
 }
 
 func (f *indexedFilter) EstimateCandidateCount() int { return len(f.candidates) }
+func (f *indexedFilter) EstimateListedRows() int     { return len(f.candidates) }
 func (f *indexedFilter) PrefetchRow(uint32)          {}
-func (f *indexedFilter) GetSketch() ivf.Sketch       { return f.sketch }
+func (f *indexedFilter) PrefetchMasks(_, _ uint32)   {}
 func (f *indexedFilter) AppendCandidates(rows []uint32) []uint32 {
 	return append(rows, f.candidates...)
 }
 
-// indexFilters makes the filters of sources, which match about share of the rows, indexed.
-func indexFilters(sources []ivf.Source, share float64, hasSketch bool) []ivf.Source {
+func (f *indexedFilter) EstimateMaskedCount() int {
+	if !f.hasMasks {
+		return -1
+	}
+	return len(f.candidates)
+}
+
+func (f *indexedFilter) MaskRows(first, end uint32) []uint64 {
+	masks := make([]uint64, (end-first+63)/64, ivf.MaxMaskedRows/64)
+	for offset, isCandidate := range f.isCandidate[first:end] {
+		if isCandidate {
+			masks[offset/64] |= 1 << (offset % 64)
+		}
+	}
+	return masks
+}
+
+// indexFilters makes the filters of sources indexed.
+func indexFilters(sources []ivf.Source, hasMasks bool) []ivf.Source {
 	for index := range sources {
 		source := &sources[index]
-		filter := &indexedFilter{Filter: source.Filter, sketch: ivf.Sketch{Low: 1, High: 1 + byte(255*share)}}
+		filter := &indexedFilter{Filter: source.Filter, isCandidate: make([]bool, source.RowCount), hasMasks: hasMasks}
 		for row := range uint32(source.RowCount) {
-			var value byte
 			if source.Filter.Matches(row) || row%1000 == 0 {
-				filter.candidates, value = append(filter.candidates, row), 1
-			}
-			if hasSketch && int(row) < source.RowCount-10 {
-				filter.sketch.Values = append(filter.sketch.Values, value)
+				filter.candidates, filter.isCandidate[row] = append(filter.candidates, row), true
 			}
 		}
 		slices.Reverse(filter.candidates)
@@ -50,9 +65,9 @@ func TestRecallHoldsUnderIndexedFilters(t *testing.T) {
 		c := getCollection(t, metric)
 		for _, share := range []float64{0.01, 0.05, 0.3} {
 			for name, matches := range map[string]func([]float32) bool{"random": matchRandomShare(share), "correlated": matchNearestShare(c.rows, testDimension, share)} {
-				for _, hasSketch := range []bool{false, true} {
-					sources := indexFilters(filterSources(c.sources, matches), share, hasSketch)
-					assert.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metric, K: 10}, c.queries[:100], sources), 0.95, "%v %s %v %v", metric, name, share, hasSketch)
+				for _, hasMasks := range []bool{false, true} {
+					sources := indexFilters(filterSources(c.sources, matches), hasMasks)
+					assert.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metric, K: 10}, c.queries[:100], sources), 0.95, "%v %s %v %v", metric, name, share, hasMasks)
 				}
 			}
 		}
@@ -61,8 +76,8 @@ func TestRecallHoldsUnderIndexedFilters(t *testing.T) {
 
 func TestIndexedFilterReturnsEveryMatchOnceIfKExceedsThem(t *testing.T) {
 	c := getCollection(t, metricL2)
-	for _, hasSketch := range []bool{false, true} {
-		sources := indexFilters(filterSources(c.sources, matchRandomShare(0.03)), 0.03, hasSketch)
+	for _, hasMasks := range []bool{false, true} {
+		sources := indexFilters(filterSources(c.sources, matchRandomShare(0.03)), hasMasks)
 		for _, vector := range c.queries[:10] {
 			query := ivf.Query{Vector: vector, Metric: metricL2, K: 100_000, Probes: c.codebook.Rank(nil, vector, ivf.RankOptions{K: 10, Filtered: true})}
 			hits := searchSources(query, sources)
@@ -74,7 +89,7 @@ func TestIndexedFilterReturnsEveryMatchOnceIfKExceedsThem(t *testing.T) {
 
 func TestLevelsOfTheProxyGiveTheSameHitsAsLocalRanking(t *testing.T) {
 	c := getCollection(t, metricL2)
-	sources := indexFilters(filterSources(c.sources, matchRandomShare(0.05)), 0.05, true)
+	sources := indexFilters(filterSources(c.sources, matchRandomShare(0.05)), true)
 	var sharedCount int
 	for _, vector := range c.queries[:100] {
 		query := ivf.Query{Vector: vector, Metric: metricL2, K: 10}

@@ -134,12 +134,12 @@ func (s *Searcher) abandonProbing() bool {
 		for _, probed := range p.sources {
 			exactCost += probed.exactCost + probed.appendCost
 			if probed.method != scanSlices {
-				_, cost := p.selectSparseMethod(&probed, float32(p.targetCount), infinity)
+				_, cost := s.selectMethod(p, &probed, float32(p.targetCount))
 				probeCost += cost
 				continue
 			}
 			probeCost += listShare * (float32(probed.listCount)*sliceCost +
-				probed.rowCount*(codeRowCost+codeDimensionCost*float32(p.codebook.CodeDimension)+testedShare*filterCallCost))
+				probed.rowCount*(p.getCodeCost()+testedShare*filterCallCost))
 		}
 	}
 	if exactCost > probeCost {

@@ -1,0 +1,249 @@
+package filter
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+)
+
+const (
+	// An index has a dictionary if its values have at least minDictionaryRows rows on average.
+	minDictionaryRows = 16
+	// The work of one step, for a Checkpoint.
+	radixRowTime, comparisonTime = 3 * time.Nanosecond, 30 * time.Nanosecond
+)
+
+// BuildIndex indexes all rows of the table, unless checkpoint stops. It may run concurrently with any other method.
+func (t *Table) BuildIndex(target IndexTarget, checkpoint *preempt.Checkpoint) {
+	index := &scalarIndex{source: target.source, values: t.Columns[target.source.columnIndex]}
+	index.rowCount = index.values.Len()
+	builder := indexBuilder{index, checkpoint}
+	if index.source.key.isElements {
+		builder.indexElements()
+	} else {
+		builder.indexValues()
+	}
+	if checkpoint.Err() != nil {
+		return
+	}
+	t.Indexes.update(func(list []keyedIndex) []keyedIndex {
+		list = slices.DeleteFunc(list, func(other keyedIndex) bool { return other.key == index.source.key })
+		return append(list, keyedIndex{index.source.key, index})
+	})
+}
+
+// indexBuilder fills an index. The index is invalid once checkpoint has stopped.
+type indexBuilder struct {
+	*scalarIndex
+	checkpoint *preempt.Checkpoint
+}
+
+// loadRow returns null once checkpoint has stopped.
+func (b *indexBuilder) loadRow(row int) value {
+	if b.checkpoint.ShouldStop(estimateLoadTime(&b.values, row)) {
+		return value{}
+	}
+	return b.source.load(&b.values, row)
+}
+
+// getSortValue returns the value by which an index orders v. All arrays have one, and so have all objects.
+func getSortValue(v value) value {
+	if v.kind > kindString {
+		return value{kind: v.kind}
+	}
+	return v.normalize()
+}
+
+func (b *indexBuilder) indexValues() {
+	switch dataType := b.source.dataType; {
+	case b.source.isInteger():
+		b.rows = sortIntegerRows(&b.values, b.checkpoint)
+	case dataType == schema.TypeFloat || dataType == schema.TypeDouble:
+		b.rows = sortIntegerRows(b.convertFloats(), b.checkpoint)
+	case !b.buildDictionary():
+		b.sortRows()
+	}
+	if b.checkpoint.Err() != nil {
+		return
+	}
+	if b.starts == nil {
+		b.fences = make([]value, 0, len(b.rows)/fenceStride+1)
+		for rank := 0; rank < len(b.rows); rank += fenceStride {
+			b.fences = append(b.fences, b.loadRow(int(b.rows[rank])))
+		}
+		b.indexFences()
+	}
+	if b.checkpoint.Err() == nil {
+		b.buildSketch()
+	}
+}
+
+// convertFloats returns integers in the order of the floats.
+func (b *indexBuilder) convertFloats() *column.Column {
+	// The low mantissa bits of a float32 are zero, and would cost passes of the sort.
+	const float32Shift = 52 - 23
+	integers, nulls := make([]int64, b.rowCount), make([]byte, b.rowCount)
+	for row := range integers {
+		v := b.loadRow(row)
+		if v.kind == kindNull {
+			nulls[row] = 1
+			continue
+		}
+		magnitude := int64(math.Float64bits(math.Abs(v.toFloat())))
+		if b.source.dataType == schema.TypeFloat {
+			magnitude >>= float32Shift
+		}
+		integers[row] = magnitude * int64(cmp.Compare(v.toFloat(), 0))
+	}
+	return &column.Column{Width: 8, Data: column.Cast[byte](integers), Nulls: nulls}
+}
+
+// buildDictionary sorts the rows by counting. It returns false if they have too many distinct values.
+func (b *indexBuilder) buildDictionary() bool {
+	numbers, rowNumbers := map[value]uint32{}, make([]uint32, b.rowCount)
+	var dictionary []value
+	var rowCounts []uint32
+	for row := range rowNumbers {
+		v := getSortValue(b.loadRow(row))
+		number, isKnown := numbers[v]
+		if !isKnown {
+			if len(dictionary) >= b.rowCount/minDictionaryRows {
+				return false
+			}
+			// The copies are close together in memory, unlike the rows.
+			v.text = strings.Clone(v.text)
+			number = uint32(len(dictionary))
+			numbers[v], dictionary, rowCounts = number, append(dictionary, v), append(rowCounts, 0)
+		}
+		rowNumbers[row] = number
+		rowCounts[number]++
+	}
+	slices.SortFunc(dictionary, b.compareValues)
+	nextRanks := make([]uint32, len(dictionary))
+	b.dictionary, b.starts, b.rows = dictionary, make([]uint32, len(dictionary)+1), make([]uint32, b.rowCount)
+	for entry, v := range dictionary {
+		nextRanks[numbers[v]] = b.starts[entry]
+		b.starts[entry+1] = b.starts[entry] + rowCounts[numbers[v]]
+	}
+	for row, number := range rowNumbers {
+		b.checkpoint.ShouldStop(radixRowTime)
+		b.rows[nextRanks[number]] = uint32(row)
+		nextRanks[number]++
+	}
+	return true
+}
+
+// compareValues ends a sort early, by returning 0, once checkpoint has stopped.
+func (b *indexBuilder) compareValues(left, right value) int {
+	if b.checkpoint.ShouldStop(comparisonTime) {
+		return 0
+	}
+	return compareValues(left, right)
+}
+
+type indexEntry struct {
+	value value
+	row   uint32
+}
+
+func (b *indexBuilder) compareEntries(left, right indexEntry) int {
+	return cmp.Or(b.compareValues(left.value, right.value), cmp.Compare(left.row, right.row))
+}
+
+func (b *indexBuilder) sortRows() {
+	entries := make([]indexEntry, b.rowCount)
+	for row := range entries {
+		entries[row] = indexEntry{getSortValue(b.loadRow(row)), uint32(row)}
+	}
+	slices.SortFunc(entries, b.compareEntries)
+	b.rows = make([]uint32, len(entries))
+	for rank := range b.rows {
+		b.rows[rank] = entries[rank].row
+	}
+}
+
+func (b *indexBuilder) indexElements() {
+	var entries []indexEntry
+	for row := range b.rowCount {
+		if array := b.loadRow(row); array.kind == kindArray {
+			array.forEachElement(func(element value) bool {
+				if element.kind != kindNull && element.kind <= kindString {
+					entries = append(entries, indexEntry{element.normalize(), uint32(row)})
+				}
+				return true
+			})
+		}
+	}
+	slices.SortFunc(entries, b.compareEntries)
+	entries = slices.Compact(entries)
+	b.rows = make([]uint32, len(entries))
+	for rank, entry := range entries {
+		b.rows[rank] = entry.row
+		if rank == 0 || entry.value != entries[rank-1].value {
+			b.dictionary, b.starts = append(b.dictionary, entry.value), append(b.starts, uint32(rank))
+		}
+	}
+	b.starts = append(b.starts, uint32(len(entries)))
+}
+
+// sortIntegerRows is a stable radix sort over the bits in which the values differ. Nulls come first.
+// It yields, but does not stop early.
+func sortIntegerRows(values *column.Column, checkpoint *preempt.Checkpoint) []uint32 {
+	const digitBits = 11
+	integers := column.Cast[int64](values.Data)
+	minimum, maximum := int64(math.MaxInt64), int64(math.MinInt64)
+	var result []uint32
+	rows := make([]uint32, 0, len(integers))
+	for row := range integers {
+		checkpoint.ShouldStop(radixRowTime)
+		if values.IsNull(row) {
+			result = append(result, uint32(row))
+		} else {
+			rows = append(rows, uint32(row))
+			minimum, maximum = min(minimum, integers[row]), max(maximum, integers[row])
+		}
+	}
+	if len(rows) == 0 {
+		return result
+	}
+	spread := uint64(maximum - minimum)
+	// The pass of a low digit stores the next digit beside the rows, which saves a random read per row.
+	const chunkBits = 2 * digitBits
+	scratch := make([]uint32, len(rows))
+	highDigits := make([]uint16, len(rows))
+	for shift := 0; spread>>shift != 0; shift += chunkBits {
+		var lowStarts, highStarts [1<<digitBits + 1]uint32
+		for _, row := range rows {
+			checkpoint.ShouldStop(radixRowTime)
+			chunk := uint64(integers[row]-minimum) >> shift
+			lowStarts[chunk%(1<<digitBits)+1]++
+			highStarts[chunk>>digitBits%(1<<digitBits)+1]++
+		}
+		for digit := range 1 << digitBits {
+			lowStarts[digit+1] += lowStarts[digit]
+			highStarts[digit+1] += highStarts[digit]
+		}
+		for _, row := range rows {
+			checkpoint.ShouldStop(radixRowTime)
+			chunk := uint64(integers[row]-minimum) >> shift
+			start := &lowStarts[chunk%(1<<digitBits)]
+			scratch[*start], highDigits[*start] = row, uint16(chunk>>digitBits%(1<<digitBits))
+			*start++
+		}
+		for index, digit := range highDigits {
+			checkpoint.ShouldStop(radixRowTime)
+			rows[highStarts[digit]] = scratch[index]
+			highStarts[digit]++
+		}
+	}
+	if len(result) == 0 {
+		return rows
+	}
+	return append(result, rows...)
+}

@@ -1,0 +1,145 @@
+package ivf
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// listedScratch is the scratch memory of scanListed.
+type listedScratch struct {
+	// listedRows holds the filter's candidates in the scanListed sources, and listedLists their lists.
+	listedRows, listedLists []uint32
+	// selectedRows and selectedLists hold those of one source and round.
+	selectedRows, selectedLists []uint32
+}
+
+// listCandidates lists the filter's candidates in one source, except those of the lists that it has probed.
+func (s *Searcher) listCandidates(p *plan, probed *probedSource) {
+	start := len(s.listedRows)
+	s.listedRows = probed.filter.AppendCandidates(s.listedRows)
+	s.listedLists = append(s.listedLists, s.listedRows[start:]...)
+	rows, lists := s.listedRows[start:], s.listedLists[start:]
+	if index := s.sources[probed.source].Index; index != nil {
+		index.prefetchLists(lists)
+		index.convertToLists(lists)
+	} else {
+		probed.buffer.convertToLists(lists)
+	}
+	s.query.Checkpoint.ShouldStop(time.Duration(listedRowCost * len(rows)))
+	count := len(rows)
+	if p.probedCount > 0 {
+		count = 0
+		for offset, list := range lists {
+			rows[count], lists[count] = rows[offset], list
+			if !testBit(p.probedLists, list) {
+				count++
+			}
+		}
+	}
+	probed.isListed, probed.listedStart, probed.listedEnd = true, start, start+count
+}
+
+// isSmallTenant reports whether the candidates are few, and occupy clearly fewer lists than random rows would. The
+// candidates of the nearest lists then say nothing about those of the next. It lists the candidates if they are few.
+func (s *Searcher) isSmallTenant(p *plan) bool {
+	const maxOccupancy = 0.65
+	var candidateCount float32
+	for index := range p.sources {
+		if probed := &p.sources[index]; probed.filter != nil {
+			candidateCount += probed.candidateCount
+		} else if probed.layout != nil {
+			candidateCount += probed.rowCount
+		}
+	}
+	if candidateCount > smallTenantRows*s.query.HashFraction {
+		return false
+	}
+	p.masks = resetBitmap(p.masks, p.codebook.ListCount())
+	var rowCount float64
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if probed.filter == nil {
+			continue
+		}
+		s.setMethod(probed, scanListed)
+		s.listCandidates(p, probed)
+		for _, list := range s.listedLists[probed.listedStart:probed.listedEnd] {
+			setBit(p.masks, list)
+		}
+		rowCount += float64(probed.listedEnd - probed.listedStart)
+	}
+	listCount := float64(p.codebook.ListCount())
+	return float64(countBits(p.masks)) < maxOccupancy*listCount*(1-math.Exp(-rowCount/listCount))
+}
+
+// selectListedRows moves the listed candidates whose lists have at most level to selectedRows and selectedLists.
+func (s *Searcher) selectListedRows(p *plan, probed *probedSource, level byte) {
+	rows, lists := s.listedRows[probed.listedStart:probed.listedEnd], s.listedLists[probed.listedStart:probed.listedEnd]
+	selectedRows, selectedLists := resize(s.selectedRows, len(rows)), resize(s.selectedLists, len(rows))
+	levels, count := p.levels, 0
+	for offset, list := range lists {
+		row := rows[offset]
+		rows[offset-count], lists[offset-count] = row, list
+		selectedRows[count], selectedLists[count] = row, list
+		// The increment compiles without a branch.
+		if levels[list] <= level {
+			count++
+		}
+	}
+	s.selectedRows, s.selectedLists = selectedRows[:count], selectedLists[:count]
+	probed.listedEnd -= count
+	s.query.Checkpoint.ShouldStop(time.Duration(len(rows)))
+}
+
+// scanListedRows scans the remaining listed candidates of the best p.targetCount lists.
+func (s *Searcher) scanListedRows(p *plan) {
+	level := p.findLevel(p.targetCount)
+	for index := range p.sources {
+		probed := &p.sources[index]
+		if probed.method != scanListed {
+			continue
+		}
+		s.selectListedRows(p, probed, level)
+		if probed.buffer != nil {
+			s.queueBufferedRows(probed)
+		} else {
+			s.collectListedRows(p, probed)
+		}
+	}
+	s.scanSlices(p)
+	s.scoreQueuedRows()
+}
+
+// queueBufferedRows has the selected unflushed rows scored exactly, because a row does not locate its code.
+func (s *Searcher) queueBufferedRows(probed *probedSource) {
+	for _, row := range s.selectedRows {
+		probed.filter.PrefetchRow(row)
+	}
+	s.rows = append(s.rows[:0], s.selectedRows...)
+	s.rows = slices.DeleteFunc(s.rows, func(row uint32) bool { return !probed.filter.Matches(row) })
+	s.queueRows(probed.source)
+}
+
+// collectListedRows queues each run of consecutive selected rows.
+func (s *Searcher) collectListedRows(p *plan, probed *probedSource) {
+	const prefetchRows = 16
+	rows, lists := s.selectedRows, s.selectedLists
+	slice := listSlice{codes: probed.layout.Codes, source: probed.source}
+	for offset, list := range lists {
+		if offset+prefetchRows < len(lists) {
+			p.prefetchEstimate(lists[offset+prefetchRows])
+		}
+		isSameList := offset > 0 && list == slice.list
+		if isSameList && rows[offset] == slice.end {
+			slice.end++
+			continue
+		}
+		s.addSlice(p, &slice)
+		if !isSameList {
+			p.startSlice(&slice, list, p.estimateListDistance(list))
+		}
+		slice.start, slice.end = rows[offset], rows[offset]+1
+	}
+	s.addSlice(p, &slice)
+}
