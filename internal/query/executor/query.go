@@ -1,7 +1,9 @@
 package executor
 
 import (
+	"iter"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/segue-db/segue/internal/model/schema"
@@ -23,22 +25,31 @@ func (e *executor) executeQuery() error {
 		e.binding.RecordUse([]filter.IndexTarget{keyTarget}, 0)
 	}
 	collector := keyCollector{executor: e, limit: limit}
+	cursors := collector.openCursors(keyTarget)
 	for index := range e.sources {
-		if limit == 0 || !collector.addSortedRows(uint32(index), keyTarget) {
-			for _, row := range e.sources[index].findRows() {
-				if e.checkpoint.ShouldStop(rowTime) {
-					return e.checkpoint.Err()
-				}
-				collector.addHit(ivf.Hit{Source: uint32(index), Row: row})
-			}
+		rows, firstUnsorted := &e.sources[index], cursors[index].rowCount
+		if firstUnsorted == 0 {
+			collector.addRows(uint32(index), rows.findRows())
+		} else {
+			collector.addMatches(uint32(index), listRange(firstUnsorted, rows.rowCount))
 		}
 		if len(e.hits) > maxResultRows {
 			return newTooLargeError(len(e.hits))
 		}
 	}
+	if limit > 0 {
+		collector.mergeCursors(cursors)
+	}
 	e.sortHits()
 	e.truncateHits()
-	return nil
+	return e.checkpoint.Err()
+}
+
+func listRange(first, end int) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for row := first; row < end && yield(uint32(row)); row++ {
+		}
+	}
 }
 
 // sortHits orders hits by key. Once the checkpoint has stopped, all hits are equal, which ends the sort.
@@ -65,42 +76,105 @@ type keyCollector struct {
 	hasCutoff bool
 }
 
-// addHit returns false if the key of hit is too high for the result.
-func (c *keyCollector) addHit(hit ivf.Hit) bool {
+func (c *keyCollector) addHit(hit ivf.Hit) {
 	if c.hasCutoff && c.compareKeys(hit, c.hits[c.limit-1]) > 0 {
-		return false
+		return
 	}
-	if c.hits = append(c.hits, hit); len(c.hits) == 2*c.limit {
-		c.sortHits()
-		c.hits, c.hasCutoff = c.hits[:c.limit], true
+	c.hits = append(c.hits, hit)
+	if len(c.hits) == 2*c.limit {
+		c.updateCutoff()
 	}
-	return true
 }
 
-// addSortedRows reads a source in key order until it has enough rows. It returns false, and adds
-// nothing, if the source has no index on the key or if listing all its matches is faster.
-func (c *keyCollector) addSortedRows(sourceIndex uint32, keyTarget filter.IndexTarget) bool {
-	rows := &c.sources[sourceIndex]
-	candidates, indexedRowCount := rows.selection.FindSortedCandidates(keyTarget)
-	// The expected number of candidates to read is limit * len(candidates) / estimate.
-	if estimate := rows.EstimateCount(); indexedRowCount == 0 || c.limit*len(candidates) > estimate*estimate {
-		return false
-	}
-	remaining := c.limit
-	for _, row := range candidates {
+// updateCutoff needs at least limit hits.
+func (c *keyCollector) updateCutoff() {
+	c.sortHits()
+	c.hits, c.hasCutoff = c.hits[:c.limit], true
+}
+
+func (c *keyCollector) addRows(sourceIndex uint32, rows []uint32) {
+	for _, row := range rows {
 		if c.checkpoint.ShouldStop(rowTime) {
-			break
+			return
 		}
-		if rows.Matches(row) {
-			if remaining--; !c.addHit(ivf.Hit{Source: sourceIndex, Row: row}) || remaining == 0 {
-				break
-			}
-		}
+		c.addHit(ivf.Hit{Source: sourceIndex, Row: row})
 	}
-	for row := uint32(indexedRowCount); int(row) < rows.rowCount && !c.checkpoint.ShouldStop(rowTime); row++ {
-		if rows.Matches(row) {
+}
+
+func (c *keyCollector) addMatches(sourceIndex uint32, candidates iter.Seq[uint32]) {
+	for row := range candidates {
+		if c.checkpoint.ShouldStop(rowTime) {
+			return
+		}
+		if c.sources[sourceIndex].Matches(row) {
 			c.addHit(ivf.Hit{Source: sourceIndex, Row: row})
 		}
 	}
-	return true
+}
+
+// keyCursor reads the first rowCount rows of a source in key order.
+type keyCursor struct {
+	rowCount int
+	// candidates has the unread rows that can match.
+	candidates []uint32
+}
+
+// openCursors returns a cursor for each source. It is zero if the source has no index on the key, or if listing
+// all its matches is faster than reading its part of the result in key order.
+func (c *keyCollector) openCursors(keyTarget filter.IndexTarget) []keyCursor {
+	cursors, matchCount := make([]keyCursor, len(c.sources)), 0
+	if c.limit == 0 {
+		return cursors
+	}
+	for index := range c.sources {
+		matchCount += c.sources[index].EstimateCount()
+	}
+	readShare := min(float64(c.limit)/float64(max(matchCount, 1)), 1)
+	for index := range c.sources {
+		rows := &c.sources[index]
+		candidates, indexedRowCount := rows.selection.FindSortedCandidates(keyTarget)
+		if readShare*float64(len(candidates)) <= float64(rows.EstimateScannedRows()+rows.EstimateCount()) {
+			cursors[index] = keyCursor{indexedRowCount, candidates}
+		}
+	}
+	return cursors
+}
+
+// mergeCursors advances all cursors to a common key in each round, until the result ends below that key. So a page
+// evaluates the filter on a constant multiple of the rows in its key range, and paging takes linear time.
+func (c *keyCollector) mergeCursors(cursors []keyCursor) {
+	for step := c.limit/max(len(cursors), 1) + 1; c.checkpoint.Err() == nil; step += step/2 + 1 {
+		bound, hasBound := c.findBound(cursors, step)
+		for index := range cursors {
+			candidates := cursors[index].candidates
+			count := min(step, len(candidates))
+			if hasBound {
+				count = sort.Search(count, func(offset int) bool {
+					return c.compareKeys(ivf.Hit{Source: uint32(index), Row: candidates[offset]}, bound) > 0
+				})
+			}
+			c.addMatches(uint32(index), slices.Values(candidates[:count]))
+			cursors[index].candidates = candidates[count:]
+		}
+		if len(c.hits) >= c.limit {
+			c.updateCutoff()
+		}
+		if !hasBound || c.hasCutoff && c.compareKeys(c.hits[c.limit-1], bound) <= 0 {
+			return
+		}
+	}
+}
+
+// findBound returns the row with the lowest key among the step-th candidates of the cursors that have more.
+func (c *keyCollector) findBound(cursors []keyCursor, step int) (bound ivf.Hit, hasBound bool) {
+	for index, cursor := range cursors {
+		if len(cursor.candidates) <= step {
+			continue
+		}
+		last := ivf.Hit{Source: uint32(index), Row: cursor.candidates[step-1]}
+		if !hasBound || c.compareKeys(last, bound) < 0 {
+			bound, hasBound = last, true
+		}
+	}
+	return bound, hasBound
 }
