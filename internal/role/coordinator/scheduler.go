@@ -57,6 +57,8 @@ type scheduler struct {
 
 	passRequested  chan struct{}
 	catalogChanged atomic.Bool
+	// listingRequested asks for an early listing of etcd.
+	listingRequested chan struct{}
 	// assignmentChanged receives a value when getAssignment has a new result.
 	assignmentChanged chan struct{}
 	// handoverRequested is closed when the leader should resign, because it holds a drain permit.
@@ -75,6 +77,9 @@ type scheduler struct {
 	bucketReachable bool
 	// listingFailed is set while the nodes cannot be listed in etcd.
 	listingFailed bool
+	// listingTime is the start of the latest successful listing. awaitsListing is set while a log needs a later one.
+	listingTime   time.Time
+	awaitsListing bool
 	directory     *seguepb.Directory
 	collections   map[uint64]*collectionState
 	collectionIDs []uint64
@@ -113,6 +118,7 @@ func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *c
 		startTime:         now,
 		livenessCheckTime: now,
 		passRequested:     make(chan struct{}, 1),
+		listingRequested:  make(chan struct{}, 1),
 		assignmentChanged: make(chan struct{}, 1),
 		handoverRequested: make(chan struct{}),
 		passFinished:      make(chan struct{}),
@@ -150,12 +156,15 @@ func (s *scheduler) setBucketReachable(reachable bool) {
 	s.bucketReachable = reachable
 }
 
-// setListingFailed records whether the latest listing of etcd has failed.
-func (s *scheduler) setListingFailed(failed bool) {
+// recordListing records the result of the latest listing of etcd.
+func (s *scheduler) recordListing(startTime time.Time, failed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.listingFailed != failed {
-		s.listingFailed = failed
+	if !failed {
+		s.listingTime = startTime
+	}
+	if s.listingFailed != failed || s.awaitsListing {
+		s.listingFailed, s.awaitsListing = failed, false
 		s.requestPass()
 	}
 }
@@ -329,6 +338,11 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 		// A broken stream does not show that the owner has stopped, and no successor could acknowledge a write.
 		if !canTakeOver && previous != nil && !previous.drain.granted {
 			ownerID = state.ownerID
+		}
+		// The partition that hides the owner may also hide etcd, which only a later listing shows.
+		if previous != nil && !previous.live && !previous.drain.granted && s.listingTime.Before(previous.downSince) {
+			ownerID, s.awaitsListing = state.ownerID, true
+			syncutil.Notify(s.listingRequested)
 		}
 		// Without a successor the previous owner stays: it may be cut off from the coordinator alone.
 		if ownerID != "" && ownerID != state.ownerID {

@@ -215,6 +215,19 @@ func TestLogsStayWithAConnectedOwnerWhileEtcdIsDown(t *testing.T) {
 	})
 }
 
+func TestLogsStayWithAnOwnerThatIsCutOffTogetherWithEtcd(t *testing.T) {
+	for phase := time.Duration(0); phase < registrationPollInterval; phase += registrationPollInterval / 8 {
+		runSimulation(t, Config{}, func(c *testCluster) {
+			c.startNodes(1, 1)
+			owners := c.listLogOwners()
+			time.Sleep(2*rebalanceDelay + phase)
+			c.runLocked(func() { c.etcdDown, c.nodes["log-0"].paused = true, true })
+			time.Sleep(time.Minute)
+			require.Equal(c, owners, c.listLogOwners(), "phase %v", phase)
+		})
+	}
+}
+
 func TestOnlyAffectedNodesGetDirectives(t *testing.T) {
 	runSimulation(t, Config{ReplicaCount: 1}, func(c *testCluster) {
 		c.startNodes(1, 2)

@@ -28,7 +28,7 @@ func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
 		return status.Error(codes.InvalidArgument, "the first report has no node ID")
 	}
 	session := t.scheduler.openSession(first.GetRegistration())
-	syncutil.Notify(t.sessionChanges)
+	syncutil.Notify(t.scheduler.listingRequested)
 	// Receiving has its own goroutine, so that a blocked Send does not make the node look silent.
 	received := make(chan error, 1)
 	go func() { received <- t.receiveReports(stream, session, first) }()
@@ -70,7 +70,7 @@ func (t *term) receiveReports(stream seguepb.Coordinator_SyncServer, session *se
 	// The end of the term closes every stream, and says nothing about the nodes.
 	if t.ctx.Err() == nil {
 		t.scheduler.closeSession(session)
-		syncutil.Notify(t.sessionChanges)
+		syncutil.Notify(t.scheduler.listingRequested)
 	}
 	return err
 }

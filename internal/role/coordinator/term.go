@@ -46,8 +46,8 @@ type term struct {
 	maintainer maintainer
 	upgrader   *upgrader
 	editor     *catalogEditor
-	// sessionChanges and gateHints ask for an early listing of etcd and read of the cluster record.
-	sessionChanges, gateHints chan struct{}
+	// gateHints asks for an early read of the cluster record.
+	gateHints chan struct{}
 }
 
 // startTerm acquires an epoch, stores it in every record, and starts the term's loops.
@@ -80,11 +80,10 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
 	t := &term{
-		coordinator:    c,
-		mirror:         mirror,
-		scheduler:      newScheduler(c.config, c.logger, c.registration.GetId(), mirror, cluster),
-		sessionChanges: make(chan struct{}, 1),
-		gateHints:      make(chan struct{}, 1),
+		coordinator: c,
+		mirror:      mirror,
+		scheduler:   newScheduler(c.config, c.logger, c.registration.GetId(), mirror, cluster),
+		gateHints:   make(chan struct{}, 1),
 	}
 	t.restoreState(loadContext)
 	if t.maintainer, err = c.newMaintainer(mirror, t.scheduler); err != nil {
@@ -178,7 +177,8 @@ func (t *term) pollCluster() {
 
 func (t *term) pollRegistrations() {
 	failed := false
-	for t.waitForHint(t.sessionChanges, registrationPollInterval) {
+	for t.waitForHint(t.scheduler.listingRequested, registrationPollInterval) {
+		startTime := time.Now()
 		registrations, err := t.registry.ListNodes(t.ctx)
 		if err == nil {
 			t.scheduler.setRegistrations(registrations)
@@ -189,9 +189,9 @@ func (t *term) pollRegistrations() {
 		}
 		if failed = err != nil; failed {
 			// Logs wait for the end of the outage.
-			syncutil.Notify(t.sessionChanges)
+			syncutil.Notify(t.scheduler.listingRequested)
 		}
-		t.scheduler.setListingFailed(failed)
+		t.scheduler.recordListing(startTime, failed)
 		syncutil.Sleep(t.ctx, minRegistrationPollInterval)
 	}
 }
