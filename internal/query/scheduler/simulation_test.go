@@ -92,6 +92,10 @@ func (s *simulation) startRead(class Class) {
 }
 
 func (s *simulation) serveTasks(node *simulatedNode, serviceCount int) {
+	if serviceCount == 0 {
+		// A stalled worker does not look at the queue.
+		return
+	}
 	for node.credit += float64(serviceCount); node.credit > 0; {
 		task := node.takeTaskLocked(s.now)
 		if task == nil {

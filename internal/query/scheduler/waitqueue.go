@@ -10,8 +10,11 @@ const (
 	congestionDelay = 100 * time.Millisecond
 	// A task of a congested queue is overdue after targetDelay.
 	targetDelay = 10 * time.Millisecond
-	// drainPeriod is the time in which a congested queue must fall 1/8 below its peak length.
-	drainPeriod = 1500 * time.Millisecond
+	// A congested queue sheds if it gets twice as many tasks as it starts in a surgePeriod,
+	// or if it does not fall 1/8 below its peak in a drainPeriod.
+	surgePeriod, drainPeriod = 50 * time.Millisecond, 1500 * time.Millisecond
+	// Fewer started tasks than minSurgeCount do not measure the capacity.
+	minSurgeCount = 16
 )
 
 type waitingTask struct {
@@ -26,11 +29,36 @@ type waitingTask struct {
 // congestionDelay.
 type waitQueue struct {
 	// entries[head:] is in the order of arrival.
-	entries []waitingTask
-	head    int
-	// peakLength is the greatest length since periodStart, or 0 if the queue is not congested.
-	peakLength               int
-	periodStart, sheddingEnd time.Duration
+	entries     []waitingTask
+	head        int
+	congestion  congestion
+	sheddingEnd time.Duration
+}
+
+// congestion tells a backlog that will drain from an overload.
+type congestion struct {
+	// peakLength covers the current drainPeriod, and the counts the current surgePeriod.
+	peakLength, addedCount, startedCount int
+	surgePeriodEnd, drainPeriodEnd       time.Duration
+}
+
+func (c *congestion) isActive() bool { return c.peakLength > 0 }
+
+// detectOverload reports whether a period has ended in an overload.
+func (c *congestion) detectOverload(length int, now time.Duration) (isOverloaded bool) {
+	if !c.isActive() {
+		*c = congestion{surgePeriodEnd: now + surgePeriod, drainPeriodEnd: now + drainPeriod}
+	}
+	c.peakLength = max(c.peakLength, length)
+	if now >= c.surgePeriodEnd {
+		isOverloaded = c.addedCount > 2*max(c.startedCount, minSurgeCount)
+		c.addedCount, c.startedCount, c.surgePeriodEnd = 0, 0, now+surgePeriod
+	}
+	if now >= c.drainPeriodEnd {
+		isOverloaded = isOverloaded || 8*length > 7*c.peakLength
+		c.peakLength, c.drainPeriodEnd = length, now+drainPeriod
+	}
+	return isOverloaded
 }
 
 func (q *waitQueue) getLength() int { return len(q.entries) - q.head }
@@ -38,6 +66,7 @@ func (q *waitQueue) getLength() int { return len(q.entries) - q.head }
 func (q *waitQueue) isShedding(now time.Duration) bool { return now < q.sheddingEnd }
 
 func (q *waitQueue) addTask(task *Task, now time.Duration) {
+	q.congestion.addedCount++
 	q.entries = append(q.entries, waitingTask{task: task, arrivalTime: now, rank: task.Rank})
 }
 
@@ -47,8 +76,9 @@ func (q *waitQueue) isOverdue(index int, now time.Duration) bool {
 
 // takeTask requires a task.
 func (q *waitQueue) takeTask(now time.Duration) *Task {
+	q.congestion.startedCount++
 	last := len(q.entries) - 1
-	if q.peakLength == 0 || q.head == last || q.isOverdue(last, now) {
+	if !q.congestion.isActive() || q.head == last || q.isOverdue(last, now) {
 		return q.takeOldestTask()
 	}
 	best := last
@@ -70,7 +100,7 @@ func (q *waitQueue) takeOldestTask() *Task {
 		q.entries, q.head = slices.Delete(q.entries, 0, q.head), 0
 	}
 	if len(q.entries) == 0 {
-		q.peakLength = 0
+		q.congestion = congestion{}
 	}
 	return task
 }
@@ -81,18 +111,11 @@ func (q *waitQueue) shedTasks(refused []*Task, now time.Duration) []*Task {
 	if length == 0 {
 		return refused
 	}
-	if q.peakLength == 0 {
-		if !q.isShedding(now) && now-q.entries[q.head].arrivalTime < congestionDelay {
-			return refused
-		}
-		q.periodStart = now
-	}
-	q.peakLength = max(q.peakLength, length)
 	mustShed := q.isShedding(now)
-	if now-q.periodStart >= drainPeriod {
-		mustShed = mustShed || 8*length > 7*q.peakLength
-		q.periodStart, q.peakLength = now, length
+	if !mustShed && !q.congestion.isActive() && now-q.entries[q.head].arrivalTime < congestionDelay {
+		return refused
 	}
+	mustShed = q.congestion.detectOverload(length, now) || mustShed
 	for mustShed && q.getLength() > 0 && q.isOverdue(q.head, now) {
 		refused = append(refused, q.takeOldestTask())
 		q.sheddingEnd = now + congestionDelay
