@@ -3,18 +3,20 @@ package proxy
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/segue-db/segue/internal/query/scheduler"
 )
 
 // readClass separates reads whose normal durations differ, so that each is hedged after its own delay.
-type readClass int
+type readClass = scheduler.Class
 
 const (
 	// lightRead is a small approximate search or key lookup that is not strong.
-	lightRead readClass = iota
+	lightRead = scheduler.Light
 	// strongRead is a lightRead that also waits for a read index.
-	strongRead
-	heavyRead
-	readClassCount
+	strongRead     = scheduler.Strong
+	heavyRead      = scheduler.Scan
+	readClassCount = heavyRead + 1
 )
 
 const (

@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -87,7 +86,6 @@ func (s *shardState) isOpen() bool { return !s.isSkipped && s.answer == nil }
 
 // collectAnswers returns calls whose shards cover every needed hash range exactly once.
 func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Duration) ([]*call, error) {
-	r.rank = rand.Uint32()
 	r.resetShards(initial)
 	defer r.finishCalls()
 	for r.findOpenShard() >= 0 {

@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,6 +32,8 @@ const (
 	resultGrowthFactor = 8
 )
 
+var errNoIdleProcessor = fmt.Errorf("%w: the proxy has no idle processor; retry after a backoff", errReadOverload)
+
 // reader answers searches, queries and counts from the query nodes.
 type reader struct {
 	router   *router
@@ -39,10 +43,14 @@ type reader struct {
 	inFlight limiter
 	hedges   hedgeBudget
 	batcher  *batcher
+	cpuQueue *cpuQueue
 }
 
 func newReader(router *router, logs readIndexSource, metrics *metrics, config Config) *reader {
-	return &reader{router: router, logs: logs, metrics: metrics, config: config, inFlight: limiter{capacity: int64(config.MaxConcurrentReads)}, batcher: newBatcher(config.MaxBatchDelay)}
+	return &reader{
+		router: router, logs: logs, metrics: metrics, config: config, cpuQueue: newCPUQueue(),
+		inFlight: limiter{capacity: int64(config.MaxConcurrentReads)}, batcher: newBatcher(config.MaxBatchDelay),
+	}
 }
 
 func (r *reader) Search(ctx context.Context, collection *milvusapi.Collection, request *milvusapi.SearchRequest) (milvusapi.SearchResult, error) {
@@ -156,8 +164,14 @@ func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collecti
 		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: collection %q has its share of the limit of %d concurrent reads", collection.GetName(), r.config.MaxConcurrentReads)
 	}
 	defer r.inFlight.releaseShare(target.readWeight, weight)
+	rank := rand.Uint32()
+	if !r.cpuQueue.waitForTurn(collection.GetCollection().GetId(), plan.class, rank) {
+		metrics.overloaded.Inc()
+		return errNoIdleProcessor
+	}
 	operation := acquireRead(r, plan, startTime+r.config.ReadTimeout)
 	defer operation.release()
+	operation.rank = rank
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		operation.deadline = deadline.Sub(clockOrigin)
 	}
