@@ -107,5 +107,8 @@ func (c *collectionQueue) isIdle(now time.Duration) bool {
 
 func (c *collectionQueue) resetUsage() {
 	c.usedTime, c.fairQueue = 0, fairQueue{}
+	for class := range c.waiting {
+		c.waiting[class].trendEnd = 0
+	}
 	clear(c.laneTimes[:])
 }

@@ -16,7 +16,7 @@ func TestOverloadIsShedAtFullThroughputAndLowDelayAndEndsByItself(t *testing.T) 
 	assert.Zero(t, overloaded.refusedStrongCount)
 
 	s.runFor(2*targetDelay, 10, 20)
-	assert.Zero(t, s.runFor(congestionDelay, 10, 20).refusedCount)
+	assert.Zero(t, s.runFor(sheddingTimeout, 10, 20).refusedCount)
 	assert.Empty(t, s.nodes[0].collections, "no state outlives the backlog")
 }
 
@@ -44,7 +44,7 @@ func TestSevereOverloadQueuesNoReadUntilItsTimeout(t *testing.T) {
 	s := newSimulation(1)
 	s.runFor(2*time.Second, 1, 2)
 	overloaded := s.runFor(10*time.Second, 20, 2)
-	assert.Less(t, overloaded.getDelay(1), 2*congestionDelay)
+	assert.Less(t, overloaded.getDelay(1), 200*time.Millisecond)
 	assert.InDelta(t, 10_000*20, overloaded.completedCount+overloaded.refusedCount, 10*20)
 }
 
@@ -62,14 +62,14 @@ func TestSheddingEndsWhenTheCapacityReturns(t *testing.T) {
 	s := newSimulation(1)
 	s.runFor(time.Second, 16, 20)
 	assert.Positive(t, s.runFor(15*time.Second, 16, 8).refusedCount)
-	s.runFor(congestionDelay, 16, 20)
+	s.runFor(sheddingTimeout, 16, 20)
 	assert.Zero(t, s.runFor(6*time.Second, 16, 20).refusedCount)
 }
 
 func TestSheddingEndsAlthoughRetriesArriveInGroups(t *testing.T) {
 	s := newSimulation(1)
 	assert.Positive(t, s.runFor(8*time.Second, 60, 20).refusedCount)
-	s.runFor(congestionDelay, 16, 20)
+	s.runFor(sheddingTimeout, 16, 20)
 	// The SDKs' backoff has no jitter, so reads that were refused together return together.
 	for range 8 {
 		assert.Zero(t, s.runFor(300*time.Millisecond, 16, 20).refusedCount)

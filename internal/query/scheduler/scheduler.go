@@ -41,7 +41,7 @@ type Task struct {
 	Output       Flusher
 	CollectionID uint64
 	Class        Class
-	// Rank orders the reads of a congested queue, highest first. A read has the same rank on every node, so that all
+	// Rank orders the reads of a shedding queue, highest first. A read has the same rank on every node, so that all
 	// shards answer the same subset of an overload.
 	Rank uint32
 

@@ -6,15 +6,17 @@ import (
 )
 
 const (
-	// A queue is congested from when a task has waited for congestionDelay until it is empty.
-	congestionDelay = 100 * time.Millisecond
-	// A task of a congested queue is overdue after targetDelay.
+	// A queue is never overloaded while its oldest task has waited for less than minOverloadDelay.
+	minOverloadDelay = 50 * time.Millisecond
+	// Above that, it is observed for as long as that task has waited. It is overloaded if it has not shrunk meanwhile, and
+	// the wait would at that rate exceed maxDelay within trendHorizon.
+	trendHorizon, maxDelay = 300 * time.Millisecond, 500 * time.Millisecond
+	// Fewer started tasks than minTrendCount do not measure the capacity.
+	minTrendCount = 16
+	// A shedding queue refuses the tasks that have waited for targetDelay.
 	targetDelay = 10 * time.Millisecond
-	// A congested queue sheds if it gets twice as many tasks as it starts in a surgePeriod,
-	// or if it does not fall 1/8 below its peak in a drainPeriod.
-	surgePeriod, drainPeriod = 50 * time.Millisecond, 1500 * time.Millisecond
-	// Fewer started tasks than minSurgeCount do not measure the capacity.
-	minSurgeCount = 16
+	// Shedding ends sheddingTimeout after the last refusal.
+	sheddingTimeout = 100 * time.Millisecond
 )
 
 type waitingTask struct {
@@ -23,67 +25,44 @@ type waitingTask struct {
 	rank        uint32
 }
 
-// waitQueue holds the tasks of one class and collection that have not started. It is a FIFO until it is congested.
-// Overdue tasks then get only the time that the others leave, so a burst or a stall refuses nothing and does not delay
-// later reads. If the queue does not drain, it sheds: it refuses each overdue task, until none has been overdue for
-// congestionDelay.
+// waitQueue holds the tasks of one class and collection that have not started. It is a FIFO, so the backlog of a burst
+// or a stall is served late. An overloaded queue sheds instead: it starts tasks by rank and refuses the others.
 type waitQueue struct {
 	// entries[head:] is in the order of arrival.
 	entries     []waitingTask
 	head        int
-	congestion  congestion
 	sheddingEnd time.Duration
-}
-
-// congestion tells a backlog that will drain from an overload.
-type congestion struct {
-	// peakLength covers the current drainPeriod, and the counts the current surgePeriod.
-	peakLength, addedCount, startedCount int
-	surgePeriodEnd, drainPeriodEnd       time.Duration
-}
-
-func (c *congestion) isActive() bool { return c.peakLength > 0 }
-
-// detectOverload reports whether a period has ended in an overload.
-func (c *congestion) detectOverload(length int, now time.Duration) (isOverloaded bool) {
-	if !c.isActive() {
-		*c = congestion{surgePeriodEnd: now + surgePeriod, drainPeriodEnd: now + drainPeriod}
-	}
-	c.peakLength = max(c.peakLength, length)
-	if now >= c.surgePeriodEnd {
-		isOverloaded = c.addedCount > 2*max(c.startedCount, minSurgeCount)
-		c.addedCount, c.startedCount, c.surgePeriodEnd = 0, 0, now+surgePeriod
-	}
-	if now >= c.drainPeriodEnd {
-		isOverloaded = isOverloaded || 8*length > 7*c.peakLength
-		c.peakLength, c.drainPeriodEnd = length, now+drainPeriod
-	}
-	return isOverloaded
+	// trendEnd is the end of the period that the counts cover, or 0 while the wait is below minOverloadDelay.
+	trendEnd                 time.Duration
+	addedCount, startedCount int
 }
 
 func (q *waitQueue) getLength() int { return len(q.entries) - q.head }
 
+// getDelay returns the wait of the oldest task, or 0.
+func (q *waitQueue) getDelay(now time.Duration) time.Duration {
+	if q.getLength() == 0 {
+		return 0
+	}
+	return now - q.entries[q.head].arrivalTime
+}
+
 func (q *waitQueue) isShedding(now time.Duration) bool { return now < q.sheddingEnd }
 
 func (q *waitQueue) addTask(task *Task, now time.Duration) {
-	q.congestion.addedCount++
+	q.addedCount++
 	q.entries = append(q.entries, waitingTask{task: task, arrivalTime: now, rank: task.Rank})
-}
-
-func (q *waitQueue) isOverdue(index int, now time.Duration) bool {
-	return now-q.entries[index].arrivalTime >= targetDelay
 }
 
 // takeTask requires a task.
 func (q *waitQueue) takeTask(now time.Duration) *Task {
-	q.congestion.startedCount++
-	last := len(q.entries) - 1
-	if !q.congestion.isActive() || q.head == last || q.isOverdue(last, now) {
+	q.startedCount++
+	if !q.isShedding(now) {
 		return q.takeOldestTask()
 	}
-	best := last
-	for index := last - 1; index >= q.head && !q.isOverdue(index, now); index-- {
-		if q.entries[index].rank >= q.entries[best].rank {
+	best := q.head
+	for index := q.head + 1; index < len(q.entries); index++ {
+		if q.entries[index].rank > q.entries[best].rank {
 			best = index
 		}
 	}
@@ -99,26 +78,31 @@ func (q *waitQueue) takeOldestTask() *Task {
 	if q.head >= q.getLength() {
 		q.entries, q.head = slices.Delete(q.entries, 0, q.head), 0
 	}
-	if len(q.entries) == 0 {
-		q.congestion = congestion{}
-	}
 	return task
 }
 
-// shedTasks updates the queue's state, and appends the tasks that it refuses.
+// shedTasks appends the tasks that the queue refuses.
 func (q *waitQueue) shedTasks(refused []*Task, now time.Duration) []*Task {
-	length := q.getLength()
-	if length == 0 {
-		return refused
-	}
-	mustShed := q.isShedding(now)
-	if !mustShed && !q.congestion.isActive() && now-q.entries[q.head].arrivalTime < congestionDelay {
-		return refused
-	}
-	mustShed = q.congestion.detectOverload(length, now) || mustShed
-	for mustShed && q.getLength() > 0 && q.isOverdue(q.head, now) {
+	mustShed := q.detectOverload(now) || q.isShedding(now)
+	for mustShed && q.getDelay(now) >= targetDelay {
 		refused = append(refused, q.takeOldestTask())
-		q.sheddingEnd = now + congestionDelay
+		q.sheddingEnd = now + sheddingTimeout
 	}
 	return refused
+}
+
+func (q *waitQueue) detectOverload(now time.Duration) (isOverloaded bool) {
+	delay := q.getDelay(now)
+	switch {
+	case delay < minOverloadDelay:
+		q.trendEnd = 0
+		return false
+	case now < q.trendEnd:
+		return false
+	case q.trendEnd != 0 && q.addedCount >= q.startedCount:
+		growth := float64(q.addedCount-q.startedCount) / float64(max(q.startedCount, minTrendCount))
+		isOverloaded = delay+time.Duration(growth*float64(trendHorizon)) > maxDelay
+	}
+	q.trendEnd, q.addedCount, q.startedCount = now+delay, 0, 0
+	return isOverloaded
 }
