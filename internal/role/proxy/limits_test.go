@@ -180,7 +180,9 @@ func TestNodeWith16384UnansweredCallsGetsNoCallUntilItAnswers(t *testing.T) {
 
 	response, err := (&readcodec.Response{RequestId: last.requestID}).AppendBinary(nil)
 	require.NoError(t, err)
-	require.NoError(t, unresponsiveNode.finishCall(response, readClock()))
+	answered, err := unresponsiveNode.takeCalls(nil, [][]byte{response}, readClock())
+	require.NoError(t, err)
+	require.NoError(t, unresponsiveNode.finishCall(answered[0], response, readClock()))
 	require.True(t, last.isFinished.Load())
 	require.False(t, sendCall().isFinished.Load())
 	require.Eventually(t, func() bool { return mocks[0].requestCount.Load() == callLimit+1 }, testTimeout, time.Millisecond)

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"encoding"
 	"fmt"
@@ -168,33 +169,44 @@ func (n *queryNode) keepConnection(ctx context.Context, dialer framed.Dialer, lo
 func (n *queryNode) receiveResponses(ctx context.Context, connection *framed.Conn) error {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
+	var calls []*call
 	for {
 		frames, err := connection.ReceiveFrames()
 		if err != nil {
 			return err
 		}
 		now := readClock()
-		for _, frame := range frames {
-			if err := n.finishCall(frame, now); err != nil {
-				return fmt.Errorf("decode a read response: %w", err)
+		calls, err = n.takeCalls(calls[:0], frames, now)
+		for index, c := range calls {
+			if c != nil {
+				err = cmp.Or(n.finishCall(c, frames[index], now), err)
 			}
+		}
+		clear(calls)
+		if err != nil {
+			return fmt.Errorf("decode a read response: %w", err)
 		}
 	}
 }
 
-// finishCall passes an encoded response to its call, unless that has expired.
-func (n *queryNode) finishCall(frame []byte, now time.Duration) error {
-	requestID, err := readcodec.FindRequestID(frame)
-	if err != nil {
-		return err
-	}
-	n.mutex.Lock()
-	c := n.removeCallLocked(requestID)
+// takeCalls removes and appends the call of each frame, or nil if that has expired. The caller must finish them, also
+// after an error. It locks once: in an overload, each lock waits behind all senders (journal/read-scheduler.md).
+func (n *queryNode) takeCalls(calls []*call, frames [][]byte, now time.Duration) ([]*call, error) {
 	n.progressTime.Store(int64(now))
-	n.mutex.Unlock()
-	if c == nil {
-		return nil
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, frame := range frames {
+		requestID, err := readcodec.FindRequestID(frame)
+		if err != nil {
+			return calls, err
+		}
+		calls = append(calls, n.removeCallLocked(requestID))
 	}
+	return calls, nil
+}
+
+// finishCall passes an encoded response to its call.
+func (n *queryNode) finishCall(c *call, frame []byte, now time.Duration) error {
 	if err := c.decoder.DecodeResponse(frame); err != nil {
 		c.fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "decode the response: "+err.Error())
 		return err
