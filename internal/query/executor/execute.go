@@ -101,6 +101,8 @@ type executor struct {
 	partSources map[*shard.Part]int
 	// outputs lists the column indexes of the response, the primary key first.
 	outputs []int
+	// columns is parallel to outputs.
+	columns []column.Column
 	// hits is the rows of the response. A Source is an index into sources.
 	hits    []ivf.Hit
 	targets []filter.IndexTarget
@@ -116,6 +118,7 @@ func (e *executor) reset() {
 		e.sources[index].reset()
 	}
 	clear(e.partSources)
+	clear(e.columns)
 	clear(e.targets)
 	clear(e.vectorSources)
 	if cap(e.hits) > maxPooledRows {
@@ -123,7 +126,7 @@ func (e *executor) reset() {
 	}
 	*e = executor{
 		sources: e.sources[:0], partSources: e.partSources, outputs: e.outputs[:0], hits: e.hits[:0],
-		targets: e.targets[:0], vectorSources: e.vectorSources[:0], compareHits: e.compareHits,
+		columns: e.columns[:0], targets: e.targets[:0], vectorSources: e.vectorSources[:0], compareHits: e.compareHits,
 	}
 }
 
@@ -140,11 +143,6 @@ func (e *executor) compareKeys(left, right ivf.Hit) int {
 func (e *executor) locateHit(hit ivf.Hit) (*shard.Part, int) {
 	part, row := e.sources[hit.Source].locateRow(hit.Row)
 	return part, int(row)
-}
-
-func (e *executor) getValue(hit ivf.Hit, columnIndex int) []byte {
-	part, row := e.locateHit(hit)
-	return part.GetValue(columnIndex, row)
 }
 
 func (e *executor) execute(ctx context.Context) (err error) {

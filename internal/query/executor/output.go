@@ -7,50 +7,112 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/query/shard"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // MaxResponseBytes bounds the values in one response.
 const MaxResponseBytes = 100 << 20
 
-const maxPrefetchedHits = 128
+const (
+	// outputBatchHits is the number of hits whose cache misses overlap.
+	outputBatchHits = 32
+	// maxPrefetchedBytes is the part of a value that is prefetched. The processor streams the rest.
+	maxPrefetchedBytes = 128
+)
 
 func newTooLargeError(rowCount int) error {
-	return newInvalidError("the result of %d rows exceeds the limit of %d bytes; lower the limit or select fewer output fields", rowCount, MaxResponseBytes)
+	return newInvalidError("the result of %d rows exceeds the limit of %d bytes; "+
+		"lower the limit or select fewer output fields", rowCount, MaxResponseBytes)
+}
+
+// storedRow is the location of a hit's values.
+type storedRow struct {
+	part *shard.Part
+	row  int
 }
 
 // copyOutputs copies the output fields of hits into the response.
 func (e *executor) copyOutputs() error {
-	totalBytes := 0
-	for output, index := range e.outputs {
-		layout := &e.views[0].GetUnflushedPart().Table.Columns[index]
-		values := column.Column{FieldID: layout.FieldID, Width: layout.Width}
-		size := len(e.hits) * values.Width
-		for _, hit := range e.hits[:min(len(e.hits), maxPrefetchedHits)] {
-			value := e.getValue(hit, index)
-			simd.Prefetch(value[:min(len(value), 1)])
-		}
-		if values.Width == 0 {
-			for _, hit := range e.hits {
-				size += len(e.getValue(hit, index))
-			}
-			values.Offsets = make([]uint32, 0, len(e.hits)+1)
-		}
-		if totalBytes += size + 4*cap(values.Offsets); totalBytes > MaxResponseBytes {
+	if err := e.startColumns(); err != nil {
+		return err
+	}
+	rows, totalBytes := make([]storedRow, 0, outputBatchHits), 0
+	for hits := range slices.Chunk(e.hits, outputBatchHits) {
+		rows = e.locateHits(rows[:0], hits)
+		byteCount := e.prefetchValues(rows)
+		totalBytes += byteCount
+		if totalBytes > MaxResponseBytes {
 			return newTooLargeError(len(e.hits))
 		}
-		if e.response.Columns = slices.Grow(e.response.Columns, 1)[:output+1]; e.response.Columns[output] == nil {
+		if e.checkpoint.ShouldStop(time.Duration(50*len(rows)*len(e.outputs) + byteCount/4)) {
+			return e.checkpoint.Err()
+		}
+		for output, columnIndex := range e.outputs {
+			for _, stored := range rows {
+				stored.part.CopyValue(&e.columns[output], columnIndex, stored.row)
+			}
+		}
+	}
+	for output, values := range e.columns {
+		data := e.response.Columns[output]
+		data.FieldId, data.Width = values.FieldID, uint32(values.Width)
+		data.Data, data.Offsets, data.Nulls = values.Data, values.Offsets, values.Nulls
+	}
+	return nil
+}
+
+// startColumns sets columns to empty ones, in the memory of the pooled response.
+func (e *executor) startColumns() error {
+	e.response.Columns = slices.Grow(e.response.Columns, len(e.outputs))[:len(e.outputs)]
+	fixedBytes := 0
+	for output, columnIndex := range e.outputs {
+		layout := &e.views[0].GetUnflushedPart().Table.Columns[columnIndex]
+		fixedBytes += len(e.hits) * layout.Width
+		if fixedBytes > MaxResponseBytes {
+			return newTooLargeError(len(e.hits))
+		}
+		if e.response.Columns[output] == nil {
 			e.response.Columns[output] = &seguepb.ColumnData{}
 		}
 		data := e.response.Columns[output]
-		values.Data = slices.Grow(data.Data[:0], size)
-		for _, hit := range e.hits {
-			if e.checkpoint.ShouldStop(time.Duration(100 + size/len(e.hits)/4)) {
-				return e.checkpoint.Err()
-			}
-			part, row := e.locateHit(hit)
-			part.CopyValue(&values, index, row)
-		}
-		data.FieldId, data.Width, data.Data, data.Offsets, data.Nulls = values.FieldID, uint32(values.Width), values.Data, values.Offsets, values.Nulls
+		e.columns = append(e.columns, column.Column{
+			FieldID: layout.FieldID, Width: layout.Width,
+			Data: slices.Grow(data.Data[:0], len(e.hits)*layout.Width), Offsets: data.Offsets[:0],
+		})
 	}
 	return nil
+}
+
+// locateHits appends the rows of hits, and prefetches their offsets and null flags.
+func (e *executor) locateHits(rows []storedRow, hits []ivf.Hit) []storedRow {
+	for _, hit := range hits {
+		part, row := e.locateHit(hit)
+		rows = append(rows, storedRow{part, row})
+		for _, columnIndex := range e.outputs {
+			values := &part.Table.Columns[columnIndex]
+			if len(values.Offsets) > 0 {
+				simd.PrefetchValue(&values.Offsets[row])
+			}
+			if len(values.Nulls) > 0 {
+				simd.PrefetchValue(&values.Nulls[row])
+			}
+		}
+	}
+	return rows
+}
+
+// prefetchValues returns the size of the values of rows in the response.
+func (e *executor) prefetchValues(rows []storedRow) (byteCount int) {
+	for output, columnIndex := range e.outputs {
+		for _, stored := range rows {
+			value := stored.part.GetValue(columnIndex, stored.row)
+			simd.Prefetch(value[:min(len(value), maxPrefetchedBytes)])
+			byteCount += len(value)
+		}
+		if e.columns[output].Width == 0 {
+			byteCount += 4 * len(rows)
+		}
+	}
+	return byteCount
 }
