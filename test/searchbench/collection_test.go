@@ -181,7 +181,7 @@ func (c *collection) loadMessage(name string, message proto.Message, build func(
 func (c *collection) storeFile(key string, kind format.Kind, version format.Version, data []byte) *seguepb.FileReference {
 	reference := catalog.NewFileReference(key, kind, version, data)
 	require.NoError(c.b, objstore.Create(c.b.Context(), c.store, key, data, nil))
-	require.NoError(c.b, c.cache.Fetch(c.b.Context(), reference, nil))
+	require.NoError(c.b, c.cache.Fetch(c.b.Context(), reference, nil, 0))
 	require.NoError(c.b, c.store.Delete(c.b.Context(), key))
 	return reference
 }

@@ -24,8 +24,8 @@ func adviseRange(data []byte, blockBytes uintptr, advice int) {
 // the heap or in a mapped file. It copies only what is not in a huge page yet.
 func RequestHugePages(data []byte) { adviseRange(data, HugePageBytes, unix.MADV_COLLAPSE) }
 
-// MarkRarelyRead makes a part of a mapped file the first to be evicted, and disables its readahead.
-func MarkRarelyRead(data []byte) {
-	adviseRange(data, uintptr(os.Getpagesize()), unix.MADV_RANDOM)
-	adviseRange(data, uintptr(os.Getpagesize()), unix.MADV_COLD)
-}
+// MarkCold makes a part of a mapped file the first to be evicted.
+func MarkCold(data []byte) { adviseRange(data, uintptr(os.Getpagesize()), unix.MADV_COLD) }
+
+// DisableReadahead makes each page fault in a whole mapped file read one page.
+func DisableReadahead(mapping []byte) { _ = unix.Madvise(mapping, unix.MADV_RANDOM) }

@@ -5,5 +5,8 @@ package paging
 // RequestHugePages does nothing on this system.
 func RequestHugePages([]byte) {}
 
-// MarkRarelyRead does nothing on this system.
-func MarkRarelyRead([]byte) {}
+// MarkCold does nothing on this system.
+func MarkCold([]byte) {}
+
+// DisableReadahead does nothing on this system.
+func DisableReadahead([]byte) {}

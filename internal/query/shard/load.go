@@ -314,7 +314,7 @@ func (l *loader) loadSegment(
 	if err := l.config.Indexer.IndexTable(ctx, &result.Table); err != nil {
 		return result, err
 	}
-	l.advisePaging(result)
+	l.advisePaging(ctx, result)
 	result.deleteRowsOutside(l.config.Shard.GetRange())
 	return result, nil
 }

@@ -32,7 +32,7 @@ func (c *testCluster) measureLoad(check func(*shard.View)) uint64 {
 	for range 3 {
 		c.cache = newTestCache(c.t, c.store)
 		for _, file := range catalog.ListFiles(c.getLatest().manifest.GetContents()) {
-			require.NoError(c.t, c.cache.Fetch(c.t.Context(), file, nil))
+			require.NoError(c.t, c.cache.Fetch(c.t.Context(), file, nil, 0))
 		}
 		replica := c.newReplica(wholeRange)
 		var before, after runtime.MemStats

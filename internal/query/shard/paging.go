@@ -1,29 +1,52 @@
 package shard
 
 import (
+	"context"
+	"slices"
 	"unsafe"
 
 	"github.com/segue-db/segue/internal/base/paging"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
 // MinHugeHeapRows is the row count from which the memory that huge pages add to the heap is negligible.
 const MinHugeHeapRows = 250_000
 
+// requestHugePages yields after each page, whose copy takes up to a millisecond. It stops when ctx ends.
+func requestHugePages(ctx context.Context, data []byte) {
+	if len(data) < paging.HugePageBytes {
+		return
+	}
+	for page := range slices.Chunk(data, paging.HugePageBytes) {
+		if preempt.Yield(ctx) != nil {
+			return
+		}
+		paging.RequestHugePages(page)
+	}
+}
+
 // advisePaging tells the kernel how searches read a new segment.
-func (l *loader) advisePaging(segment liveSegment) {
+func (l *loader) advisePaging(ctx context.Context, segment liveSegment) {
 	for _, reference := range segment.metadata.GetIndexes() {
-		if data := l.next.files.getData(reference.GetFile()); len(data) >= paging.HugePageBytes {
-			paging.RequestHugePages(data)
+		requestHugePages(ctx, l.next.files.getData(reference.GetFile()))
+	}
+	isRarelyRead := false
+	for _, source := range segment.Vectors {
+		hasRefiner := source.Index != nil && source.Index.HasRefiner()
+		isRarelyRead = isRarelyRead || hasRefiner
+		for _, page := range source.Vectors.Pages {
+			if hasRefiner {
+				paging.MarkCold(column.Cast[byte](page))
+			} else {
+				requestHugePages(ctx, column.Cast[byte](page))
+			}
 		}
 	}
-	for _, source := range segment.Vectors {
-		for _, page := range source.Vectors.Pages {
-			if data := column.Cast[byte](page); source.Index != nil && source.Index.HasRefiner() {
-				paging.MarkRarelyRead(data)
-			} else if len(data) >= paging.HugePageBytes {
-				paging.RequestHugePages(data)
-			}
+	if isRarelyRead {
+		// Advice for single pages would split the mapping at each, and let a fault on a key read vectors ahead.
+		for _, reference := range segment.metadata.GetFiles() {
+			paging.DisableReadahead(l.next.files.getData(reference))
 		}
 	}
 	var shardRows uint64

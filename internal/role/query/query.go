@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -22,7 +23,11 @@ import (
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
-const prefetchConcurrency = 2
+const (
+	prefetchConcurrency = 2
+	// prefetchRetention covers the time from a prefetch to the load that follows its commit.
+	prefetchRetention = 30 * time.Second
+)
 
 type replicaKey struct {
 	collectionID uint64
@@ -146,7 +151,7 @@ func (c *component) Prefetch(ctx context.Context, request *seguepb.PrefetchReque
 	group, ctx := errgroup.WithContext(c.scheduler.NewBackground().WrapContext(ctx))
 	group.SetLimit(prefetchConcurrency)
 	for _, file := range request.GetFiles() {
-		group.Go(func() error { return c.env.Cache.Fetch(ctx, file, pacer) })
+		group.Go(func() error { return c.env.Cache.Fetch(ctx, file, pacer, prefetchRetention) })
 	}
 	err := group.Wait()
 	if errors.Is(err, format.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) {

@@ -120,13 +120,25 @@ func (c *Cache) Open(ctx context.Context, reference *seguepb.FileReference, pace
 	return &File{Data: opened.data, entry: opened, release: release}, nil
 }
 
-// Fetch puts the object on disk, where it stays until Remove or RemoveUnused.
-func (c *Cache) Fetch(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) error {
+// Fetch puts the object on disk, where it stays until Remove or RemoveUnused. It also stays open for retention,
+// so that an Open in that time neither verifies nor maps it again.
+func (c *Cache) Fetch(
+	ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer, retention time.Duration,
+) error {
 	file, err := c.Open(ctx, reference, pacer)
-	if err == nil {
-		file.Close()
+	if err != nil {
+		return err
 	}
-	return err
+	if retention == 0 {
+		file.Close()
+		return nil
+	}
+	retained, cancel := context.WithTimeout(file.entry.intact, retention)
+	context.AfterFunc(retained, func() {
+		cancel()
+		file.Close()
+	})
+	return nil
 }
 
 // Remove deletes the object's copy now, or after the last Close if it is open.

@@ -52,6 +52,26 @@ func TestRestartDownloadsNothing(t *testing.T) {
 	require.Zero(t, requireContents(t, restarted, reference, data))
 }
 
+func TestFetchedFileStaysMappedForItsRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, reference, data := newCache(t)
+		require.NoError(t, cache.Fetch(t.Context(), reference, nil, time.Minute))
+		require.EqualValues(t, len(data), cache.openBytes.Load())
+		time.Sleep(time.Minute + time.Second)
+		require.Zero(t, cache.openBytes.Load())
+	})
+}
+
+func TestCanceledVerificationKeepsTheFile(t *testing.T) {
+	cache, reference, data := newCache(t)
+	require.NoError(t, cache.Fetch(t.Context(), reference, nil, 0))
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := cache.load(canceled, cache.getPath(reference), reference, nil)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Zero(t, requireContents(t, cache, reference, data))
+}
+
 // slowStore takes one second for each ranged read.
 type slowStore struct{ objstore.Store }
 
@@ -80,7 +100,7 @@ func TestDownloadLimitCountsBytesOfAllFiles(t *testing.T) {
 			for _, key := range []string{"a", "b", "c", "d"} {
 				require.NoError(t, objstore.Create(t.Context(), store, key, data, nil))
 				downloads.Go(func() error {
-					return cache.Fetch(t.Context(), catalog.NewFileReference(key, format.KindSegment, 1, data), nil)
+					return cache.Fetch(t.Context(), catalog.NewFileReference(key, format.KindSegment, 1, data), nil, 0)
 				})
 			}
 			require.NoError(t, downloads.Wait())
@@ -106,9 +126,9 @@ func TestUnwritableDiskStillServes(t *testing.T) {
 func TestDamagedOrAbsentObjectIsATypedError(t *testing.T) {
 	cache, reference, _ := newCache(t)
 	reference.Checksum++
-	require.ErrorIs(t, cache.Fetch(t.Context(), reference, nil), format.ErrCorrupt)
+	require.ErrorIs(t, cache.Fetch(t.Context(), reference, nil, 0), format.ErrCorrupt)
 	reference.Key = "absent"
-	require.ErrorIs(t, cache.Fetch(t.Context(), reference, nil), objstore.ErrNotFound)
+	require.ErrorIs(t, cache.Fetch(t.Context(), reference, nil, 0), objstore.ErrNotFound)
 	files, err := os.ReadDir(cache.directory)
 	require.NoError(t, err)
 	require.Empty(t, files)
@@ -168,10 +188,10 @@ func TestFailingObjectDoesNotBlockOtherDownloads(t *testing.T) {
 		defer cancel()
 		var failing errgroup.Group
 		failing.Go(func() error {
-			return cache.Fetch(ctx, catalog.NewFileReference("failing", format.KindSegment, 1, data), nil)
+			return cache.Fetch(ctx, catalog.NewFileReference("failing", format.KindSegment, 1, data), nil, 0)
 		})
 		synctest.Wait()
-		require.NoError(t, cache.Fetch(ctx, reference, nil))
+		require.NoError(t, cache.Fetch(ctx, reference, nil, 0))
 		require.ErrorIs(t, failing.Wait(), context.DeadlineExceeded)
 	})
 }

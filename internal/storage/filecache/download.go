@@ -28,9 +28,12 @@ func (c *Cache) load(ctx context.Context, path string, reference *seguepb.FileRe
 	if size := reference.GetSizeBytes(); size == 0 || size > maxFileBytes {
 		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "the reference states %d bytes", size)
 	}
-	mapped, err := c.mapFile(path, reference)
+	mapped, err := c.mapFile(ctx, path, reference)
 	if err == nil {
 		return mapped, nil
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		c.logger.Warn("replacing a damaged cache file", "key", reference.GetKey(), "error", err)
@@ -50,7 +53,7 @@ func getMappingArguments(file *os.File) (descriptor, protection, flags int) {
 	return int(file.Fd()), unix.PROT_READ, unix.MAP_SHARED
 }
 
-func (c *Cache) mapFile(path string, reference *seguepb.FileReference) (_ *mapping, err error) {
+func (c *Cache) mapFile(ctx context.Context, path string, reference *seguepb.FileReference) (_ *mapping, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -74,7 +77,7 @@ func (c *Cache) mapFile(path string, reference *seguepb.FileReference) (_ *mappi
 	if mapped.data, err = mapPages(file, int(info.Size())); err != nil {
 		return nil, err
 	}
-	if err := verifyMapping(mapped, reference); err != nil {
+	if err := verifyMapping(ctx, mapped, reference); err != nil {
 		return nil, err
 	}
 	if c.shouldEvictAfterCheck(reference) {
@@ -85,12 +88,16 @@ func (c *Cache) mapFile(path string, reference *seguepb.FileReference) (_ *mappi
 
 // verifyMapping reads through the mapping, which fills the page tables, so that the first searches take no
 // page faults.
-func verifyMapping(mapped *mapping, reference *seguepb.FileReference) error {
-	err := mapped.verifyParts(func(offset, end int) ([]byte, error) { return mapped.data[offset:end], nil })
-	if err != nil {
+func verifyMapping(ctx context.Context, mapped *mapping, reference *seguepb.FileReference) error {
+	var yieldError error
+	err := mapped.verifyParts(func(offset, end int) ([]byte, error) {
+		yieldError = preempt.Yield(ctx)
+		return mapped.data[offset:end], yieldError
+	})
+	if err != nil && yieldError == nil {
 		return format.NewCorruptError(format.Kind(reference.GetKind()), "%v", err)
 	}
-	return nil
+	return err
 }
 
 // downloadToDisk needs no fsync, because every load verifies the checksum.
@@ -107,7 +114,7 @@ func (c *Cache) downloadToDisk(ctx context.Context, path string, reference *segu
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	mapped, err := c.mapFile(file.Name(), reference)
+	mapped, err := c.mapFile(ctx, file.Name(), reference)
 	if err == nil {
 		_ = os.Rename(file.Name(), path) // If this fails, the mapping outlives the removed file.
 	}
@@ -125,7 +132,7 @@ func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileRef
 	})
 	mapped := &mapping{data: data, checksum: reference.GetChecksum()}
 	if err == nil {
-		err = verifyMapping(mapped, reference)
+		err = verifyMapping(ctx, mapped, reference)
 	}
 	if err != nil {
 		mapped.close()
