@@ -22,6 +22,7 @@ import (
 	"github.com/segue-db/segue/internal/control/jobs"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 const (
@@ -491,5 +492,23 @@ func TestManyToManyRewriteIsInvisibleUntilItsLastOutputIsStored(t *testing.T) {
 		}
 		require.True(t, c.hasNoGarbage(collectionID))
 		c.requireExpectedRows(collectionID)
+	})
+}
+
+func TestIdleLogIsTrimmedOnceMoreAfterTheFullScanInterval(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		c.write(c.createCollection("c", 1, noMetric), makeKeys(0, 60), false)
+		c.waitUntil(time.Minute, "trim", func() bool { return c.getTrimPoint() == 2 })
+		getRescanTime := func() time.Time {
+			c.manager.cluster.Mutex.Lock()
+			defer c.manager.cluster.Mutex.Unlock()
+			return c.manager.cluster.Logs[0].RescanTime
+		}
+		time.Sleep(wal.FullScanInterval / 2)
+		require.NotZero(t, getRescanTime())
+		// Only a trim clears the time.
+		time.Sleep(wal.FullScanInterval)
+		require.Zero(t, getRescanTime())
+		require.Empty(t, c.manager.planTrims([]uint64{2}))
 	})
 }

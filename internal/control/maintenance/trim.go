@@ -9,6 +9,7 @@ import (
 
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 const (
@@ -89,7 +90,8 @@ func (m *Manager) planTrims(ends []uint64) map[uint32]uint64 {
 		log := uint32(index)
 		sequence := compaction.ComputeTrimPoint(log, ends[log], shards)
 		// The first trim finishes the deletions of an earlier coordinator.
-		if !heldLogs[log] && (sequence > logState.TrimPoint || !logState.IsTrimmed) {
+		isRescanDue := !logState.RescanTime.IsZero() && time.Now().After(logState.RescanTime)
+		if !heldLogs[log] && (sequence > logState.TrimPoint || !logState.IsTrimmed || isRescanDue) {
 			trims[log] = sequence
 		}
 	}
@@ -104,7 +106,13 @@ func (m *Manager) trimLog(ctx context.Context, log uint32, sequence uint64) erro
 	err = m.cluster.LogClient.Trim(ctx, log, trimPoint)
 	m.cluster.Mutex.Lock()
 	defer m.cluster.Mutex.Unlock()
-	m.cluster.Logs[log].TrimPoint, m.cluster.Logs[log].IsTrimmed = trimPoint, err == nil
+	logState := &m.cluster.Logs[log]
+	logState.RescanTime = time.Time{}
+	if trimPoint > logState.TrimPoint {
+		// Without this, a log that becomes idle would keep the chunks that the listing of this trim has omitted.
+		logState.RescanTime = time.Now().Add(wal.FullScanInterval)
+	}
+	logState.TrimPoint, logState.IsTrimmed = trimPoint, err == nil
 	m.cluster.RequestStep()
 	return err
 }

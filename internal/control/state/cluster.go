@@ -41,6 +41,8 @@ type Log struct {
 	// Every chunk below TrimPoint is deleted if IsTrimmed is set.
 	TrimPoint uint64
 	IsTrimmed bool
+	// RescanTime, unless it is zero, is when the last trim is repeated although the trim point has not risen.
+	RescanTime time.Time
 }
 
 // Cluster is the state of one leadership term.

@@ -145,10 +145,15 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 		requestIDs[i] = pending.id
 		records = append(records, pending.records...)
 	}
+	for _, record := range records {
+		t.maxRecordVersion = max(t.maxRecordVersion, record.GetVersion())
+	}
 	if len(records) == 0 {
 		// Every row was superseded. The request IDs must still be logged, and a data chunk needs a record.
+		// It takes the version of the superseding records, so that a converted log gains no old format.
 		records = append(records, &seguepb.LogRecord{
-			CollectionId: paddingCollectionID, Range: &seguepb.HashRange{End: 1}, RowCount: 1, Version: 1,
+			CollectionId: paddingCollectionID, Range: &seguepb.HashRange{End: 1}, RowCount: 1,
+			Version: max(t.maxRecordVersion, 1),
 		})
 	}
 	object, index := chunk.EncodeData(t.makeIdentity(sequence), requestIDs, records)

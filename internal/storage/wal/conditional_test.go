@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -200,6 +201,26 @@ func TestAppendWithoutRowsFailsWithTheWriteThatSupersededThem(t *testing.T) {
 		require.ErrorIs(c, <-empty, ErrConflict, "the token is from another term")
 		c.requireLogged(setRows(delayed, "1", "x"))
 		assert.Equal(c, []string{"x1"}, c.readValues())
+	})
+}
+
+func TestAppendWithoutRowsAddsNoOlderRecordVersion(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		delayed := c.acquireCurrentToken(owner, makeBlindWrite("1", "x"))
+		later := makeBlindWrite("2", "x")
+		later.Records[0].Version = 2
+		c.requireLogged(later)
+		c.requireSuperseded(delayed, 0)
+		require.NoError(c, c.appendIf(setRows(delayed, "1")))
+		end, err := c.client.ReadIndex(c.ctx, testLog)
+		require.NoError(c, err)
+		object, _, err := c.store.Get(c.ctx, catalog.FormatChunkKey(testLog, end-1))
+		require.NoError(c, err)
+		_, records, err := chunk.Decode(object)
+		require.NoError(c, err)
+		require.EqualValues(c, paddingCollectionID, records[0].GetCollectionId())
+		require.EqualValues(c, 2, records[0].GetVersion())
 	})
 }
 

@@ -343,7 +343,7 @@ func TestOwnerReaderAndTrimmerTolerateAnOutdatedListing(t *testing.T) {
 				// A chunk that a trim has missed is deleted when the listing has caught up.
 				require.NoError(c, reader.Trim(c.ctx, testLog, 42))
 				owner.kill()
-				time.Sleep(fullScanInterval)
+				time.Sleep(FullScanInterval)
 				store.listed = c.store
 				require.NoError(c, reader.Trim(c.ctx, testLog, 42))
 				assert.Equal(c, map[uint64]chunk.Type{1: chunk.Fence, 42: chunk.Fence, 43: chunk.Data}, c.readTypes())

@@ -363,7 +363,7 @@ func TestTrimResumesAndRemovesARecreatedChunkWithoutReadingFences(t *testing.T) 
 		assert.Equal(c, requestCount, restarted.requestCount.Load())
 
 		c.putChunk(2, chunk.EncodeRelease(chunk.Identity{Log: testLog, Sequence: 2}))
-		time.Sleep(fullScanInterval)
+		time.Sleep(FullScanInterval)
 		require.NoError(c, restarted.Trim(c.ctx, testLog, end))
 		assert.Equal(c, expected, c.readTypes())
 	})

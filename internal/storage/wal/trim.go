@@ -11,9 +11,9 @@ import (
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
-// fullScanInterval is how often a trim lists from the first sequence. That finds a chunk that a late
-// duplicate of its PUT has created again.
-const fullScanInterval = 30 * time.Second
+// FullScanInterval is how often a trim lists from the first sequence. That finds a chunk that an earlier listing
+// has omitted, or that a late duplicate of its PUT has created again.
+const FullScanInterval = 30 * time.Second
 
 // trimmer remembers a log's deletion progress. It is only a cache: a new process lists from the start.
 type trimmer struct {
@@ -25,13 +25,13 @@ type trimmer struct {
 
 // Trim raises the log's trim point to sequence, then deletes every chunk below the trim point that
 // is not a fence. sequence is at most a read index. A nil result means that all of them are deleted.
-// A repeated call resumes an interrupted one, and otherwise costs one listing per fullScanInterval.
+// A repeated call resumes an interrupted one, and otherwise costs one listing per FullScanInterval.
 func (c *Client) Trim(ctx context.Context, log uint32, sequence uint64) error {
 	state := c.getLog(log)
 	state.trimmer.mutex.Lock()
 	from, fullScanAt := state.trimmer.deletedEnd, state.trimmer.fullScanAt
 	state.trimmer.mutex.Unlock()
-	if now := c.config.Clock(); from == 0 || now-fullScanAt >= fullScanInterval {
+	if now := c.config.Clock(); from == 0 || now-fullScanAt >= FullScanInterval {
 		from, fullScanAt = firstSequence, now
 	} else if sequence <= from {
 		return nil
