@@ -143,7 +143,7 @@ func (c *keyCollector) openCursors(keyTarget filter.IndexTarget) []keyCursor {
 // mergeCursors advances all cursors to a common key in each round, until the result ends below that key. So a page
 // evaluates the filter on a constant multiple of the rows in its key range, and paging takes linear time.
 func (c *keyCollector) mergeCursors(cursors []keyCursor) {
-	for step := c.limit/max(len(cursors), 1) + 1; c.checkpoint.Err() == nil; step += step/2 + 1 {
+	for step := c.limit/max(4*len(cursors), 1) + 1; c.checkpoint.Err() == nil; step += step/4 + 1 {
 		bound, hasBound := c.findBound(cursors, step)
 		for index := range cursors {
 			candidates := cursors[index].candidates

@@ -40,8 +40,6 @@ type levelTable struct {
 	encodedLevels []byte
 	// The first convertedGroups scored groups, which have convertedScores scores, are in levels.
 	convertedGroups, convertedScores int
-	// A level that findLevel has returned gets no more lists; openLevel is the lowest that does.
-	openLevel int
 	// levelRanks holds the number of lists below each level, among the first rankedLevels coveredLevels.
 	levelRanks   [maxLevel + 2]uint32
 	rankedLevels int
@@ -124,14 +122,11 @@ func (p *plan) ensureLevels(count int) {
 	if p.scoreLists(groupCount, count); !isFitted {
 		p.fitLevels()
 	}
-	if p.openLevel <= maxLevel {
-		p.convertScores()
-	}
+	p.convertScores()
 }
 
 // convertScores sets the levels of the groups that were scored since its last call.
 func (p *plan) convertScores() {
-	closedScore := p.base + float32(p.openLevel*p.openLevel)/p.scale
 	for _, group := range p.groups[p.convertedGroups:] {
 		start, end := p.codebook.getGroupLists(group)
 		_, rowCount := p.codebook.getGroupRows(group)
@@ -140,9 +135,10 @@ func (p *plan) convertScores() {
 		simd.QuantizeRoots(scores, p.rowLevels, p.base, p.scale)
 		for index, level := range p.rowLevels[:end-start] {
 			list := start + uint32(index)
-			if p.levels[list] = level; scores[index] < closedScore || int(level) < p.openLevel {
-				// The raised level would overestimate the distance.
-				p.levels[list] = byte(p.openLevel)
+			p.levels[list] = level
+			if scores[index] < p.base {
+				// The lowest level would overestimate the distance.
+				p.levels[list] = 0
 				p.getListDistance(list)
 			}
 		}
@@ -168,7 +164,6 @@ func (p *plan) findLevel(count int) byte {
 	}
 	p.masks = resize(p.masks, len(p.levels)/64)
 	simd.MaskRange(p.levels, p.masks, 0, byte(high))
-	p.openLevel = max(p.openLevel, high+1)
 	return byte(high)
 }
 
