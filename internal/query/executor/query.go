@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -45,11 +44,12 @@ func (e *executor) executeQuery() error {
 	return e.checkpoint.Err()
 }
 
-func listRange(first, end int) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for row := first; row < end && yield(uint32(row)); row++ {
-		}
+func listRange(first, end int) []uint32 {
+	rows := make([]uint32, end-first)
+	for offset := range rows {
+		rows[offset] = uint32(first + offset)
 	}
+	return rows
 }
 
 // sortHits orders hits by key. Once the checkpoint has stopped, all hits are equal, which ends the sort.
@@ -101,13 +101,20 @@ func (c *keyCollector) addRows(sourceIndex uint32, rows []uint32) {
 	}
 }
 
-func (c *keyCollector) addMatches(sourceIndex uint32, candidates iter.Seq[uint32]) {
-	for row := range candidates {
-		if c.checkpoint.ShouldStop(rowTime) {
+func (c *keyCollector) addMatches(sourceIndex uint32, candidates []uint32) {
+	const batchRows = 64
+	rows := &c.sources[sourceIndex]
+	for batch := range slices.Chunk(candidates, batchRows) {
+		if c.checkpoint.ShouldStop(time.Duration(len(batch)) * rowTime) {
 			return
 		}
-		if c.sources[sourceIndex].Matches(row) {
-			c.addHit(ivf.Hit{Source: sourceIndex, Row: row})
+		for _, row := range batch {
+			rows.PrefetchRow(row)
+		}
+		for _, row := range batch {
+			if rows.Matches(row) {
+				c.addHit(ivf.Hit{Source: sourceIndex, Row: row})
+			}
 		}
 	}
 }
@@ -153,7 +160,7 @@ func (c *keyCollector) mergeCursors(cursors []keyCursor) {
 					return c.compareKeys(ivf.Hit{Source: uint32(index), Row: candidates[offset]}, bound) > 0
 				})
 			}
-			c.addMatches(uint32(index), slices.Values(candidates[:count]))
+			c.addMatches(uint32(index), candidates[:count])
 			cursors[index].candidates = candidates[count:]
 		}
 		if len(c.hits) >= c.limit {

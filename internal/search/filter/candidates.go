@@ -176,27 +176,16 @@ func (s *Selection) PrefetchMasks(first, end uint32) {
 // PrefetchRow starts loading what Matches reads first.
 func (s *Selection) PrefetchRow(row uint32) {
 	for index := range s.conditions {
-		planned := &s.conditions[index]
-		hasBucket := planned.index != nil && int(row) < len(planned.index.buckets)
-		if hasBucket {
-			simd.PrefetchValue(&planned.index.buckets[row])
-		}
-		if !hasBucket || planned.insideRowCount < planned.spanRowCount/2 {
-			s.prefetchValue(findIndexedReference(planned.predicate), row)
+		if test := &s.conditions[index].bucketTest; test.index != nil && int(row) < len(test.index.buckets) {
+			simd.PrefetchValue(&test.index.buckets[row])
 		}
 	}
-	if len(s.residuals) > 0 || !s.isPlanned {
-		s.prefetchValue(s.firstReference, row)
-	}
-}
-
-func (s *Selection) prefetchValue(source *reference, row uint32) {
-	if source == nil {
-		return
-	}
-	if values := &s.columns[source.columnIndex]; values.Width > 0 {
-		simd.PrefetchValue(&values.Data[int(row)*values.Width])
-	} else {
-		simd.PrefetchValue(&values.Offsets[row])
+	// The last bit of a ColumnSet names no single column.
+	for set := uint64(s.undecidedColumns) << 1 >> 1; set != 0; set &= set - 1 {
+		if values := &s.columns[bits.TrailingZeros64(set)]; values.Width > 0 {
+			simd.PrefetchValue(&values.Data[int(row)*values.Width])
+		} else {
+			simd.PrefetchValue(&values.Offsets[row])
+		}
 	}
 }

@@ -1,8 +1,8 @@
 package filter
 
 import (
-	"fmt"
 	"context"
+	"fmt"
 	"math/bits"
 	"math/rand/v2"
 	"slices"

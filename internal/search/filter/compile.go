@@ -1,7 +1,6 @@
 package filter
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -17,10 +16,8 @@ var ErrInvalidExpression = errors.New("invalid filter expression")
 
 // Program is a compiled filter. It is immutable, and aliases its Expression.
 type Program struct {
-	root predicate
-	// firstReference is the first field that the filter reads, or nil.
-	firstReference *reference
-	columns        ColumnSet
+	root    predicate
+	columns ColumnSet
 }
 
 // ColumnSet has a bit for each column index. The last bit stands for every index from it on.
@@ -47,14 +44,13 @@ func Compile(collection *seguepb.Schema, expression *seguepb.Expression) (*Progr
 	if c.err != nil {
 		return nil, c.err
 	}
-	return &Program{root: root, firstReference: c.firstReference, columns: c.columns}, nil
+	return &Program{root: root, columns: c.columns}, nil
 }
 
 type compiler struct {
-	schema         *seguepb.Schema
-	err            error
-	firstReference *reference
-	columns        ColumnSet
+	schema  *seguepb.Schema
+	err     error
+	columns ColumnSet
 }
 
 func (c *compiler) fail(format string, arguments ...any) {
@@ -97,7 +93,7 @@ func (c *compiler) compileTerm(expression *seguepb.Expression, depth int) term {
 		return c.decodeLiteral(expression)
 	case operatorField:
 		source := c.compileReference(expression.GetFieldId(), expression.GetPath())
-		c.firstReference, c.columns = cmp.Or(c.firstReference, source), c.columns|GetColumnSet(source.columnIndex)
+		c.columns |= GetColumnSet(source.columnIndex)
 		return source
 	case operatorArrayLength:
 		return &arrayLength{c.compileOperand(expression, 0, 1, depth)}

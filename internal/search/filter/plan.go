@@ -54,8 +54,15 @@ func (s *Selection) ensurePlan() {
 		return cmp.Compare(left.spanRowCount, right.spanRowCount)
 	})
 	for index := range s.conditions {
-		if planned := &s.conditions[index]; planned.index != nil && planned.index.rowCount >= s.rowCount {
+		planned := &s.conditions[index]
+		if planned.index == nil {
+			continue
+		}
+		if planned.index.rowCount >= s.rowCount {
 			s.rowTests = append(s.rowTests, planned.bucketTest)
+		}
+		if planned.insideRowCount >= planned.spanRowCount/2 {
+			s.undecidedColumns &^= GetColumnSet(planned.index.source.columnIndex)
 		}
 	}
 }

@@ -19,10 +19,9 @@ const (
 // scalar indexes searches them. A Selection can be bound again, and is not safe for concurrent use.
 type Selection struct {
 	evaluator
-	root           predicate
-	firstReference *reference
-	indexes        *Indexes
-	rowCount       int
+	root     predicate
+	indexes  *Indexes
+	rowCount int
 
 	isPlanned bool
 	// Each conjunct of root is in conditions or in residuals. The first condition, the leader, has the fewest rows.
@@ -30,6 +29,8 @@ type Selection struct {
 	residuals  []predicate
 	// rowTests has the bucket tests of conditions that apply to every row.
 	rowTests []bucketTest
+	// undecidedColumns are those that Matches reads for most matching rows.
+	undecidedColumns ColumnSet
 	// spans and ranges hold the elements of the conditions' slices.
 	spans  []span
 	ranges []bucketRange
@@ -50,7 +51,7 @@ func (s *Selection) Bind(program *Program, table *Table, rowCount int, checkpoin
 	s.Reset()
 	s.evaluator, s.indexes, s.rowCount = evaluator{table.Columns, checkpoint}, table.Indexes, rowCount
 	if program != nil {
-		s.root, s.firstReference = program.root, program.firstReference
+		s.root, s.undecidedColumns = program.root, program.columns
 	}
 	if s.scratch == nil {
 		s.scratch = new(selectionScratch)

@@ -38,7 +38,9 @@ type cover struct {
 	buckets []byte
 }
 
-func allocateBuckets(rowCount int) []byte { return paging.Allocate[byte](rowCount + maskRows)[:rowCount] }
+func allocateBuckets(rowCount int) []byte {
+	return paging.Allocate[byte](rowCount + maskRows)[:rowCount]
+}
 
 func (b *indexBuilder) buildSketch() {
 	b.bucketStarts = []int{0}
