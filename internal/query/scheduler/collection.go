@@ -40,7 +40,9 @@ type account struct {
 	lane       Class
 }
 
+// chargeTime limits duration, because a task yields within about one slice unless the kernel has descheduled its thread.
 func (a account) chargeTime(duration time.Duration) {
+	duration = min(duration, 4*timeSlice)
 	a.collection.usedTime += duration
 	a.collection.laneTimes[a.lane] += duration
 }
