@@ -73,3 +73,9 @@ bin/segue-dev bench --shards 2 --query-nodes 4 --proxies 1 --search-rate 700 --w
 
 The emulator delays a request by 3.9 ms per concurrent transfer at any bandwidth, so the harm grows with the number of nodes and segments, not
 with a tighter store. The last run was not valid: its recall was 0.942 in one stage.
+
+## Refusal by collection
+
+The refusal was a flag of the log, so repeated imports into one collection refused the writes of every other collection on that log. The flag is
+now part of the collection's route, and the proxy checks it before it encodes a row. A list in the owner's append status would have needed a lookup
+for each log of each write, and the proxy does the refusing in either design. Released proxies ignore the flag, for the length of a rolling restart.

@@ -982,11 +982,13 @@ type ClusterStatus struct {
 	UnderReplicatedShardCount     uint32 `protobuf:"varint,9,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
 	ConversionPaused              bool   `protobuf:"varint,10,opt,name=conversion_paused,json=conversionPaused,proto3" json:"conversion_paused,omitempty"`
 	ConversionLimitBytesPerSecond uint64 `protobuf:"varint,11,opt,name=conversion_limit_bytes_per_second,json=conversionLimitBytesPerSecond,proto3" json:"conversion_limit_bytes_per_second,omitempty"`
-	// The logs that refuse writes for lagging replicas or compaction debt.
-	RefusingLogCount uint32    `protobuf:"varint,12,opt,name=refusing_log_count,json=refusingLogCount,proto3" json:"refusing_log_count,omitempty"`
-	Damages          []*Damage `protobuf:"bytes,20,rep,name=damages,proto3" json:"damages,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The logs that refuse writes for lagging replicas.
+	RefusingLogCount uint32 `protobuf:"varint,12,opt,name=refusing_log_count,json=refusingLogCount,proto3" json:"refusing_log_count,omitempty"`
+	// The names of the collections that refuse writes for compaction debt.
+	OverloadedCollections []string  `protobuf:"bytes,25,rep,name=overloaded_collections,json=overloadedCollections,proto3" json:"overloaded_collections,omitempty"`
+	Damages               []*Damage `protobuf:"bytes,20,rep,name=damages,proto3" json:"damages,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1103,6 +1105,13 @@ func (x *ClusterStatus) GetRefusingLogCount() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetOverloadedCollections() []string {
+	if x != nil {
+		return x.OverloadedCollections
+	}
+	return nil
+}
+
 func (x *ClusterStatus) GetDamages() []*Damage {
 	if x != nil {
 		return x.Damages
@@ -1187,7 +1196,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13BytesByVersionEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc7\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1202,7 +1211,8 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x11conversion_paused\x18\n" +
 	" \x01(\bR\x10conversionPaused\x12H\n" +
 	"!conversion_limit_bytes_per_second\x18\v \x01(\x04R\x1dconversionLimitBytesPerSecond\x12,\n" +
-	"\x12refusing_log_count\x18\f \x01(\rR\x10refusingLogCount\x12'\n" +
+	"\x12refusing_log_count\x18\f \x01(\rR\x10refusingLogCount\x125\n" +
+	"\x16overloaded_collections\x18\x19 \x03(\tR\x15overloadedCollections\x12'\n" +
 	"\adamages\x18\x14 \x03(\v2\r.segue.DamageR\adamages2\xeb\x06\n" +
 	"\x05Admin\x12:\n" +
 	"\tGetStatus\x12\x17.segue.GetStatusRequest\x1a\x14.segue.ClusterStatus\x12F\n" +

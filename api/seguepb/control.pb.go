@@ -973,6 +973,8 @@ type CollectionRoute struct {
 	ShardIndexes     []uint32 `protobuf:"varint,5,rep,packed,name=shard_indexes,json=shardIndexes,proto3" json:"shard_indexes,omitempty"`
 	// Empty, or why the collection accepts no write until a repair.
 	Damage string `protobuf:"bytes,20,opt,name=damage,proto3" json:"damage,omitempty"`
+	// The compaction of a shard is far behind, so proxies refuse the collection's writes while they have a leader.
+	Overloaded bool `protobuf:"varint,25,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// Set only within a proxy: the alias by which a client has named the collection.
 	Alias         string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1049,6 +1051,13 @@ func (x *CollectionRoute) GetDamage() string {
 		return x.Damage
 	}
 	return ""
+}
+
+func (x *CollectionRoute) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 func (x *CollectionRoute) GetAlias() string {
@@ -2032,7 +2041,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\aaliases\x18\x03 \x03(\v2\x1b.segue.Routing.AliasesEntryR\aaliases\x1a:\n" +
 	"\fAliasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8a\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaa\x02\n" +
 	"\x0fCollectionRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\n" +
@@ -2041,7 +2050,10 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\v2\x11.segue.ShardRouteR\x06shards\x12,\n" +
 	"\x12base_collection_id\x18\x04 \x01(\x04R\x10baseCollectionId\x12#\n" +
 	"\rshard_indexes\x18\x05 \x03(\rR\fshardIndexes\x12\x16\n" +
-	"\x06damage\x18\x14 \x01(\tR\x06damage\x12\x14\n" +
+	"\x06damage\x18\x14 \x01(\tR\x06damage\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x19 \x01(\bR\n" +
+	"overloaded\x12\x14\n" +
 	"\x05alias\x18\x06 \x01(\tR\x05alias\"Y\n" +
 	"\n" +
 	"ShardRoute\x12\x1c\n" +

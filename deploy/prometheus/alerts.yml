@@ -41,11 +41,11 @@ groups:
           summary: "{{ $labels.instance }} refuses requests at its --max-request-memory-bytes."
       # A refusal ends with each merge and may then return, so the rule tests its share of the time.
       - alert: SegueWritesRefused
-        expr: avg_over_time(max(segue_logs_refusing_writes > bool 0)[10m:15s]) > 0.1
+        expr: avg_over_time((max({__name__=~"segue_(logs|collections)_refusing_writes"}) > bool 0)[10m:15s]) > 0.1
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: A log refuses writes, because a shard's replicas lag or its compaction is far behind.
+          summary: Writes are refused, because a shard's replicas lag or its compaction is far behind.
       - alert: SegueCompactionBehind
         expr: max(segue_compaction_pressure) > 2
         for: 10m

@@ -49,7 +49,7 @@ tests:
         eval_time: 44m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "A log refuses writes, because a shard's replicas lag or its compaction is far behind."}
+            exp_annotations: {summary: "Writes are refused, because a shard's replicas lag or its compaction is far behind."}
   - name: a role with one node alerts, and a role with one node of each generation does not
     interval: 1m
     input_series:
@@ -74,3 +74,34 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: No proxy is left.}
+  - name: compaction debt alerts like a lagging replica
+    interval: 1m
+    input_series:
+      - {series: segue_logs_refusing_writes, values: 0x30}
+      - {series: segue_collections_refusing_writes, values: 1x30}
+    alert_rule_test:
+      - alertname: SegueWritesRefused
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Writes are refused, because a shard's replicas lag or its compaction is far behind."}
+  - name: damage alerts at once if it refuses writes, and otherwise after 30 minutes
+    interval: 1m
+    input_series:
+      - {series: 'segue_damaged_objects{blocking="true"}', values: 0x4 1x4 0x50}
+      - {series: 'segue_damaged_objects{blocking="false"}', values: 0x14 2x45}
+    alert_rule_test:
+      - {alertname: SegueObjectDamaged, eval_time: 4m, exp_alerts: []}
+      - alertname: SegueObjectDamaged
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: An object of the bucket is missing, corrupt or outdated, and writes are refused. Run `seguectl repair`.
+      - {alertname: SegueObjectDamaged, eval_time: 20m, exp_alerts: []}
+      - {alertname: SegueRepairNeeded, eval_time: 44m, exp_alerts: []}
+      - alertname: SegueRepairNeeded
+        eval_time: 46m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A snapshot is damaged or unfinished. Run `seguectl repair`.}

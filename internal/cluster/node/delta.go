@@ -81,7 +81,7 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 
 func encodeRoute(sent, route *seguepb.CollectionRoute) *seguepb.CollectionRoute {
 	if sent == nil || sent.GetCollection() != route.GetCollection() || sent.GetName() != route.GetName() ||
-		sent.GetDamage() != route.GetDamage() {
+		sent.GetDamage() != route.GetDamage() || sent.GetOverloaded() != route.GetOverloaded() {
 		return route
 	}
 	delta := &seguepb.CollectionRoute{BaseCollectionId: route.GetCollection().GetId()}
@@ -148,6 +148,7 @@ func decodeRoute(base, delta *seguepb.CollectionRoute) (*seguepb.CollectionRoute
 	}
 	return &seguepb.CollectionRoute{
 		Name: base.GetName(), Collection: base.GetCollection(), Shards: shards, Damage: base.GetDamage(),
+		Overloaded: base.GetOverloaded(),
 	}, nil
 }
 

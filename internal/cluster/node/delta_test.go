@@ -70,7 +70,7 @@ func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
 		&seguepb.NodeDirective{}: 10, &seguepb.ReplicaAssignment{}: 6, &seguepb.Routing{}: 3,
 		// CollectionRoute.alias is never sent.
-		&seguepb.CollectionRoute{}: 7,
+		&seguepb.CollectionRoute{}: 8,
 	} {
 		require.Equal(t, expectedCount, message.ProtoReflect().Descriptor().Fields().Len(), "%T has a field that delta.go does not handle", message)
 	}

@@ -283,7 +283,7 @@ func (c *testCluster) PutValue(_ context.Context, name string, value []byte) err
 
 func (c *testCluster) GetLogOwner(uint32) string { return "data-1" }
 
-func (c *testCluster) SetOverloadedLogs(map[uint32]bool) {}
+func (c *testCluster) SetOverloadedCollections(map[uint64]bool) {}
 
 func (c *testCluster) ReadIndex(context.Context, uint32) (uint64, error) {
 	c.mutex.Lock()

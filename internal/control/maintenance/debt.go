@@ -34,7 +34,7 @@ func (c *collectionState) selectEarlyMerge() {
 // applyDebtLocked gives the budget the rate that compaction needs, and refuses writes where that has
 // not been enough.
 func (m *Manager) applyDebtLocked(now time.Time) {
-	requiredRate, overloadedLogs := 0.0, map[uint32]bool{}
+	requiredRate, overloadedIDs := 0.0, map[uint64]bool{}
 	for _, collection := range m.collections {
 		for _, shard := range collection.shards {
 			// A bulk load ends, so its compaction can wait for searches.
@@ -44,10 +44,10 @@ func (m *Manager) applyDebtLocked(now time.Time) {
 			shard.flush.byteRate.addAmount(0, now, flushRateTimeConstant)
 			requiredRate += compaction.ComputeRequiredRate(shard.debt, shard.flush.byteRate.perSecond, shard.flush.replicaCount)
 			if shard.isOverloaded() {
-				overloadedLogs[shard.Description.GetLog()] = true
+				overloadedIDs[collection.ID] = true
 			}
 		}
 	}
 	m.runner.Budget.SetRequiredRate(requiredRate)
-	m.cluster.Host.SetOverloadedLogs(overloadedLogs)
+	m.cluster.Host.SetOverloadedCollections(overloadedIDs)
 }

@@ -121,10 +121,10 @@ func countDeadRows(segment *seguepb.Segment, sequence uint64) uint64 {
 	return uint64(float64(segment.GetRowCount()) * (1 - math.Exp(-seconds*soakVectorRate/soakShardRows)))
 }
 
-func (c *soakCluster) SetOverloadedLogs(logs map[uint32]bool) {
+func (c *soakCluster) SetOverloadedCollections(collectionIDs map[uint64]bool) {
 	c.soakMutex.Lock()
 	defer c.soakMutex.Unlock()
-	c.isRefusing = logs[0]
+	c.isRefusing = collectionIDs[c.collectionID]
 }
 
 func (c *soakCluster) ListReplicas(uint64, uint32) []state.Replica {

@@ -44,6 +44,6 @@ type Host interface {
 	HasCompletePins() bool
 	// GetLogOwner returns the ID of the node that is assigned the log, or "".
 	GetLogOwner(log uint32) string
-	// SetOverloadedLogs makes the owners of these logs, and of no others, refuse writes for compaction debt.
-	SetOverloadedLogs(logs map[uint32]bool)
+	// SetOverloadedCollections makes these collections, and no others, refuse writes for compaction debt.
+	SetOverloadedCollections(collectionIDs map[uint64]bool)
 }

@@ -57,9 +57,11 @@ func (s *scheduler) updateRoutingLocked() {
 			shardRoutes[shardIndex] = shard.route
 		}
 		if route := collection.route; route.GetName() != collection.name || route.GetCollection() != collection.routedRecord ||
-			route.GetDamage() != collection.damage || !slices.Equal(route.GetShards(), shardRoutes) {
+			route.GetDamage() != collection.damage || route.GetOverloaded() != s.overloadedIDs[id] ||
+			!slices.Equal(route.GetShards(), shardRoutes) {
 			collection.route = &seguepb.CollectionRoute{
 				Name: collection.name, Collection: collection.routedRecord, Shards: shardRoutes, Damage: collection.damage,
+				Overloaded: s.overloadedIDs[id],
 			}
 		}
 		routes[index] = collection.route

@@ -82,9 +82,17 @@ func (s *scheduler) GetLogOwner(log uint32) string {
 	return s.logs[log].ownerID
 }
 
-// SetOverloadedLogs implements state.Host.
-func (s *scheduler) SetOverloadedLogs(logs map[uint32]bool) {
+// SetOverloadedCollections implements state.Host.
+func (s *scheduler) SetOverloadedCollections(collectionIDs map[uint64]bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.overloadedLogs = logs
+	for id := range collectionIDs {
+		if collection := s.collections[id]; collection != nil && !s.overloadedIDs[id] {
+			s.logger.Warn("refusing writes", "collection", collection.name, "compaction_overloaded", true)
+		}
+	}
+	if !maps.Equal(s.overloadedIDs, collectionIDs) {
+		s.overloadedIDs = collectionIDs
+		s.requestPass()
+	}
 }

@@ -97,8 +97,8 @@ type scheduler struct {
 	replicas placement.Replicas
 	// logs has a constant length, which may be read without the mutex.
 	logs []logState
-	// overloadedLogs have a shard whose compaction is far behind.
-	overloadedLogs map[uint32]bool
+	// overloadedIDs are the collections with a shard whose compaction is far behind.
+	overloadedIDs map[uint64]bool
 	persistence
 
 	queryDisruptionTime, logDisruptionTime      time.Time
@@ -358,10 +358,9 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 			state.assignment = &seguepb.LogAssignment{Log: uint32(log), OwnerId: state.ownerID, OwnerAddress: address}
 			state.ownerAssignment = nil
 		}
-		lagging, overloaded := laggingLogs[uint32(log)], s.overloadedLogs[uint32(log)]
-		if refuse := lagging || overloaded; state.ownerAssignment == nil || state.refusesWrites != refuse {
+		if refuse := laggingLogs[uint32(log)]; state.ownerAssignment == nil || state.refusesWrites != refuse {
 			if refuse && !state.refusesWrites {
-				s.logger.Warn("refusing writes", "log", log, "replicas_lagging", lagging, "compaction_overloaded", overloaded)
+				s.logger.Warn("refusing writes", "log", log, "replicas_lagging", true)
 			}
 			state.refusesWrites = refuse
 			state.ownerAssignment = &seguepb.LogAssignment{

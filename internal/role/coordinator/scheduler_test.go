@@ -371,6 +371,22 @@ func TestWritesAreRefusedOnlyWhileEveryReplicaOfAShardLags(t *testing.T) {
 	})
 }
 
+func TestCompactionDebtMarksOnlyTheRouteOfItsCollection(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		embeddings := c.createCollection("embeddings", 1)
+		c.createCollection("orders", 4)
+		for _, isOverloaded := range []bool{true, false} {
+			c.getTerm().scheduler.SetOverloadedCollections(map[uint64]bool{embeddings: isOverloaded})
+			time.Sleep(100 * time.Millisecond)
+			routes := c.getDirective("proxy-0").GetRouting().GetCollections()
+			require.Equal(c, []bool{isOverloaded, false}, []bool{routes[0].GetOverloaded(), routes[1].GetOverloaded()})
+			require.Equal(c, isOverloaded, slices.Equal([]string{"embeddings"}, c.getStatus().GetOverloadedCollections()))
+			require.Zero(c, c.getStatus().GetRefusingLogCount())
+		}
+	})
+}
+
 func TestPermitOfABusyNodeWaitsForACopyUntilTheRestartTimeout(t *testing.T) {
 	for name, neverLoads := range map[string]bool{"the copy loads": false, "the copy never loads": true} {
 		t.Run(name, func(t *testing.T) {

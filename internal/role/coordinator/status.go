@@ -36,6 +36,11 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 			result.Damages = append(result.Damages, owner.findLogReport(log).GetDamages()...)
 		}
 	}
+	for _, route := range s.routing.GetCollections() {
+		if route.GetOverloaded() {
+			result.OverloadedCollections = append(result.OverloadedCollections, route.GetName())
+		}
+	}
 	for _, node := range s.listMembersLocked() {
 		id := node.registration.GetId()
 		// The gate of the previous upgrade is still committed while the nodes of the next one start.

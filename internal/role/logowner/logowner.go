@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,19 +17,15 @@ import (
 	"github.com/segue-db/segue/internal/transport/framed"
 )
 
-// freshnessTimeout exceeds the interval between the reports on a stream to the coordinator.
-const freshnessTimeout = 1500 * time.Millisecond
-
 // Config configures the component. A zero field selects its default.
 type Config struct {
 	Limits wal.Limits
 }
 
 type component struct {
-	server  *wal.Server
-	metrics *metrics
-	// synchronizedAt is the time of the last report on a stream that has delivered a directive.
-	synchronizedAt atomic.Pointer[time.Time]
+	server     *wal.Server
+	metrics    *metrics
+	directives node.Freshness
 }
 
 // New returns the component. It owns no log before its first directive.
@@ -53,7 +48,7 @@ func newComponent(env *node.Env, config Config, keys wal.KeyValueStore) (*compon
 		NodeID: env.Registration.GetId(), Address: env.Registration.GetAddress(),
 		Store: env.Store, Catalog: env.Catalog, Keys: keys, Limits: config.Limits, Logger: env.Logger,
 		Connect:           func(address string) (grpc.ClientConnInterface, error) { return env.Peers.GetConnection(address) },
-		IsAssignmentFresh: c.isAssignmentFresh,
+		IsAssignmentFresh: c.directives.IsFresh,
 		CheckGate:         env.Gate.Check,
 		NotifyChange:      env.NotifyChange,
 		ObserveCommit:     metrics.observeCommit,
@@ -84,20 +79,13 @@ func (c *component) ApplyDirective(directive *seguepb.NodeDirective) {
 }
 
 func (c *component) FillReport(report *seguepb.NodeReport) {
-	if report.GetDirectiveRevision() != 0 {
-		c.synchronizedAt.Store(new(time.Now()))
-	}
+	c.directives.ObserveReport(report)
 	report.Logs = c.server.CollectReports()
 	c.metrics.observeReports(report.Logs)
 }
 
 // IsReady does not depend on ownership: the coordinator assigns logs to ready nodes.
 func (c *component) IsReady() bool { return true }
-
-func (c *component) isAssignmentFresh() bool {
-	synchronizedAt := c.synchronizedAt.Load()
-	return synchronizedAt != nil && time.Since(*synchronizedAt) < freshnessTimeout
-}
 
 type metrics struct {
 	putDuration    *prometheus.HistogramVec

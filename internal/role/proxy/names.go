@@ -158,6 +158,6 @@ func renameRoutes(routing *seguepb.Routing, names *seguepb.Directory) *seguepb.R
 func copyWithNames(collection *milvusapi.Collection, name, alias string) *milvusapi.Collection {
 	return &milvusapi.Collection{
 		Name: name, Alias: alias, Collection: collection.GetCollection(), Shards: collection.GetShards(),
-		Damage: collection.GetDamage(),
+		Damage: collection.GetDamage(), Overloaded: collection.GetOverloaded(),
 	}
 }

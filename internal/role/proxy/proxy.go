@@ -61,6 +61,7 @@ func (c *component) ApplyDirective(directive *seguepb.NodeDirective) {
 }
 
 func (c *component) FillReport(report *seguepb.NodeReport) {
+	c.backend.directives.ObserveReport(report)
 	report.SearchLatenciesUs, report.SearchCount = c.metrics.searchSample.takeAll()
 }
 

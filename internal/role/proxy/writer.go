@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
@@ -39,6 +40,7 @@ type writer struct {
 	config            Config
 	inFlight          limiter
 	queue             writeQueue
+	directives        node.Freshness
 }
 
 func newWriter(
@@ -57,6 +59,11 @@ func (w *writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (mi
 	}
 	if damage := request.Collection.GetDamage(); damage != "" {
 		return milvusapi.WriteResult{}, milvusapi.NewError(milvusapi.ErrUnavailable, "%s", damage)
+	}
+	// Without a leader, the end of the refusal would never be announced.
+	if request.Collection.GetOverloaded() && w.directives.IsFresh() {
+		return milvusapi.WriteResult{}, milvusapi.NewError(milvusapi.ErrUnavailable,
+			"no row was written: backpressure: the compaction of collection %q is far behind", request.Collection.GetName())
 	}
 	operation := newWriteOperation(w, request)
 	run := operation.writeBlindly

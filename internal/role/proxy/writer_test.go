@@ -8,10 +8,12 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
@@ -152,6 +154,21 @@ func TestWriteToADamagedCollectionIsRefusedBeforeItIsLogged(t *testing.T) {
 	assert.ErrorIs(t, err, milvusapi.ErrUnavailable)
 	assert.ErrorContains(t, err, collection.GetDamage())
 	assert.Empty(t, logs.records[0])
+}
+
+func TestOverloadedCollectionRefusesWritesOnlyWhileTheProxyHasALeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		logs, overloaded := &memoryLogs{}, makeCollection(nil)
+		overloaded.Overloaded = true
+		w := newTestWriter(t, logs, 1)
+		w.directives.ObserveReport(&seguepb.NodeReport{DirectiveRevision: 1})
+		err := writeMutation(t, w, copyWithNames(overloaded, overloaded.GetName(), "alias"))
+		assert.ErrorIs(t, err, milvusapi.ErrUnavailable)
+		assert.Empty(t, logs.records[0])
+		assert.NoError(t, writeMutation(t, w, makeCollection(nil)))
+		time.Sleep(2 * time.Second)
+		assert.NoError(t, writeMutation(t, w, overloaded))
+	})
 }
 
 func TestWriteAboveTheByteLimitIsRefusedBeforeItIsLogged(t *testing.T) {

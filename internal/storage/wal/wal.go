@@ -29,7 +29,7 @@ var (
 	// ErrNotLogged reports that no log has accepted, or will accept, the records of an Append.
 	ErrNotLogged = errors.New("write was not logged")
 	// ErrBackpressure is an ErrNotLogged: the log has too many unflushed or queued bytes, or one of its shards
-	// has lagging replicas or too much compaction debt.
+	// has lagging replicas.
 	ErrBackpressure = fmt.Errorf("%w: backpressure", ErrNotLogged)
 	// ErrNoOwner is an ErrNotLogged: no active owner was reachable before the timeout.
 	ErrNoOwner = fmt.Errorf("%w: no active log owner", ErrNotLogged)
