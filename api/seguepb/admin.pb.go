@@ -141,7 +141,9 @@ type DrainNodesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	NodeIds []string               `protobuf:"bytes,1,rep,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	// Withdraws the requests and their permits.
-	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// Moves the replicas to other nodes for good before the permits are granted.
+	Decommission  bool `protobuf:"varint,25,opt,name=decommission,proto3" json:"decommission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *DrainNodesRequest) GetNodeIds() []string {
 func (x *DrainNodesRequest) GetCancel() bool {
 	if x != nil {
 		return x.Cancel
+	}
+	return false
+}
+
+func (x *DrainNodesRequest) GetDecommission() bool {
+	if x != nil {
+		return x.Decommission
 	}
 	return false
 }
@@ -716,17 +725,18 @@ func (x *DroppedCollectionList) GetCollections() []*DroppedCollectionStatus {
 }
 
 type NodeStatus struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Registration   *NodeRegistration      `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
-	Ready          bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
-	Leader         bool                   `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	DrainRequested bool                   `protobuf:"varint,4,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
-	DrainPermitted bool                   `protobuf:"varint,5,opt,name=drain_permitted,json=drainPermitted,proto3" json:"drain_permitted,omitempty"`
-	DrainBlocker   string                 `protobuf:"bytes,6,opt,name=drain_blocker,json=drainBlocker,proto3" json:"drain_blocker,omitempty"`
-	ReplicaCount   uint32                 `protobuf:"varint,7,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	Logs           []uint32               `protobuf:"varint,8,rep,packed,name=logs,proto3" json:"logs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Registration          *NodeRegistration      `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	Ready                 bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
+	Leader                bool                   `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	DrainRequested        bool                   `protobuf:"varint,4,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
+	DrainPermitted        bool                   `protobuf:"varint,5,opt,name=drain_permitted,json=drainPermitted,proto3" json:"drain_permitted,omitempty"`
+	DrainBlocker          string                 `protobuf:"bytes,6,opt,name=drain_blocker,json=drainBlocker,proto3" json:"drain_blocker,omitempty"`
+	ReplicaCount          uint32                 `protobuf:"varint,7,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	Logs                  []uint32               `protobuf:"varint,8,rep,packed,name=logs,proto3" json:"logs,omitempty"`
+	DecommissionRequested bool                   `protobuf:"varint,25,opt,name=decommission_requested,json=decommissionRequested,proto3" json:"decommission_requested,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -813,6 +823,13 @@ func (x *NodeStatus) GetLogs() []uint32 {
 		return x.Logs
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetDecommissionRequested() bool {
+	if x != nil {
+		return x.DecommissionRequested
+	}
+	return false
 }
 
 type StorageStatus struct {
@@ -1127,10 +1144,11 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x10GetStatusRequest\"1\n" +
 	"\x16FinalizeUpgradeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\x16\n" +
-	"\x14CancelUpgradeRequest\"F\n" +
+	"\x14CancelUpgradeRequest\"j\n" +
 	"\x11DrainNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\tR\anodeIds\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x93\x01\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\"\n" +
+	"\fdecommission\x18\x19 \x01(\bR\fdecommission\"\x93\x01\n" +
 	"\x14SetConversionRequest\x12\x1b\n" +
 	"\x06paused\x18\x01 \x01(\bH\x00R\x06paused\x88\x01\x01\x128\n" +
 	"\x16limit_bytes_per_second\x18\x02 \x01(\x04H\x01R\x13limitBytesPerSecond\x88\x01\x01B\t\n" +
@@ -1164,7 +1182,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\"Y\n" +
 	"\x15DroppedCollectionList\x12@\n" +
-	"\vcollections\x18\x01 \x03(\v2\x1e.segue.DroppedCollectionStatusR\vcollections\"\xa7\x02\n" +
+	"\vcollections\x18\x01 \x03(\v2\x1e.segue.DroppedCollectionStatusR\vcollections\"\xde\x02\n" +
 	"\n" +
 	"NodeStatus\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12\x14\n" +
@@ -1174,7 +1192,8 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x0fdrain_permitted\x18\x05 \x01(\bR\x0edrainPermitted\x12#\n" +
 	"\rdrain_blocker\x18\x06 \x01(\tR\fdrainBlocker\x12#\n" +
 	"\rreplica_count\x18\a \x01(\rR\freplicaCount\x12\x12\n" +
-	"\x04logs\x18\b \x03(\rR\x04logs\"\xec\x06\n" +
+	"\x04logs\x18\b \x03(\rR\x04logs\x125\n" +
+	"\x16decommission_requested\x18\x19 \x01(\bR\x15decommissionRequested\"\xec\x06\n" +
 	"\rStorageStatus\x12N\n" +
 	"\x0esegment_counts\x18\x01 \x03(\v2'.segue.StorageStatus.SegmentCountsEntryR\rsegmentCounts\x12R\n" +
 	"\x10bytes_by_version\x18\x02 \x03(\v2(.segue.StorageStatus.BytesByVersionEntryR\x0ebytesByVersion\x12\x1c\n" +

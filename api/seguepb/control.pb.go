@@ -1873,12 +1873,13 @@ func (x *ShardAssignment) GetNodeIndexes() []uint32 {
 
 // The drain request or permit of one process.
 type DrainRecord struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Registration      *NodeRegistration      `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
-	OperatorRequested bool                   `protobuf:"varint,2,opt,name=operator_requested,json=operatorRequested,proto3" json:"operator_requested,omitempty"`
-	Permitted         bool                   `protobuf:"varint,3,opt,name=permitted,proto3" json:"permitted,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Registration          *NodeRegistration      `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	OperatorRequested     bool                   `protobuf:"varint,2,opt,name=operator_requested,json=operatorRequested,proto3" json:"operator_requested,omitempty"`
+	Permitted             bool                   `protobuf:"varint,3,opt,name=permitted,proto3" json:"permitted,omitempty"`
+	DecommissionRequested bool                   `protobuf:"varint,25,opt,name=decommission_requested,json=decommissionRequested,proto3" json:"decommission_requested,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DrainRecord) Reset() {
@@ -1928,6 +1929,13 @@ func (x *DrainRecord) GetOperatorRequested() bool {
 func (x *DrainRecord) GetPermitted() bool {
 	if x != nil {
 		return x.Permitted
+	}
+	return false
+}
+
+func (x *DrainRecord) GetDecommissionRequested() bool {
+	if x != nil {
+		return x.DecommissionRequested
 	}
 	return false
 }
@@ -2133,11 +2141,12 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0fShardAssignment\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\"\n" +
 	"\x05shard\x18\x02 \x01(\v2\f.segue.ShardR\x05shard\x12!\n" +
-	"\fnode_indexes\x18\x03 \x03(\rR\vnodeIndexes\"\x97\x01\n" +
+	"\fnode_indexes\x18\x03 \x03(\rR\vnodeIndexes\"\xce\x01\n" +
 	"\vDrainRecord\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
 	"\x12operator_requested\x18\x02 \x01(\bR\x11operatorRequested\x12\x1c\n" +
-	"\tpermitted\x18\x03 \x01(\bR\tpermitted*z\n" +
+	"\tpermitted\x18\x03 \x01(\bR\tpermitted\x125\n" +
+	"\x16decommission_requested\x18\x19 \x01(\bR\x15decommissionRequested*z\n" +
 	"\x0fFilterStructure\x12 \n" +
 	"\x1cFILTER_STRUCTURE_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dFILTER_STRUCTURE_SCALAR_INDEX\x10\x01\x12\"\n" +

@@ -75,6 +75,10 @@ func TestCommands(t *testing.T) {
 		{arguments: "upgrade cancel", request: &seguepb.CancelUpgradeRequest{}, output: "open"},
 		{arguments: "upgrade finalise", failure: "unknown command"},
 		{arguments: "node drain query-1", request: &seguepb.DrainNodesRequest{NodeIds: []string{"query-1"}}, output: "query-1 may stop"},
+		{
+			arguments: "node decommission query-1", failure: "too old",
+			request:   &seguepb.DrainNodesRequest{NodeIds: []string{"query-1"}, Decommission: true},
+		},
 		{arguments: "node drain --cancel query-1", request: &seguepb.DrainNodesRequest{NodeIds: []string{"query-1"}, Cancel: true}},
 		{arguments: "conversion pause", request: &seguepb.SetConversionRequest{Paused: new(true)}},
 		{arguments: "conversion resume", request: &seguepb.SetConversionRequest{Paused: new(false)}},

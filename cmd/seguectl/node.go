@@ -26,12 +26,35 @@ func newNodeCommand(connection *connectionFlags) *cobra.Command {
 					fmt.Fprintf(command.ErrOrStderr(), "%s waits: %s\n", id, node.GetDrainBlocker())
 				}
 			})
-			if err != nil && ctx.Err() != nil {
-				return fmt.Errorf("%w; the requests remain until `seguectl node drain --cancel ID...`", err)
-			}
-			return err
+			return explainInterruption(ctx, err)
 		}),
 	}
 	drain.Flags().BoolVar(&cancel, "cancel", false, "withdraw the requests and return the nodes to service")
-	return newGroupCommand("node", "Operate on nodes", drain)
+	return newGroupCommand("node", "Operate on nodes", drain, newDecommissionCommand(connection))
+}
+
+func newDecommissionCommand(connection *connectionFlags) *cobra.Command {
+	run := func(ctx context.Context, client *admin.Client, command *cobra.Command, nodeIDs []string) error {
+		err := client.DecommissionNodes(ctx, nodeIDs, func(id, blocker string) {
+			fmt.Fprintf(command.ErrOrStderr(), "%s waits: %s\n", id, blocker)
+		})
+		if err != nil {
+			return explainInterruption(ctx, err)
+		}
+		for _, id := range nodeIDs {
+			fmt.Fprintf(command.OutOrStdout(), "%s may be removed\n", id)
+		}
+		return nil
+	}
+	return &cobra.Command{
+		Use: "decommission ID...", Short: "Move the replicas and logs of nodes to others for good",
+		Args: cobra.MinimumNArgs(1), RunE: connection.runWithClient(run),
+	}
+}
+
+func explainInterruption(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w; the requests remain until `seguectl node drain --cancel ID...`", err)
+	}
+	return err
 }

@@ -38,6 +38,7 @@ type drainPlanner struct {
 // one, not serving. The others take their searches.
 // Invariant: no grant leaves a capability without a ready node, or more than a quarter of the proxies
 // (at least one) not ready.
+// Invariant: a leaving node gets no permit while it holds a replica.
 // Invariant: no grant overloads a query node if a restart, a load or a temporary copy can prevent that.
 func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []string) DrainPlan {
 	plan := DrainPlan{Blockers: map[string]string{}}
@@ -62,7 +63,7 @@ func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []str
 	capacity := newCapacityPlanner(nodes, shards, replicas)
 	plan.Copies = capacity.copies
 	for _, node := range waiting {
-		blocker := planner.findBlocker(node)
+		blocker := cmp.Or(findMoveBlocker(node, nodes, shards, replicas), planner.findBlocker(node))
 		if blocker == "" {
 			blocker = capacity.findBlocker(node)
 			plan.WaitsForCapacity = plan.WaitsForCapacity || blocker != ""
@@ -79,6 +80,30 @@ func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []str
 		planner.addReadyCounts(node, -1)
 	}
 	return plan
+}
+
+// findMoveBlocker names a replica that a leaving node still holds, or returns "".
+func findMoveBlocker(node *Node, nodes []Node, shards []Shard, replicas Replicas) string {
+	if !node.Leaving {
+		return ""
+	}
+	remainingCount := 0
+	for index := range nodes {
+		if nodes[index].HasCapability(CapabilityQuery) && !nodes[index].Leaving {
+			remainingCount++
+		}
+	}
+	for index := range shards {
+		switch shard := &shards[index]; {
+		case !slices.Contains(replicas[shard.Key], node.ID):
+		case remainingCount < shard.ReplicaCount:
+			return fmt.Sprintf("%s needs %d query nodes, and %d would remain: add one, or lower the replica count",
+				shard.Key, shard.ReplicaCount, remainingCount)
+		default:
+			return fmt.Sprintf("%s is moving to another node", shard.Key)
+		}
+	}
+	return ""
 }
 
 func newDrainPlanner(nodes []Node, shards []Shard, replicas Replicas) *drainPlanner {

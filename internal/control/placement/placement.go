@@ -51,6 +51,8 @@ type Node struct {
 	Leader    bool
 	// DrainRequested is set from the request until the process exits.
 	DrainRequested bool
+	// Leaving marks a drain request for good. The node gets its permit once its replicas have moved.
+	Leaving bool
 	// Permitted is set from the grant of a drain permit until the next process with this ID connects.
 	Permitted bool
 	// Serving holds the replicas that answer reads, and Failed those that cannot load.

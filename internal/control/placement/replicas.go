@@ -34,7 +34,7 @@ func (s *shardPlan) getPermanentHolders() []*queryNode {
 }
 
 func (s *shardPlan) canAssign(node *queryNode) bool {
-	return node.IsAvailable() && node.Reads.Covers(&s.Versions) && !slices.Contains(s.holders, node)
+	return node.IsAvailable() && !node.Leaving && node.Reads.Covers(&s.Versions) && !slices.Contains(s.holders, node)
 }
 
 type replicaPlanner struct {
@@ -57,6 +57,9 @@ func PlanReplicas(nodes []Node, shards []Shard, current Replicas, rebalance bool
 			planner.replaceUnusableReplica(shard)
 			dropTemporaryReplicas(shard)
 		}
+	}
+	for _, shard := range planner.shards {
+		planner.replaceLeavingHolders(shard)
 	}
 	if rebalance && !slices.ContainsFunc(planner.nodes, func(node *queryNode) bool { return !node.IsAvailable() || node.DrainRequested }) {
 		planner.startMoves()
@@ -165,7 +168,7 @@ func (p *replicaPlanner) evacuateSingleReplicas() {
 	}
 	var evacuating []*queryNode
 	for _, node := range p.nodes {
-		if len(evacuating) < slotCount && node.isWaitingForPermit() {
+		if len(evacuating) < slotCount && node.isWaitingForPermit() && !node.Leaving {
 			node.evacuating = true
 			evacuating = append(evacuating, node)
 		}
@@ -208,6 +211,25 @@ func (p *replicaPlanner) replaceUnusableReplica(shard *shardPlan) {
 		}
 	} else if target := p.findTarget(shard); target != nil {
 		moveReplica(shard, failedIndex, target)
+	}
+}
+
+// replaceLeavingHolders starts the moves from the nodes that leave the cluster. It prefers a temporary holder.
+func (p *replicaPlanner) replaceLeavingHolders(shard *shardPlan) {
+	for index, source := range shard.getPermanentHolders() {
+		if !source.Leaving || shard.Superseded {
+			continue
+		}
+		temporary := shard.holders[len(shard.getPermanentHolders()):]
+		copyIndex := slices.IndexFunc(temporary, func(node *queryNode) bool {
+			return node.IsAvailable() && !node.Leaving && !node.Failed[shard.Key]
+		})
+		if copyIndex >= 0 {
+			shard.holders[index], temporary[copyIndex] = temporary[copyIndex], source
+		} else if target := p.findTarget(shard); target != nil && target.incomingMoves < maxIncomingMoves {
+			moveReplica(shard, index, target)
+			target.incomingMoves++
+		}
 	}
 }
 

@@ -59,7 +59,7 @@ func (c *coordinator) DrainNodes(ctx context.Context, request *seguepb.DrainNode
 		return nil, status.Error(codes.InvalidArgument, "node_ids is empty")
 	}
 	return c.callOperator(ctx, func(_ context.Context, t *term) error {
-		return t.scheduler.setDrainRequests(request.GetNodeIds(), !request.GetCancel())
+		return t.scheduler.setDrainRequests(request)
 	})
 }
 

@@ -31,9 +31,10 @@ type persistence struct {
 func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 	next := &seguepb.Assignment{LogOwners: s.listLogOwnersLocked()}
 	for _, id := range s.nodeIDs {
-		if node := s.nodes[id]; node.drain.granted || node.drain.operatorRequested {
+		if node := s.nodes[id]; node.drain.granted || node.drain.operatorRequested || node.isLeaving {
 			next.Drains = append(next.Drains, &seguepb.DrainRecord{
 				Registration: node.registration, OperatorRequested: node.drain.operatorRequested, Permitted: node.drain.granted,
+				DecommissionRequested: node.isLeaving,
 			})
 		}
 	}
@@ -92,6 +93,7 @@ func (s *scheduler) restoreAssignment(stored *seguepb.Assignment, readManifest f
 		if s.nodes[record.GetRegistration().GetId()] == nil {
 			node := newNodeState(record.GetRegistration(), now)
 			node.drain = drainState{operatorRequested: record.GetOperatorRequested(), granted: record.GetPermitted(), grantTime: now, grantRevision: 1}
+			node.isLeaving = record.GetDecommissionRequested()
 			s.addNodeLocked(node)
 		}
 	}

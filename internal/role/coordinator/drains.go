@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/control/placement"
 )
 
@@ -40,7 +41,8 @@ func (s *scheduler) recordDrainRequestLocked(now time.Time) {
 }
 
 // setDrainRequests adds or withdraws an operator's requests. It changes nothing if a node is unknown.
-func (s *scheduler) setDrainRequests(nodeIDs []string, requested bool) error {
+func (s *scheduler) setDrainRequests(request *seguepb.DrainNodesRequest) error {
+	nodeIDs, requested := request.GetNodeIds(), !request.GetCancel()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range nodeIDs {
@@ -56,11 +58,13 @@ func (s *scheduler) setDrainRequests(nodeIDs []string, requested bool) error {
 		if requested && !node.drain.operatorRequested {
 			s.recordDrainRequestLocked(time.Now())
 		}
-		node.drain.operatorRequested = requested
-		// A node that has received SIGTERM keeps its permit, because it may be exiting already.
-		if !node.isDrainRequested() {
+		startsLeaving := request.GetDecommission() && !node.isLeaving
+		// The permit for a restart does not cover a removal. A node that has received SIGTERM keeps its permit,
+		// because it may be exiting already.
+		if (!requested || startsLeaving) && !node.report.GetDrainRequested() {
 			node.drain = drainState{}
 		}
+		node.drain.operatorRequested, node.isLeaving = requested, requested && (node.isLeaving || startsLeaving)
 	}
 	s.requestPass()
 	return nil

@@ -66,6 +66,8 @@ type nodeState struct {
 	// failedSince holds the time of the first error of each replica that reports one.
 	failedSince map[placement.ShardKey]time.Time
 	drain       drainState
+	// isLeaving is set from a request to decommission the node until its cancellation.
+	isLeaving bool
 	// releasing holds replicas that have left the routing and stay loaded for requests in flight.
 	releasing map[placement.ShardKey]*releasingReplica
 }
@@ -84,7 +86,7 @@ func (n *nodeState) hasCapability(capability string) bool {
 }
 
 func (n *nodeState) isDrainRequested() bool {
-	return n.drain.operatorRequested || n.report.GetDrainRequested()
+	return n.drain.operatorRequested || n.isLeaving || n.report.GetDrainRequested()
 }
 
 // estimateUsedCores continues the moving average of a stopped node, which falls as the averages of the nodes
@@ -299,7 +301,7 @@ func (s *scheduler) checkLiveness() {
 // isExpired reports whether placement has stopped waiting for the node.
 func (s *scheduler) isExpired(node *nodeState, now time.Time) bool {
 	if node.drain.granted {
-		return now.Sub(node.drain.grantTime) > s.config.RestartTimeout
+		return node.isLeaving && node.drain.delivered || now.Sub(node.drain.grantTime) > s.config.RestartTimeout
 	}
 	return !node.live && now.Sub(node.downSince) > s.config.CrashGracePeriod
 }
@@ -326,6 +328,7 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 			Ready:          node.report.GetReady() || len(node.serving) > 0,
 			Leader:         id == s.leaderID,
 			DrainRequested: node.isDrainRequested(),
+			Leaving:        node.isLeaving,
 			Permitted:      node.drain.granted,
 			Serving:        node.serving,
 			UsedCores:      node.estimateUsedCores(now),

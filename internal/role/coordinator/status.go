@@ -46,14 +46,15 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 		// The gate of the previous upgrade is still committed while the nodes of the next one start.
 		result.RollbackAllowed = result.RollbackAllowed || node.registration.GetGeneration() > result.WriteGeneration
 		result.Nodes = append(result.Nodes, &seguepb.NodeStatus{
-			Registration:   node.registration,
-			Ready:          node.live && node.report.GetReady(),
-			Leader:         id == s.leaderID,
-			DrainRequested: node.isDrainRequested(),
-			DrainPermitted: node.drain.delivered,
-			DrainBlocker:   node.drain.blocker,
-			ReplicaCount:   replicaCounts[id],
-			Logs:           logsByOwner[id],
+			Registration:          node.registration,
+			Ready:                 node.live && node.report.GetReady(),
+			Leader:                id == s.leaderID,
+			DrainRequested:        node.isDrainRequested(),
+			DrainPermitted:        node.drain.delivered,
+			DrainBlocker:          node.drain.blocker,
+			DecommissionRequested: node.isLeaving,
+			ReplicaCount:          replicaCounts[id],
+			Logs:                  logsByOwner[id],
 		})
 	}
 	s.visitRoutedShardsLocked(func(key placement.ShardKey, servingCount, expectedCount int) {

@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+)
+
+// DecommissionNodes returns when every node has a drain permit or has left the cluster, and other nodes serve all
+// of their replicas and logs. onBlocker receives each new reason for which a node waits.
+func (c *Client) DecommissionNodes(ctx context.Context, nodeIDs []string, onBlocker func(id, blocker string)) error {
+	current, err := c.requestDecommission(ctx, nodeIDs)
+	for blockers := map[string]string{}; err == nil; {
+		// A restart of the node, or a failure of the coordinator, can lose a request.
+		var forgottenIDs []string
+		isFinished := current.GetServing() && current.GetUnderReplicatedShardCount() == 0
+		for _, id := range nodeIDs {
+			node := FindNode(current, id)
+			if node == nil {
+				continue
+			}
+			if !node.GetDecommissionRequested() {
+				forgottenIDs = append(forgottenIDs, id)
+			}
+			if blocker := node.GetDrainBlocker(); blocker != "" && blocker != blockers[id] {
+				blockers[id] = blocker
+				onBlocker(id, blocker)
+			}
+			isFinished = isFinished && node.GetDecommissionRequested() && node.GetDrainPermitted() && node.GetReplicaCount() == 0
+		}
+		switch {
+		case isFinished:
+			return nil
+		case !syncutil.Sleep(ctx, pollInterval):
+			err = ctx.Err()
+		case len(forgottenIDs) > 0:
+			current, err = c.requestDecommission(ctx, forgottenIDs)
+		default:
+			current, err = c.GetStatus(ctx)
+		}
+	}
+	return err
+}
+
+func (c *Client) requestDecommission(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
+	request := &seguepb.DrainNodesRequest{NodeIds: nodeIDs, Decommission: true}
+	current, err := callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), request)
+	isIgnored := func(id string) bool {
+		node := FindNode(current, id)
+		return node.GetDrainRequested() && !node.GetDecommissionRequested()
+	}
+	if err == nil && slices.ContainsFunc(nodeIDs, isIgnored) {
+		return nil, fmt.Errorf("%w: the leading coordinator is too old to decommission nodes, and drains them instead; "+
+			"run `seguectl node drain --cancel ID...`", ErrRefused)
+	}
+	return current, err
+}
