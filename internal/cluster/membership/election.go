@@ -16,6 +16,9 @@ const (
 	heartbeatInterval = 200 * time.Millisecond
 	// silentRoundCount consecutive observations let the heartbeats that an etcd stall has delayed arrive.
 	silentRoundCount = 2
+	// leaderWatchDuration bounds one watch of the leader. After a restore of etcd, a watch resumes at a revision
+	// that etcd has not reached, and stays silent.
+	leaderWatchDuration = 5 * time.Second
 )
 
 // Campaign waits until the coordinator at address is elected, or ctx ends. The returned context ends
@@ -104,8 +107,7 @@ func (c *Client) waitForLeaderChange(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// watchLeader reports the leader until ctx ends. ctx is that of a lease, because a watch stays silent
-// for ever after etcd restarts empty, and the lease is lost in that case.
+// watchLeader reports the leader until ctx ends.
 func (c *Client) watchLeader(ctx context.Context, setLeader func(address string)) {
 	for {
 		getContext, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -117,13 +119,17 @@ func (c *Client) watchLeader(ctx context.Context, setLeader func(address string)
 				address = string(response.Kvs[0].Value)
 			}
 			setLeader(address)
-			watchContext, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+			watchContext, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), leaderWatchDuration)
 			for change := range c.etcd.Watch(watchContext, leaderKey, clientv3.WithRev(response.Header.Revision+1)) {
 				for _, event := range change.Events {
 					setLeader(string(event.Kv.Value))
 				}
 			}
+			hasExpired := watchContext.Err() != nil && ctx.Err() == nil
 			cancel()
+			if hasExpired {
+				continue
+			}
 		}
 		if !syncutil.Sleep(ctx, retryDelay) {
 			return

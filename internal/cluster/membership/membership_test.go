@@ -193,3 +193,21 @@ func TestATermOutlastsTheLossOfEtcdAndEndsWhenAnotherLeaderIsSeen(t *testing.T) 
 	receiveValue(t, leader.ctx.Done())
 	require.Eventually(t, func() bool { return observer.leader.Load() == "second" }, waitTimeout, pollInterval)
 }
+
+// futureWatcher starts each watch at a revision that etcd has not reached, as it is after a restore.
+type futureWatcher struct{ clientv3.Watcher }
+
+func (w futureWatcher) Watch(ctx context.Context, key string, _ ...clientv3.OpOption) clientv3.WatchChan {
+	return w.Watcher.Watch(ctx, key, clientv3.WithRev(1<<40))
+}
+
+func TestANodeFindsTheLeaderAlthoughItsWatchIsSilent(t *testing.T) {
+	t.Parallel()
+	client := newClient(t, emulatortest.StartEtcd(t))
+	client.etcd.Watcher = futureWatcher{client.etcd.Watcher}
+	observer := startNode(t, client, 1)
+	observer.verdicts <- nil
+	require.Eventually(t, func() bool { return observer.leader.Load() == "" }, waitTimeout, pollInterval)
+	receiveValue(t, startCampaign(t, client, "first"))
+	require.Eventually(t, func() bool { return observer.leader.Load() == "first" }, waitTimeout, pollInterval)
+}
