@@ -44,6 +44,8 @@ type Client struct {
 	etcd         *clientv3.Client
 	logger       *slog.Logger
 	isRegistered atomic.Bool
+	// contactTime is when etcd last granted or renewed a lease.
+	contactTime atomic.Pointer[time.Time]
 }
 
 // New returns a client. It does not wait for a connection.
@@ -129,6 +131,7 @@ func (c *Client) grantLease(ctx context.Context, ttlSeconds int64, renewalInterv
 	if err != nil {
 		return nil, fmt.Errorf("grant an etcd lease: %w", err)
 	}
+	c.contactTime.Store(new(time.Now()))
 	leaseContext, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
@@ -165,6 +168,7 @@ func (c *Client) renewLease(ctx context.Context, id clientv3.LeaseID, ttl, inter
 			go renewOnce()
 		case err := <-results:
 			if err == nil {
+				c.contactTime.Store(new(time.Now()))
 				expiry = time.Now().Add(ttl)
 				timer.Reset(syncutil.GetTickDelay(interval))
 			} else if errors.Is(err, rpctypes.ErrLeaseNotFound) || time.Now().After(expiry) {

@@ -63,6 +63,12 @@ func (c *Client) KeepRegistered(ctx context.Context, node *seguepb.NodeRegistrat
 // IsRegistered reports whether KeepRegistered holds a lease for a registration that has passed its check.
 func (c *Client) IsRegistered() bool { return c.isRegistered.Load() }
 
+// IsReachable reports whether etcd has answered within two renewal intervals. KeepRegistered must be running.
+func (c *Client) IsReachable() bool {
+	contactTime := c.contactTime.Load()
+	return contactTime != nil && time.Since(*contactTime) < 2*registrationRenewalInterval
+}
+
 func (c *Client) putRegistration(granted *lease, node *seguepb.NodeRegistration, gateChecked bool) error {
 	node = proto.CloneOf(node)
 	node.GateChecked = gateChecked

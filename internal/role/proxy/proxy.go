@@ -65,7 +65,11 @@ func (c *component) FillReport(report *seguepb.NodeReport) {
 	report.SearchLatenciesUs, report.SearchCount = c.metrics.searchSample.takeAll()
 }
 
-func (c *component) IsReady() bool { return c.listening.Load() }
+// IsReady is false for a proxy that reaches neither a log owner nor etcd. An outage of only one of them affects
+// every proxy, so a load balancer would gain nothing.
+func (c *component) IsReady() bool {
+	return c.listening.Load() && (c.env.Log.AreNamesFresh() || c.env.Membership.IsReachable())
+}
 
 func (c *component) Run(ctx context.Context) error {
 	defer c.backend.closeRoutes()
