@@ -48,8 +48,9 @@ type resultStream = grpc.ServerStreamingClient[seguepb.AppendBatchResponse]
 
 // openBatches has the batches that wait for their time.
 type openBatches struct {
-	mutex sync.Mutex
-	byKey map[batchKey]*appendBatch
+	mutex      sync.Mutex
+	byKey      map[batchKey]*appendBatch
+	closedLoop closedLoopDetector
 }
 
 // batchedAttempt is the first attempt of one request of AppendInBatches.
@@ -69,10 +70,8 @@ func (c *Client) AppendInBatches(ctx context.Context, requests []*Request) (areL
 	if interval == 0 {
 		return false
 	}
-	for index := range attempts {
-		attempt := &attempts[index]
-		c.addToBatch(batchKey{attempt.route.address, interval}, attempt)
-	}
+	c.addWrite(attempts, interval)
+	defer c.finishWrite(interval)
 	areLogged = true
 	for index, attempt := range attempts {
 		result := attemptResult{isSent: true}
@@ -129,9 +128,33 @@ func (r *Request) applyBatchResult(result attemptResult) {
 	}
 }
 
-func (c *Client) addToBatch(key batchKey, attempt *batchedAttempt) {
+func (c *Client) addWrite(attempts []batchedAttempt, interval time.Duration) {
 	c.batches.mutex.Lock()
 	defer c.batches.mutex.Unlock()
+	for index := range attempts {
+		c.addToBatchLocked(batchKey{attempts[index].route.address, interval}, &attempts[index])
+	}
+	if c.batches.closedLoop.addArrival(c.config.Clock()) {
+		for _, batch := range c.batches.byKey {
+			batch.sendAfter(closedLoopDelay)
+		}
+	}
+}
+
+func (c *Client) finishWrite(interval time.Duration) {
+	c.batches.mutex.Lock()
+	defer c.batches.mutex.Unlock()
+	c.batches.closedLoop.addCompletion(c.config.Clock(), interval)
+}
+
+// sendAfter does nothing if the batch is being sent.
+func (b *appendBatch) sendAfter(delay time.Duration) {
+	if b.timer.Stop() {
+		b.timer.Reset(delay)
+	}
+}
+
+func (c *Client) addToBatchLocked(key batchKey, attempt *batchedAttempt) {
 	batch := c.batches.byKey[key]
 	if batch == nil {
 		batch = &appendBatch{}
@@ -143,9 +166,7 @@ func (c *Client) addToBatch(key batchKey, attempt *batchedAttempt) {
 	batch.byteCount += attempt.byteCount
 	if batch.byteCount >= maxBatchBytes {
 		delete(c.batches.byKey, key)
-		if batch.timer.Stop() {
-			batch.timer.Reset(0)
-		}
+		batch.sendAfter(0)
 	}
 }
 

@@ -111,6 +111,27 @@ func TestOnlyABusyLogGetsBatchesAndTheyShareOneChunk(t *testing.T) {
 	})
 }
 
+func TestCallersThatWaitForEachWriteDoNotWaitForTheInterval(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		const putDuration, callerCount, writeCount = 25 * time.Millisecond, 32, 100
+		owner := c.startOwner("a", Limits{})
+		owner.setLatency(putDuration)
+		startedAt := time.Now()
+		var callers sync.WaitGroup
+		for caller := range callerCount {
+			callers.Go(func() {
+				for index := range writeCount {
+					assert.NoError(c, c.finishRequest(c.client, c.makeKeyRequest(c.client, fmt.Sprint(caller, "/", index))))
+					time.Sleep(time.Duration(1+caller) * 100 * time.Microsecond)
+				}
+			})
+		}
+		callers.Wait()
+		assert.Positive(c, owner.getCallCount("AppendBatch").Load())
+		assert.Less(c, time.Since(startedAt)/writeCount, 2*putDuration)
+	})
+}
+
 func TestEachRequestOfABatchHasItsOwnOutcome(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
