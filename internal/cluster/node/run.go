@@ -152,7 +152,8 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 		},
 		Logger: logger, Metrics: metrics, HTTP: http.NewServeMux(), Store: p.store, Catalog: catalog.New(p.store),
 		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1),
-		Peers: NewPeers(append(config.Security.GetNodeDialOptions(), identity.GetDialOption(), grpc.WithContextDialer(dial.dialRawSocket))...),
+		Peers: NewPeers(append(config.Security.GetNodeDialOptions(),
+			identity.GetDialOption(), grpc.WithContextDialer(dial.dialRawSocket))...),
 	}
 	p.env.ReadDialer = framed.Dialer{DialTCP: dial, Security: config.Security, Cluster: identity}
 	p.env.Gate = gate.NewKeeper(p.env.Catalog, config.Generation)

@@ -15,7 +15,8 @@ func setUserTimeout(socket *net.TCPConn, timeout time.Duration) error {
 	}
 	var optionErr error
 	err = raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		milliseconds := int(timeout.Milliseconds())
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, milliseconds)
 	})
 	return errors.Join(err, optionErr)
 }

@@ -25,7 +25,9 @@ func (c *testCluster) makeKeyRequest(client *testClient, key string) *Request {
 	records[0].RowCount = 1
 	hash := make([]byte, keyHashBytes)
 	copy(hash, key)
-	request := &Request{Log: testLog, ID: NewRequestID(), CollectionID: testCollection, Records: records, KeyHashes: hash}
+	request := &Request{
+		Log: testLog, ID: NewRequestID(), CollectionID: testCollection, Records: records, KeyHashes: hash,
+	}
 	assert.NoError(c, client.AcquireToken(c.ctx, request))
 	return request
 }
@@ -80,7 +82,8 @@ func TestBatchIntervalFollowsThePutDurationAndTheLoad(t *testing.T) {
 		{1, 100_000, 0}, {5, 100_000, 0}, {6, 1000, 16}, {6, 900, 0}, {15, 500, 32}, {21, 500, 32},
 		{22, 250, 64}, {22, 240, 0}, {500, 100_000, 64},
 	} {
-		interval := chooseBatchInterval(time.Duration(test.putMilliseconds)*time.Millisecond, float64(test.appendsPerSecond))
+		putDuration := time.Duration(test.putMilliseconds) * time.Millisecond
+		interval := chooseBatchInterval(putDuration, float64(test.appendsPerSecond))
 		assert.EqualValues(t, test.expectedMilliseconds, interval.Milliseconds(), "%+v", test)
 	}
 }
@@ -121,7 +124,8 @@ func TestCallersThatWaitForEachWriteDoNotWaitForTheInterval(t *testing.T) {
 		for caller := range callerCount {
 			callers.Go(func() {
 				for index := range writeCount {
-					assert.NoError(c, c.finishRequest(c.client, c.makeKeyRequest(c.client, fmt.Sprint(caller, "/", index))))
+					request := c.makeKeyRequest(c.client, fmt.Sprint(caller, "/", index))
+					assert.NoError(c, c.finishRequest(c.client, request))
 					time.Sleep(time.Duration(1+caller) * 100 * time.Microsecond)
 				}
 			})
@@ -253,7 +257,8 @@ func TestBatchWithAnUnknownFieldIsRefused(t *testing.T) {
 		request.Append.Records[0].ProtoReflect().SetUnknown(unknownField)
 		owner, err := c.client.connectOwner("a")
 		require.NoError(c, err)
-		stream, err := owner.AppendBatch(c.ctx, &seguepb.AppendBatchRequest{Requests: []*seguepb.AppendIfRequest{request}})
+		batch := &seguepb.AppendBatchRequest{Requests: []*seguepb.AppendIfRequest{request}}
+		stream, err := owner.AppendBatch(c.ctx, batch)
 		require.NoError(c, err)
 		_, err = stream.Recv()
 		assert.Equal(c, codes.FailedPrecondition, status.Code(err))

@@ -81,7 +81,10 @@ func (c *Client) TryReadIndexes(ctx context.Context, logs []uint32, optionalTime
 			calls = append(calls, call)
 		}
 	}
-	for waited := time.Duration(0); ends == nil && len(calls) > 0 && waited < ownerHedgeDelay; waited += optionalTimeout {
+	for waited := time.Duration(0); waited < ownerHedgeDelay; waited += optionalTimeout {
+		if ends != nil || len(calls) == 0 {
+			break
+		}
 		deadline := time.Now().Add(optionalTimeout)
 		calls = slices.DeleteFunc(calls, func(call *indexCall) bool {
 			if !syncutil.IsClosed(call.done) {

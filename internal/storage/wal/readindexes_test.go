@@ -132,7 +132,9 @@ func TestTryReadIndexesOmitsASlowOwnerAndAnExpiredLease(t *testing.T) {
 func TestIndexChannelIsDialedAgainAndClosedWithTheOwnersLastLog(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		first, second := c.startOwners()
-		second.setRPCInterceptor(func(context.Context, string, func() (any, error)) (any, error) { return nil, errInjected })
+		second.setRPCInterceptor(func(context.Context, string, func() (any, error)) (any, error) {
+			return nil, errInjected
+		})
 		require.Equal(c, []uint64{2, 2, 0, 0}, c.tryReadIndexes())
 		second.resume()
 		c.waitUntil("the second owner answers", func() bool { return c.tryReadIndexes()[testLog] == 2 })
