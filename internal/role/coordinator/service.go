@@ -129,7 +129,7 @@ func (c *coordinator) AlterCollection(ctx context.Context, request *seguepb.Alte
 		if err != nil {
 			return nil, err
 		}
-		if err := checkQueryNodeCount(t.scheduler.ListNodes(), count); err != nil {
+		if err := t.scheduler.checkQueryNodeCount(count); err != nil {
 			return nil, err
 		}
 	}

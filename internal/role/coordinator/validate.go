@@ -2,13 +2,14 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/control/placement"
-	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
@@ -35,14 +36,23 @@ func validateName(subject, name string) error {
 	return nil
 }
 
-// checkQueryNodeCount refuses a replica count that the registered query nodes cannot hold.
-func checkQueryNodeCount(nodes []state.Node, replicaCount uint32) error {
-	var queryNodeCount uint32
-	for _, member := range nodes {
-		if member.HasCapability(placement.CapabilityQuery) {
-			queryNodeCount++
+// checkQueryNodeCount refuses a replica count that the query nodes cannot hold. A node counts for as long as
+// placement waits for it, so that a restart or a short silence fails no request.
+func (s *scheduler) checkQueryNodeCount(replicaCount uint32) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queryNodeIDs := map[string]bool{}
+	for id, registration := range s.registrations {
+		if slices.Contains(registration.GetCapabilities(), placement.CapabilityQuery) {
+			queryNodeIDs[id] = true
 		}
 	}
+	for id, node := range s.nodes {
+		if node.hasCapability(placement.CapabilityQuery) && !s.isExpired(node, time.Now()) {
+			queryNodeIDs[id] = true
+		}
+	}
+	queryNodeCount := uint32(len(queryNodeIDs))
 	if replicaCount > queryNodeCount {
 		return newInvalidError("replica_number is %d, but the cluster has %d query nodes", replicaCount, queryNodeCount)
 	}
