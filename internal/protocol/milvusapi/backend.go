@@ -1,7 +1,7 @@
 // Package milvusapi translates the Milvus client protocol into calls on a Backend.
 //
 // The methods of Server take and return Milvus messages and report failures as Go errors, so any
-// transport can call them. Over gRPC, GetServerOptions converts those errors into the form that the
+// transport can call them. Over gRPC, NewTransportConfig converts those errors into the form that the
 // SDKs expect; another transport uses GetErrorCodes.
 package milvusapi
 

@@ -2,6 +2,7 @@ package milvusapi
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"testing"
 
@@ -18,6 +19,8 @@ import (
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
+	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 const testCollectionName = "products"
@@ -207,10 +210,13 @@ func connectClient(t *testing.T, server *Server) *grpc.ClientConn {
 func connectWithBudget(t *testing.T, server *Server, budget *MemoryBudget) *grpc.ClientConn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	grpcServer := grpc.NewServer(GetServerOptions()...)
-	milvuspb.RegisterMilvusServiceServer(budget.WrapRegistrar(grpcServer), server)
-	go func() { _ = grpcServer.Serve(listener) }()
-	t.Cleanup(grpcServer.Stop)
+	inlineBackend, _ := server.backend.(InlineBackend)
+	grpcServer := unary.NewServer(NewTransportConfig(budget, inlineBackend), &rawsocket.Poller{})
+	milvuspb.RegisterMilvusServiceServer(grpcServer, server)
+	go rawsocket.AcceptConnections(rawsocket.WrapListener(listener), slog.Default(), func(connection net.Conn) {
+		grpcServer.ServeConnection(connection.(*rawsocket.Conn), connection)
+	})
+	t.Cleanup(func() { _ = listener.Close() })
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })

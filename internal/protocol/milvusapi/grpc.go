@@ -13,20 +13,29 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 // MethodPrefix starts the full gRPC name of every method of the Milvus service.
 const MethodPrefix = "/milvus.proto.milvus.MilvusService/"
 
-// GetServerOptions returns the options that a gRPC server needs to serve a Server. Interceptors
-// that are chained after these options see the errors of Server before their conversion.
-func GetServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(interceptCall),
-		grpc.UnknownServiceHandler(refuseUnknownMethod),
-		grpc.MaxRecvMsgSize(MaxRequestBytes),
-		grpc.MaxSendMsgSize(MaxResponseBytes),
+const databaseHeader = "dbname"
+
+// NewTransportConfig returns the configuration that a gRPC server needs to serve a Server. inlineBackend may be nil.
+func NewTransportConfig(budget *MemoryBudget, inlineBackend InlineBackend) unary.Config {
+	config := unary.Config{
+		RefuseMethod: refuseUnknownMethod, Reserve: budget.reserveMessage, BodyTimeout: BodyTimeout,
+		MaxResponseBytes: MaxResponseBytes, Interceptor: interceptCall,
 	}
+	if inlineBackend != nil {
+		config.InlineHandlers = map[string]unary.InlineHandler{
+			MethodPrefix + "Search": func(call *unary.Call, request []byte) bool {
+				return startSearch(inlineBackend, call, request)
+			},
+		}
+	}
+	return config
 }
 
 // interceptCall applies the checks that all Milvus calls share, and converts their errors.
@@ -46,7 +55,7 @@ func interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 }
 
 func checkRequest(ctx context.Context, request any) error {
-	for _, name := range metadata.ValueFromIncomingContext(ctx, "dbname") {
+	for _, name := range metadata.ValueFromIncomingContext(ctx, databaseHeader) {
 		if err := CheckDatabase(name); err != nil {
 			return err
 		}
@@ -63,8 +72,7 @@ func checkRequest(ctx context.Context, request any) error {
 }
 
 // refuseUnknownMethod answers the methods that are missing from the service definition.
-func refuseUnknownMethod(_ any, stream grpc.ServerStream) error {
-	fullMethod, _ := grpc.MethodFromServerStream(stream)
+func refuseUnknownMethod(fullMethod string) error {
 	if method, isMilvus := strings.CutPrefix(fullMethod, MethodPrefix); isMilvus {
 		return newUnsupportedMethodStatus(method)
 	}

@@ -36,10 +36,14 @@ func (s *Server) findReadable(ctx context.Context, name string, partitionNames [
 	if err != nil {
 		return nil, err
 	}
+	return collection, checkReadable(collection, partitionNames)
+}
+
+func checkReadable(collection *Collection, partitionNames []string) error {
 	if err := checkNotReleased(collection); err != nil {
-		return nil, err
+		return err
 	}
-	return collection, checkPartitions(partitionNames...)
+	return checkPartitions(partitionNames...)
 }
 
 func checkNotReleased(collection *Collection) error {

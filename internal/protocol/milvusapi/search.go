@@ -43,51 +43,82 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 	if err != nil {
 		return nil, err
 	}
-	parameters := searchParameters{roundDecimal: -1}
+	var plan searchPlan
+	if err := plan.parseRequest(collection, request); err != nil {
+		return nil, err
+	}
+	if plan.parameters.iterator.isIterator {
+		return s.searchIteratorPage(ctx, &plan, request.GetGuaranteeTimestamp())
+	}
+	maxDepth := min(maxWindowRows, plan.output.getMaxRowCount()/plan.search.GetQueryCount())
+	result, err := searchAtOffset(ctx, s.backend, collection, plan.search, maxDepth)
+	if err != nil {
+		return nil, err
+	}
+	return plan.encodeResult(result)
+}
+
+func (s *Server) searchIteratorPage(
+	ctx context.Context, plan *searchPlan, guaranteeTimestamp uint64,
+) (*milvuspb.SearchResults, error) {
+	iterator := plan.parameters.iterator
+	pages := newIteration(s.backend, plan.collection, findHandle(iterator.token, guaranteeTimestamp))
+	result, cursor, err := pages.searchPage(ctx, *plan.search, iterator, plan.output.getMaxRowCount())
+	if err != nil {
+		return nil, err
+	}
+	response, err := plan.encodeResult(result)
+	if err != nil {
+		return nil, err
+	}
+	response.Results.SearchIteratorV2Results = cursor
+	response.SessionTs = cmp.Or(uint64(pages.handle), response.SessionTs)
+	return response, nil
+}
+
+// searchPlan is a valid search of collection.
+type searchPlan struct {
+	collection *Collection
+	parameters searchParameters
+	output     projection
+	search     *SearchRequest
+}
+
+func (p *searchPlan) parseRequest(collection *Collection, request *milvuspb.SearchRequest) (err error) {
+	p.collection, p.parameters = collection, searchParameters{roundDecimal: -1}
 	for _, pair := range request.GetSearchParams() {
-		if err := parameters.setValue(pair.GetKey(), pair.GetValue()); err != nil {
-			return nil, err
+		if err := p.parameters.setValue(pair.GetKey(), pair.GetValue()); err != nil {
+			return err
 		}
 	}
-	output, err := resolveProjection(getSchema(collection), request.GetOutputFields())
-	if err != nil {
-		return nil, err
+	if p.output, err = resolveProjection(getSchema(collection), request.GetOutputFields()); err != nil {
+		return err
 	}
-	search, err := buildSearch(collection, request, &parameters, &output)
-	if err != nil {
-		return nil, err
-	}
-	var result SearchResult
-	var cursor *schemapb.SearchIteratorV2Results
-	sessionTimestamp := parameters.iterator.getSessionTimestamp()
-	if parameters.iterator.isIterator {
-		pages := newIteration(s.backend, collection, findHandle(parameters.iterator.token, request.GetGuaranteeTimestamp()))
-		result, cursor, err = pages.searchPage(ctx, *search, parameters.iterator, output.getMaxRowCount())
-		sessionTimestamp = cmp.Or(uint64(pages.handle), sessionTimestamp)
-	} else {
-		maxDepth := min(maxWindowRows, output.getMaxRowCount()/search.GetQueryCount())
-		result, err = searchAtOffset(ctx, s.backend, collection, search, maxDepth)
-	}
-	if err != nil {
-		return nil, err
-	}
+	p.search, err = buildSearch(collection, request, &p.parameters, &p.output)
+	return err
+}
+
+// encodeResult overwrites the distances of result, and aliases its memory.
+func (p *searchPlan) encodeResult(result SearchResult) (response *milvuspb.SearchResults, err error) {
 	data := &schemapb.SearchResultData{
 		NumQueries:       int64(len(result.HitCounts)),
 		Ids:              encodeKeys(result.Rows.Keys()),
-		Scores:           convertToScores(result.Distances, search.Metric, parameters.roundDecimal),
+		Scores:           convertToScores(result.Distances, p.search.Metric, p.parameters.roundDecimal),
 		Topks:            make([]int64, len(result.HitCounts)),
-		OutputFields:     output.listNames(),
-		PrimaryFieldName: schema.FindPrimaryKey(getSchema(collection)).GetName(),
+		OutputFields:     p.output.listNames(),
+		PrimaryFieldName: schema.FindPrimaryKey(getSchema(p.collection)).GetName(),
 	}
-	data.SearchIteratorV2Results = cursor
 	for index, hitCount := range result.HitCounts {
 		data.Topks[index] = int64(hitCount)
 		data.TopK = max(data.TopK, int64(hitCount))
 	}
-	if data.FieldsData, err = output.encodeRows(result.Rows); err != nil {
+	if data.FieldsData, err = p.output.encodeRows(result.Rows); err != nil {
 		return nil, err
 	}
-	return &milvuspb.SearchResults{Status: newSuccess(), Results: data, CollectionName: collection.GetName(), SessionTs: sessionTimestamp}, nil
+	return &milvuspb.SearchResults{
+		Status: newSuccess(), Results: data, CollectionName: p.collection.GetName(),
+		SessionTs: p.parameters.iterator.getSessionTimestamp(),
+	}, nil
 }
 
 func checkSearchFeatures(request *milvuspb.SearchRequest) error {

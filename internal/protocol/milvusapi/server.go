@@ -24,7 +24,7 @@ type Server struct {
 	backend Backend
 }
 
-// NewServer returns a Server. A gRPC server that registers it needs the options of GetServerOptions.
+// NewServer returns a Server. A gRPC server that registers it needs NewTransportConfig.
 func NewServer(backend Backend) *Server { return &Server{backend: backend} }
 
 func newSuccess() *commonpb.Status { return &commonpb.Status{} }

@@ -25,6 +25,8 @@ type batcher struct {
 	maxDelay time.Duration
 	// readCount is the number of started reads that have not finished.
 	readCount atomic.Int64
+	// isSlotted is set while a slotLoop ends the batches. It changes under mutex.
+	isSlotted atomic.Bool
 
 	mutex     sync.Mutex
 	heldCount int64
@@ -36,6 +38,24 @@ type batcher struct {
 	// peakCounts holds the highest readCount of the window that began at windowStart, and of the one before.
 	peakCounts  [2]int64
 	windowStart time.Duration
+	// interval is that of the latest batch.
+	interval time.Duration
+	// window describes the batches since windowStart. prefersSlots is the verdict on the previous window.
+	window       batchStatistics
+	prefersSlots bool
+	// startSlots wakes the slotLoop. It is nil without one.
+	startSlots func()
+}
+
+// batchStatistics has sums over batches. concurrentCount adds the reads in progress when each was written.
+type batchStatistics struct{ batchCount, heldCount, concurrentCount int64 }
+
+// prefersSlots reports whether slots save wakeups without slowing clients that wait for their responses. Those keep
+// about their peak number of reads in progress, whereas that of independent requests varies widely. Batches that
+// are half full cost few wakeups anyway, and may need several processors.
+func (s batchStatistics) prefersSlots(peakCount int64) bool {
+	hasUsefulSize := s.heldCount >= 2*s.batchCount && s.heldCount < maxHeldReads/2*s.batchCount
+	return hasUsefulSize && 3*s.concurrentCount < 2*peakCount*s.batchCount
 }
 
 func newBatcher(maxDelay time.Duration) *batcher {
@@ -65,10 +85,22 @@ func (b *batcher) addFrames(nodes []*queryNode, now time.Duration) (sendTime tim
 			b.heldNodes = append(b.heldNodes, node)
 		}
 	}
-	if b.heldCount++; b.heldCount == 1 {
-		b.dueTime = b.flushTime + min(computeInterval(nodes, now), b.maxDelay)
+	b.heldCount++
+	if b.heldCount == 1 {
+		b.interval = min(computeInterval(nodes, now), b.maxDelay)
 	}
-	if peakCount := b.updatePeakCountLocked(now); b.heldCount >= min(peakCount/2, maxHeldReads) || now >= b.dueTime || b.maxDelay < 0 {
+	peakCount := b.updatePeakCountLocked(now)
+	if b.prefersSlots && b.startSlots != nil && !b.isSlotted.Swap(true) {
+		b.startSlots()
+	}
+	if b.isSlotted.Load() && b.heldCount < maxHeldReads {
+		defer b.mutex.Unlock()
+		return max(b.dueTime, now)
+	}
+	if b.heldCount == 1 {
+		b.dueTime = b.flushTime + b.interval
+	}
+	if b.heldCount >= min(peakCount/2, maxHeldReads) || now >= b.dueTime || b.maxDelay < 0 {
 		b.flushAndUnlock(now)
 		return now
 	}
@@ -92,12 +124,36 @@ func computeInterval(nodes []*queryNode, now time.Duration) time.Duration {
 
 func (b *batcher) finishRead() { b.readCount.Add(-1) }
 
+// setSlotStarter permits slots, or ends them if startSlots is nil.
+func (b *batcher) setSlotStarter(startSlots func()) {
+	b.mutex.Lock()
+	b.startSlots = startSlots
+	b.isSlotted.Store(false)
+	b.flushAndUnlock(readClock())
+}
+
+// finishSlot writes the held calls, and returns the length of the next slot, which starts at startTime. It returns 0
+// if there is none.
+func (b *batcher) finishSlot(startTime time.Duration) (interval time.Duration) {
+	now := readClock()
+	b.mutex.Lock()
+	b.updatePeakCountLocked(now)
+	if b.prefersSlots {
+		interval = b.interval
+	}
+	b.isSlotted.Store(interval > 0)
+	b.dueTime = startTime + interval
+	b.flushAndUnlock(now)
+	return interval
+}
+
 // updatePeakCountLocked returns the recent peak of concurrent reads.
 func (b *batcher) updatePeakCountLocked(now time.Duration) int64 {
 	if elapsed := now - b.windowStart; elapsed >= 2*peakWindow {
-		b.windowStart, b.peakCounts = now, [2]int64{}
+		b.windowStart, b.peakCounts, b.window, b.prefersSlots = now, [2]int64{}, batchStatistics{}, false
 	} else if elapsed >= peakWindow {
-		b.windowStart, b.peakCounts = now, [2]int64{0, b.peakCounts[0]}
+		b.prefersSlots = b.window.prefersSlots(max(b.peakCounts[0], b.peakCounts[1]))
+		b.windowStart, b.peakCounts, b.window = now, [2]int64{0, b.peakCounts[0]}, batchStatistics{}
 	}
 	b.peakCounts[0] = max(b.peakCounts[0], b.readCount.Load())
 	return max(b.peakCounts[0], b.peakCounts[1])
@@ -110,6 +166,9 @@ func (b *batcher) flushAndUnlock(now time.Duration) {
 		node.isHeld.Store(false)
 	}
 	clear(b.heldNodes)
+	b.window.batchCount++
+	b.window.heldCount += b.heldCount
+	b.window.concurrentCount += b.readCount.Load()
 	b.heldNodes, b.heldCount, b.flushTime = b.heldNodes[:0], 0, now
 	b.timer.Stop()
 	b.mutex.Unlock()

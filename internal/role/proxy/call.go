@@ -51,20 +51,27 @@ const (
 func (c *call) getResponse() *seguepb.ReadResponse { return &c.decoder.Response }
 
 // finish publishes the response, and ends the node's use of c. To save context switches, it wakes the
-// read only for a failure or for the last response that the read awaits.
-func (c *call) finish() {
+// read only for a failure or for the last response that the read awaits. It returns the read if that is an
+// inline search, which the caller must resume.
+func (c *call) finish() (resumable *read) {
 	r, hasFailed := c.read, c.getResponse().GetError() != seguepb.ReadError_READ_ERROR_NONE
 	c.isFinished.Store(true)
 	if r.awaitedCount.Add(-1) <= 0 || hasFailed {
 		syncutil.Notify(r.wake)
+		if r.loop != nil && r.loop.takeSearch(r) {
+			resumable = r
+		}
 	}
 	r.release()
+	return resumable
 }
 
 func (c *call) fail(code seguepb.ReadError, message string) {
 	c.decoder.ResetResponse()
 	c.decoder.Response.Error, c.decoder.Response.ErrorMessage = code, message
-	c.finish()
+	if search := c.finish(); search != nil {
+		go search.continueSearch()
+	}
 }
 
 func (c *call) hasShard(shardIndex int) bool {

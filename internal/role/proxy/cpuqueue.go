@@ -22,10 +22,15 @@ type cpuQueue struct {
 
 func newCPUQueue() *cpuQueue { return &cpuQueue{scheduler: scheduler.New(1)} }
 
-// waitForTurn reports whether the read may start. While no read waits, only one in readsPerRound enters the queue, and
+// mustQueue reports whether waitForTurn can block. While no read waits, only one in readsPerRound enters the queue, and
 // so detects a lack of processors.
+func (q *cpuQueue) mustQueue(rank uint32) bool {
+	return q.waitingCount.Load() > 0 || rank%readsPerRound == 0
+}
+
+// waitForTurn reports whether the read may start.
 func (q *cpuQueue) waitForTurn(collectionID uint64, class scheduler.Class, rank uint32) (isAdmitted bool) {
-	if q.waitingCount.Load() == 0 && rank%readsPerRound != 0 {
+	if !q.mustQueue(rank) {
 		return true
 	}
 	waiter := &cpuWaiter{queue: q, startsRound: q.waitingCount.Add(1) == 1, outcome: make(chan bool, 1)}

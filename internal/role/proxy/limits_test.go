@@ -24,6 +24,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/readcodec"
 )
 
@@ -35,8 +36,19 @@ func (l memoryListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, net.ErrClosed
 	}
-	return connection, nil
+	return memorySocket{connection}, nil
 }
+
+// memorySocket implements unary.Socket for a connection whose buffer never fills.
+type memorySocket struct{ net.Conn }
+
+func (s memorySocket) Serve(_ *rawsocket.Poller, _ func() bool, readInput func()) { readInput() }
+
+func (s memorySocket) GetWakeTime() time.Time { return time.Now() }
+func (s memorySocket) EnableBacklog()         {}
+func (s memorySocket) GetBacklogBytes() int   { return 0 }
+func (s memorySocket) WaitForBacklog(int)     {}
+func (s memorySocket) CloseWrite() error      { return s.Close() }
 
 // memoryPort is the public port of a proxy without collections, on in-memory connections for a synctest bubble.
 type memoryPort struct {
@@ -140,7 +152,7 @@ func TestClientReconnectsAfterAMinuteAndItsRunningCallFinishes(t *testing.T) {
 			require.Equal(t, expected, port.dialCount.Load())
 		}
 		requireDialCount(1)
-		// gRPC varies the age of a connection by up to 10%.
+		// The server varies the age of a connection by up to 10%.
 		time.Sleep(53 * time.Second)
 		runningCall := port.openCall(t, "GetVersion")
 		requireDialCount(1)

@@ -50,6 +50,18 @@ func (n *nameResolver) FindCachedCollection(ctx context.Context, name string) (*
 	return n.lookUpCollection(ctx, name)
 }
 
+func (n *nameResolver) PeekCollection(name string) *milvusapi.Collection {
+	if !n.logs.AreNamesFresh() {
+		return nil
+	}
+	if table := n.router.table.Load(); table.byName[name] != nil {
+		if collection, err := table.getCollection(name); err == nil {
+			return collection
+		}
+	}
+	return nil
+}
+
 // RefreshNames asks the logs of the collection, on which its reads depend anyway.
 func (n *nameResolver) RefreshNames(ctx context.Context, name string) error {
 	table := n.router.table.Load()

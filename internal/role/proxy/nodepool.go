@@ -8,6 +8,7 @@ import (
 
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/transport/framed"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
 )
 
 const (
@@ -22,6 +23,8 @@ type nodePool struct {
 	logger *slog.Logger
 	ctx    context.Context
 	cancel context.CancelFunc
+	// poller reads the responses of all nodes.
+	poller rawsocket.Poller
 
 	mutex   sync.Mutex
 	entries map[string]*poolEntry
@@ -54,7 +57,7 @@ func (p *nodePool) getNode(address string) *queryNode {
 		ctx, stop := context.WithCancel(p.ctx)
 		entry = &poolEntry{node: newQueryNode(address), stop: stop}
 		p.entries[address] = entry
-		go entry.node.keepConnection(ctx, p.dialer, p.logger)
+		go entry.node.keepConnection(ctx, p.dialer, &p.poller, p.logger)
 	}
 	entry.unlistedSince = time.Time{}
 	return entry.node

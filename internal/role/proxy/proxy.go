@@ -14,7 +14,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/node"
 )
 
-// backend implements milvusapi.Backend.
+// backend implements milvusapi.Backend and milvusapi.InlineBackend.
 type backend struct {
 	*router
 	*nameResolver
@@ -22,6 +22,7 @@ type backend struct {
 	*reader
 	*writer
 	*idAllocator
+	slots *slotLoop
 }
 
 type component struct {
@@ -39,13 +40,20 @@ func New(env *node.Env, config Config) (node.Component, error) {
 		return nil, err
 	}
 	proxyMetrics := newMetrics(env.Metrics)
-	routes := newRouter(newNodePool(env.ReadDialer, env.Logger), newCodebookCache(env.Cache, env.Logger))
+	nodes := newNodePool(env.ReadDialer, env.Logger)
+	routes := newRouter(nodes, newCodebookCache(env.Cache, env.Logger))
+	reads := newReader(routes, env.Log, proxyMetrics, config)
+	slots, err := newSlotLoop(reads.batcher, &nodes.poller)
+	if err != nil {
+		return nil, err
+	}
 	env.Log.SetNameCache(routes)
 	return &component{env: env, config: config, metrics: proxyMetrics, backend: backend{
 		router:       routes,
 		nameResolver: &nameResolver{router: routes, logs: env.Log, retryTimeout: config.RetryTimeout},
 		leaderClient: &leaderClient{connect: env.GetLeaderConnection, retryTimeout: config.RetryTimeout},
-		reader:       newReader(routes, env.Log, proxyMetrics, config),
+		reader:       reads,
+		slots:        slots,
 		writer:       newWriter(env.Log, env.Gate.AcquireWriteGeneration, env.Codecs.Records, proxyMetrics, config),
 		idAllocator:  newIDAllocator(env.Catalog, config.RetryTimeout),
 	}}, nil
@@ -73,6 +81,8 @@ func (c *component) IsReady() bool {
 
 func (c *component) Run(ctx context.Context) error {
 	defer c.backend.closeRoutes()
+	go c.backend.slots.runSlots()
+	defer c.backend.slots.stopSlots()
 	select {
 	case <-c.backend.initialized:
 	case <-ctx.Done():
@@ -84,7 +94,6 @@ func (c *component) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open the public port: %w", err)
 	}
-	listener = c.env.Security.WrapPublicListener(listener)
 	server := c.startPublicServer(listener)
 	c.listening.Store(true)
 	c.env.NotifyChange()

@@ -5,19 +5,18 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/protocol/rest"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/security"
+	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 const (
@@ -28,43 +27,31 @@ const (
 	// restIdleTimeout exceeds the 60 s of common load balancers, so that they close an idle connection first.
 	restIdleTimeout    = 2 * time.Minute
 	maxRESTHeaderBytes = 64 << 10
-	// streamWorkerCount goroutines keep their grown stacks between requests; further requests get new ones.
-	streamWorkerCount       = 256
-	maxStreamsPerConnection = 4096
-	// A fixed flow-control window turns off gRPC's bandwidth probes, which cost a ping per round trip.
-	publicWindowBytes = 4 << 20
+	// A client is asked to reconnect at these ages, after its running requests have finished. A TCP load balancer
+	// would otherwise never give a connection to a proxy that was added or restarted last.
+	maxConnectionAge, maxBusyConnectionAge = time.Minute, 10 * time.Second
 )
 
 // publicServer serves gRPC and REST on one listener, each with its own server.
 type publicServer struct {
 	listener   net.Listener
-	grpcServer *grpc.Server
+	grpcServer *unary.Server
 	restServer *http.Server
 	isDraining atomic.Bool
-	linger     lingerPeriod
 	serving    sync.WaitGroup
 }
 
-// maxConnectionAge makes a client reconnect, after its running requests have finished. A TCP load balancer
-// would otherwise never give a connection to a proxy that was added or restarted last.
-const maxConnectionAge = time.Minute
-
 func (c *component) startPublicServer(listener net.Listener) *publicServer {
+	listener = c.env.Security.WrapPublicListener(rawsocket.WrapListener(listener))
 	server := &publicServer{listener: listener}
 	api, budget := milvusapi.NewServer(c.backend), milvusapi.NewMemoryBudget(c.config.MaxRequestMemoryBytes)
 	budget.OnOverload = c.metrics.memoryRefusals.Inc
-	server.grpcServer = grpc.NewServer(append(slices.Concat(milvusapi.GetServerOptions(), c.env.Security.GetPublicServerOptions()),
-		grpc.NumStreamWorkers(streamWorkerCount),
-		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.StaticStreamWindowSize(publicWindowBytes),
-		grpc.StaticConnWindowSize(4*publicWindowBytes),
-		// The SDKs ping idle connections every 5 or 10 s.
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second, MaxConnectionAge: maxConnectionAge}),
-	)...)
-	registrar := budget.WrapRegistrar(server.grpcServer)
-	registrar.RegisterService(&milvuspb.MilvusService_ServiceDesc, api)
-	seguepb.RegisterAdminServer(registrar, &adminForwarder{connect: c.backend.connect})
+	config := milvusapi.NewTransportConfig(budget, c.backend)
+	config.Authorize = c.env.Security.AuthorizePublicCall
+	config.MaxConnectionAge, config.MaxBusyConnectionAge = maxConnectionAge, maxBusyConnectionAge
+	server.grpcServer = unary.NewServer(config, &c.backend.slots.clientPoller)
+	server.grpcServer.RegisterService(&milvuspb.MilvusService_ServiceDesc, api)
+	seguepb.RegisterAdminServer(server.grpcServer, &adminForwarder{connect: c.backend.connect})
 
 	handler := rest.NewHandler(api, budget, func(authorization string) error {
 		return c.env.Security.Authorize(authorization, security.AccessApplication)
@@ -81,10 +68,9 @@ func (c *component) startPublicServer(listener net.Listener) *publicServer {
 	}
 
 	// A queue fails only when its server closes it, so Serve has no error to report.
-	grpcQueue, restQueue := newConnectionQueue(listener.Addr()), newConnectionQueue(listener.Addr())
-	server.serving.Go(func() { _ = server.grpcServer.Serve(grpcQueue) })
+	restQueue := newConnectionQueue(listener.Addr())
 	server.serving.Go(func() { _ = server.restServer.Serve(restQueue) })
-	server.serving.Go(func() { splitConnections(listener, grpcQueue, restQueue, &server.linger, c.env.Logger) })
+	server.serving.Go(func() { splitConnections(listener, server.grpcServer, restQueue, c.env.Logger) })
 	return server
 }
 
@@ -96,9 +82,7 @@ func (s *publicServer) drainConnections(delay time.Duration) {
 	s.listener.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), finishTimeout)
 	defer cancel()
-	s.linger.startUntil(ctx.Done())
-	context.AfterFunc(ctx, s.grpcServer.Stop)
-	s.serving.Go(s.grpcServer.GracefulStop)
+	s.serving.Go(func() { s.grpcServer.Shutdown(ctx) })
 	time.Sleep(lastRequestDelay)
 	if s.restServer.Shutdown(ctx) != nil {
 		_ = s.restServer.Close()

@@ -14,7 +14,9 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/transport/framed"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/readcodec"
 )
 
@@ -56,6 +58,9 @@ type queryNode struct {
 	latency atomic.Int64
 	// progressTime is the time of the last response, or of the call that ended an idle period if later.
 	progressTime atomic.Int64
+
+	// resumable belongs to receiveResponses.
+	resumable []*read
 
 	mutex sync.Mutex
 	// calls holds every unanswered call, also of reads that have finished, so that a silent node
@@ -151,12 +156,15 @@ func (n *queryNode) flushCalls(now time.Duration) {
 }
 
 // keepConnection reconnects until ctx ends.
-func (n *queryNode) keepConnection(ctx context.Context, dialer framed.Dialer, logger *slog.Logger) {
+func (n *queryNode) keepConnection(
+	ctx context.Context, dialer framed.Dialer, poller *rawsocket.Poller, logger *slog.Logger,
+) {
 	for {
 		connection, err := dialer.Dial(ctx, n.address)
 		if err == nil {
 			n.connection.Store(connection)
-			err = n.receiveResponses(ctx, connection)
+			isExpected := func() bool { return n.callCount.Load() > 0 }
+			connection.GetSocket().Serve(poller, isExpected, func() { err = n.receiveResponses(ctx, connection) })
 			n.failCalls(err)
 		}
 		logger.Debug("no connection to a query node", "address", n.address, "error", err)
@@ -183,6 +191,7 @@ func (n *queryNode) receiveResponses(ctx context.Context, connection *framed.Con
 			}
 		}
 		clear(calls)
+		n.resumeSearches()
 		if err != nil {
 			return fmt.Errorf("decode a read response: %w", err)
 		}
@@ -222,8 +231,27 @@ func (n *queryNode) finishCall(c *call, frame []byte, now time.Duration) error {
 		latency -= latency / 64
 	}
 	n.latency.Store(int64(latency))
-	c.finish()
+	if search := c.finish(); search != nil {
+		n.resumable = append(n.resumable, search)
+	}
 	return nil
+}
+
+// resumeSearches answers the inline searches that the last responses have completed. The answers for one client
+// connection share a packet.
+func (n *queryNode) resumeSearches() {
+	var storage [maxHeldReads]milvusapi.SearchCaller
+	callers := storage[:0]
+	for _, search := range n.resumable {
+		if caller := search.resumeSearch(); caller != nil {
+			callers = append(callers, caller)
+		}
+	}
+	for _, caller := range callers {
+		caller.Flush()
+	}
+	clear(n.resumable)
+	n.resumable = n.resumable[:0]
 }
 
 func (n *queryNode) failCalls(cause error) {

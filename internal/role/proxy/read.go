@@ -46,8 +46,16 @@ type readPlan struct {
 	requiredFeatures feature.Set
 }
 
-// read collects exactly one response for each shard, on the goroutine of the client's request. Other
-// goroutines use only class, deadline, awaitedCount, referenceCount and wake.
+// admission is a read's share of Config.MaxConcurrentReads.
+type admission struct {
+	admittedRoute *route
+	weight        int
+	startTime     time.Duration
+	metrics       *operationMetrics
+}
+
+// read collects exactly one response for each shard, on one goroutine at a time. Other goroutines use only
+// class, deadline, awaitedCount, referenceCount, wake and loop.
 type read struct {
 	readPlan
 	reader      *reader
@@ -58,6 +66,8 @@ type read struct {
 	// referenceCount is the number of unfinished calls, and 1 for the request. The read is reused at 0.
 	referenceCount atomic.Int32
 	reusedMemory
+	admission
+	inlineSearch
 
 	route *route
 	// rank is ReadRequest.rank.
@@ -84,41 +94,55 @@ type shardState struct {
 
 func (s *shardState) isOpen() bool { return !s.isSkipped && s.answer == nil }
 
-// collectAnswers returns calls whose shards cover every needed hash range exactly once.
-func (r *read) collectAnswers(ctx context.Context, initial *route, now time.Duration) ([]*call, error) {
-	r.resetShards(initial)
-	defer r.finishCalls()
+// prepareCalls precedes the first dispatchCalls.
+func (r *read) prepareCalls(ctx context.Context) {
+	if r.search != nil && !r.search.Exact && !r.hasKeys {
+		r.rankCentroids(ctx, r.admittedRoute)
+	}
+	r.resetShards(r.admittedRoute)
+}
+
+// waitForAnswers returns nil once the accepted calls cover every needed hash range exactly once.
+func (r *read) waitForAnswers(ctx context.Context) error {
 	for r.findOpenShard() >= 0 {
+		now := readClock()
 		if now >= r.deadline {
-			return nil, r.newUnavailableError(errReadTimeout, r.findOpenShard())
+			return r.newUnavailableError(errReadTimeout, r.findOpenShard())
 		}
 		wakeTime, err := r.dispatchCalls(now)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		r.timer.Reset(min(wakeTime, r.deadline) - now)
 		select {
 		case <-r.wake:
 		case <-r.timer.C:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			err = ctx.Err()
 		}
-		// From the first wake on, every response wakes the read.
-		r.awaitedCount.Store(0)
-		now = readClock()
-		if err := r.processResponses(); err != nil {
-			return nil, err
+		r.timer.Stop()
+		if err == nil {
+			err = r.processWakeup()
 		}
-		if err := r.refreshRoute(); err != nil {
-			return nil, err
+		if err != nil {
+			return err
 		}
 	}
-	return slices.DeleteFunc(r.calls, func(c *call) bool { return c.state != callAccepted }), nil
+	return nil
+}
+
+// processWakeup handles the responses and the routing that have arrived.
+func (r *read) processWakeup() error {
+	// From the first wakeup on, every response wakes the read.
+	r.awaitedCount.Store(0)
+	if err := r.processResponses(); err != nil {
+		return err
+	}
+	return r.refreshRoute()
 }
 
 // finishCalls cancels the unanswered calls. A short call that has only lost to a hedge is not worth a packet.
 func (r *read) finishCalls() {
-	r.timer.Stop()
 	if r.hasStarted {
 		r.reader.batcher.finishRead()
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -54,6 +56,13 @@ func newReader(router *router, logs readIndexSource, metrics *metrics, config Co
 }
 
 func (r *reader) Search(ctx context.Context, collection *milvusapi.Collection, request *milvusapi.SearchRequest) (milvusapi.SearchResult, error) {
+	plan := planSearch(collection, request)
+	var result milvusapi.SearchResult
+	err := r.executeRead(ctx, collection, &plan, &r.metrics.search, func(answers []*call) { result = mergeAnswers(&plan, answers) })
+	return result, err
+}
+
+func planSearch(collection *milvusapi.Collection, request *milvusapi.SearchRequest) readPlan {
 	plan := planRead(collection, request.ReadOptions, request.GetQueryCount())
 	plan.search = &seguepb.Search{
 		FieldId: request.Field.GetId(), Metric: request.Metric, Vectors: column.Cast[byte](request.Vectors), Exact: request.Exact,
@@ -68,9 +77,7 @@ func (r *reader) Search(ctx context.Context, collection *milvusapi.Collection, r
 	if request.IsContinuation {
 		plan.requiredFeatures |= feature.IterationViews
 	}
-	var result milvusapi.SearchResult
-	err := r.executeRead(ctx, collection, &plan, &r.metrics.search, func(answers []*call) { result = mergeAnswers(&plan, answers) })
-	return result, err
+	return plan
 }
 
 // Query is charged for about the size of its result. Most filters match far fewer rows than the limit, and
@@ -154,48 +161,68 @@ func (p *readPlan) getWeight() int {
 // executeRead admits a read and passes its answers, which cover every needed hash range exactly once, to
 // consume, which must not retain their memory.
 func (r *reader) executeRead(ctx context.Context, collection *milvusapi.Collection, plan *readPlan, metrics *operationMetrics, consume func([]*call)) error {
-	target, err := r.router.findRoute(collection)
+	deadline, _ := ctx.Deadline()
+	operation, err := r.admitRead(collection, plan, metrics, deadline)
 	if err != nil {
 		return err
+	}
+	err = operation.waitForTurn()
+	if err == nil && plan.options.Strong {
+		operation.readIndexes, err = r.prepareStrongRead(ctx, collection, operation.admittedRoute)
+	}
+	if err == nil {
+		operation.prepareCalls(ctx)
+		err = operation.waitForAnswers(ctx)
+	}
+	operation.finishRead(err, consume)
+	return err
+}
+
+// admitRead returns a read on which the caller must call finishRead. deadline is zero for the default.
+func (r *reader) admitRead(
+	collection *milvusapi.Collection, plan *readPlan, metrics *operationMetrics, deadline time.Time,
+) (*read, error) {
+	target, err := r.router.findRoute(collection)
+	if err != nil {
+		return nil, err
 	}
 	startTime, weight := readClock(), plan.getWeight()
 	if !r.inFlight.tryAcquireShare(target.readWeight, weight) {
 		metrics.overloaded.Inc()
-		return milvusapi.NewError(milvusapi.ErrUnavailable, "overload: collection %q has its share of the limit of %d concurrent reads", collection.GetName(), r.config.MaxConcurrentReads)
-	}
-	defer r.inFlight.releaseShare(target.readWeight, weight)
-	rank := rand.Uint32()
-	if !r.cpuQueue.waitForTurn(collection.GetCollection().GetId(), plan.class, rank) {
-		metrics.overloaded.Inc()
-		return errNoIdleProcessor
+		return nil, milvusapi.NewError(milvusapi.ErrUnavailable,
+			"overload: collection %q has its share of the limit of %d concurrent reads",
+			collection.GetName(), r.config.MaxConcurrentReads)
 	}
 	operation := acquireRead(r, plan, startTime+r.config.ReadTimeout)
-	defer operation.release()
-	operation.rank = rank
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+	operation.admission = admission{admittedRoute: target, weight: weight, startTime: startTime, metrics: metrics}
+	operation.rank = rand.Uint32()
+	if !deadline.IsZero() {
 		operation.deadline = deadline.Sub(clockOrigin)
 	}
-	if plan.options.Strong {
-		operation.readIndexes, err = r.prepareStrongRead(ctx, collection, target)
+	return operation, nil
+}
+
+func (r *read) waitForTurn() error {
+	if !r.reader.cpuQueue.waitForTurn(r.admittedRoute.collection.GetCollection().GetId(), r.class, r.rank) {
+		return errNoIdleProcessor
 	}
-	if err != nil {
-		metrics.recordResult(readClock()-startTime, err)
-		return err
-	}
-	if plan.search != nil && !plan.search.Exact && !plan.hasKeys {
-		operation.rankCentroids(ctx, target)
-	}
-	answers, err := operation.collectAnswers(ctx, target, readClock())
-	duration := readClock() - startTime
-	metrics.recordResult(duration, err)
+	return nil
+}
+
+// finishRead passes the answers to consume unless err is set, and releases r.
+func (r *read) finishRead(err error, consume func([]*call)) {
+	r.finishCalls()
+	duration := readClock() - r.startTime
+	r.metrics.recordResult(duration, err)
 	// The conversion throttle reacts to this sample, so it omits the searches that are slow by nature.
-	if plan.search != nil && plan.class != heavyRead {
-		r.metrics.searchSample.addDuration(duration)
+	if r.search != nil && r.class != heavyRead && r.route != nil {
+		r.reader.metrics.searchSample.addDuration(duration)
 	}
 	if err == nil {
-		consume(answers)
+		consume(slices.DeleteFunc(r.calls, func(c *call) bool { return c.state != callAccepted }))
 	}
-	return err
+	r.reader.inFlight.releaseShare(r.admittedRoute.readWeight, r.weight)
+	r.release()
 }
 
 // prepareStrongRead returns the read indexes of a strong read, or ErrStaleName.

@@ -2,15 +2,14 @@ package proxy
 
 import (
 	"context"
-	"errors"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
-	"syscall"
 	"time"
 
-	"github.com/segue-db/segue/internal/transport/ping"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
+	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 const (
@@ -57,49 +56,35 @@ func (q *connectionQueue) addConnection(connection net.Conn) {
 	}
 }
 
-// splitConnections passes each connection of listener to the queue of its protocol, until listener is closed.
+// splitConnections passes each connection of listener to the server of its protocol, until listener is closed.
 // A connection that has sent nothing is closed with the HTTP/1 queue, which closes last.
-func splitConnections(listener net.Listener, http2, http1 *connectionQueue, linger *lingerPeriod, logger *slog.Logger) {
+func splitConnections(listener net.Listener, http2 *unary.Server, http1 *connectionQueue, logger *slog.Logger) {
 	rawsocket.AcceptConnections(listener, logger, func(connection net.Conn) {
 		cancelClose := context.AfterFunc(http1.ctx, func() { connection.Close() })
 		_ = connection.SetDeadline(time.Now().Add(firstBytesTimeout))
 		prefix := make([]byte, len(http2Prefix))
-		unread, err := peekPrefix(connection, prefix)
+		_, err := io.ReadFull(connection, prefix)
 		_ = connection.SetDeadline(time.Time{})
-		switch {
+		switch unread := (&prefixedConnection{connection, prefix}); {
 		case !cancelClose() || err != nil:
 			connection.Close()
 		case string(prefix) == http2Prefix:
-			http2.addConnection(ping.WrapConnection(linger.wrapConnection(rawsocket.Wrap(unread), connection)))
+			http2.ServeConnection(getSocket(connection), unread)
 		default:
 			http1.addConnection(unread)
 		}
 	})
 }
 
-// peekPrefix fills prefix, and returns a connection that still reads those bytes. A TCP connection is returned
-// itself, so that package rawsocket gets its descriptor.
-func peekPrefix(connection net.Conn, prefix []byte) (net.Conn, error) {
-	socket, isSocket := connection.(*net.TCPConn)
-	if !isSocket {
-		_, err := io.ReadFull(connection, prefix)
-		return &prefixedConnection{connection, prefix}, err
+// getSocket returns the TCP connection of a connection of the public port.
+func getSocket(connection net.Conn) unary.Socket {
+	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
+		connection = encrypted.NetConn()
 	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	// After the end of the stream or an error, the server that gets the connection reads the same result.
-	return connection, raw.Read(func(descriptor uintptr) (isDone bool) {
-		for {
-			byteCount, _, err := syscall.Recvfrom(int(descriptor), prefix, syscall.MSG_PEEK)
-			if !errors.Is(err, syscall.EINTR) {
-				return !errors.Is(err, syscall.EAGAIN) && (byteCount <= 0 || byteCount == len(prefix))
-			}
-		}
-	})
+	return connection.(unary.Socket)
 }
 
+// prefixedConnection returns prefix before the input of its connection.
 type prefixedConnection struct {
 	net.Conn
 	prefix []byte
@@ -112,4 +97,9 @@ func (c *prefixedConnection) Read(buffer []byte) (int, error) {
 	byteCount := copy(buffer, c.prefix)
 	c.prefix = c.prefix[byteCount:]
 	return byteCount, nil
+}
+
+// CloseWrite lets the REST server deliver its response to a request whose body it has not read.
+func (c *prefixedConnection) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
-	"github.com/segue-db/segue/internal/transport/ping"
+	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 // minWriteWeight is the memory that a write is charged beyond its columns.
@@ -48,7 +48,7 @@ func newWriter(
 	codecs format.Codecs[record.Codec], metrics *metrics, config Config,
 ) *writer {
 	return &writer{
-		logs: logs, acquireGeneration: acquireGeneration, confirmCaller: ping.ConfirmCaller, codecs: codecs,
+		logs: logs, acquireGeneration: acquireGeneration, confirmCaller: unary.ConfirmCaller, codecs: codecs,
 		metrics: metrics, config: config, inFlight: limiter{capacity: int64(config.MaxWriteBytes)},
 	}
 }

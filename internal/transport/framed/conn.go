@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
 )
 
 const (
@@ -37,7 +38,7 @@ var ErrFrameTooLarge = errors.New("frame too large")
 
 // Conn is an authenticated connection. One goroutine receives; any may send.
 type Conn struct {
-	socket *backlogSocket
+	socket *rawsocket.Conn
 	// stream is socket, or TLS on top of it.
 	stream net.Conn
 	closed atomic.Bool
@@ -55,6 +56,9 @@ type Conn struct {
 
 // GetPeerFeatures returns the features that the server has stated in the handshake.
 func (c *Conn) GetPeerFeatures() feature.Set { return c.peerFeatures }
+
+// GetSocket returns the TCP connection, for rawsocket.Poller.
+func (c *Conn) GetSocket() *rawsocket.Conn { return c.socket }
 
 // ReceiveFrames waits for at least one frame and returns all that have arrived. They are valid until
 // the next call.
@@ -110,10 +114,10 @@ func (c *Conn) Flush() {
 }
 
 // GetBacklogBytes returns the number of flushed bytes that the socket has not yet taken.
-func (c *Conn) GetBacklogBytes() int { return int(c.socket.backlogBytes.Load()) }
+func (c *Conn) GetBacklogBytes() int { return c.socket.GetBacklogBytes() }
 
 // WaitForBacklog returns when the backlog is at most maxBytes or the connection has failed.
-func (c *Conn) WaitForBacklog(maxBytes int) { c.socket.waitForBacklog(maxBytes) }
+func (c *Conn) WaitForBacklog(maxBytes int) { c.socket.WaitForBacklog(maxBytes) }
 
 // Close discards unsent frames and makes ReceiveFrames fail.
 func (c *Conn) Close() {

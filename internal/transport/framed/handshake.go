@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/transport/clusterid"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/security"
 )
 
@@ -101,10 +102,11 @@ func runHandshake(ctx context.Context, connection net.Conn, exchange func(*Conn)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	socket, err := newBacklogSocket(connection)
+	socket, err := rawsocket.New(connection)
 	if err != nil {
 		return nil, err
 	}
+	socket.EnableBacklog()
 	c := &Conn{socket: socket, stream: socket}
 	if err := exchange(c); err != nil {
 		return nil, fmt.Errorf("handshake with %s: %w", connection.RemoteAddr(), err)

@@ -27,3 +27,16 @@ func AcceptConnections(listener net.Listener, logger *slog.Logger, serve func(ne
 		isFailing = err != nil
 	}
 }
+
+// WrapListener returns a listener whose TCP connections are of type *Conn.
+func WrapListener(listener net.Listener) net.Listener { return wrappingListener{listener} }
+
+type wrappingListener struct{ net.Listener }
+
+func (l wrappingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return Wrap(connection), nil
+}

@@ -20,3 +20,13 @@ func callSocket(number, descriptor uintptr, buffer []byte, flags uintptr) (int, 
 	}
 	return int(byteCount), nil
 }
+
+// setWakeupBytes sets the unread input at which the socket becomes readable for epoll.
+func setWakeupBytes(descriptor uintptr, byteCount int32) error {
+	_, _, errno := syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, descriptor, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT,
+		uintptr(unsafe.Pointer(&byteCount)), unsafe.Sizeof(byteCount), 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}

@@ -2,7 +2,10 @@
 
 package rawsocket
 
-import "syscall"
+import (
+	"errors"
+	"syscall"
+)
 
 func readSocket(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)
@@ -11,3 +14,6 @@ func readSocket(descriptor uintptr, buffer []byte) (int, error) {
 func writeSocket(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Write(int(descriptor), buffer)
 }
+
+// setWakeupBytes fails, because SO_RCVLOWAT also withholds data from a read on BSD systems.
+func setWakeupBytes(uintptr, int32) error { return errors.ErrUnsupported }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -21,6 +22,9 @@ type Conn struct {
 	net.Conn
 	raw         syscall.RawConn
 	read, write transfer
+	// backlog is set by EnableBacklog, and reader by Serve.
+	backlog *backlog
+	reader  atomic.Pointer[coroutineReader]
 }
 
 // transfer holds the arguments and results of one direction, so that a call allocates no closure.
@@ -62,7 +66,11 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	c.read.buffer, c.read.mayWait = buffer[:min(len(buffer), maxTransferBytes)], true
+	buffer = buffer[:min(len(buffer), maxTransferBytes)]
+	if reader := c.reader.Load(); reader != nil {
+		return reader.read(buffer)
+	}
+	c.read.buffer, c.read.mayWait = buffer, true
 	err := c.raw.Read(c.read.attempt)
 	switch c.read.buffer = nil; {
 	case err != nil:
@@ -76,10 +84,28 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 }
 
 // Write implements io.Writer.
-func (c *Conn) Write(data []byte) (int, error) { return c.writeData(data, true) }
+func (c *Conn) Write(data []byte) (int, error) {
+	if c.backlog != nil {
+		return c.writeWithBacklog(data)
+	}
+	return c.writeData(data, true)
+}
 
-// TryWrite writes the prefix of data that fits in the socket's buffer, without waiting.
-func (c *Conn) TryWrite(data []byte) (int, error) { return c.writeData(data, false) }
+// Close implements io.Closer. During Serve it does not wait, since its caller may be the reader.
+func (c *Conn) Close() error {
+	if c.reader.Load() == nil {
+		return c.Conn.Close()
+	}
+	go c.Conn.Close()
+	return nil
+}
+
+// CloseWrite ends the output. It does not wait for the backlog.
+func (c *Conn) CloseWrite() error {
+	var shutdownError error
+	err := c.raw.Control(func(descriptor uintptr) { shutdownError = syscall.Shutdown(int(descriptor), syscall.SHUT_WR) })
+	return errors.Join(err, shutdownError)
+}
 
 func (c *Conn) writeData(data []byte, mayWait bool) (writtenCount int, err error) {
 	for writtenCount < len(data) {

@@ -64,7 +64,7 @@ func TestPolicyWithoutTokensAllowsEveryCall(t *testing.T) {
 	require.NoError(t, err)
 	for _, policy := range []*security.Policy{nil, empty} {
 		require.NoError(t, policy.Authorize("", security.AccessOperator))
-		require.Empty(t, policy.GetPublicServerOptions())
+		require.NoError(t, policy.AuthorizePublicCall("/segue.Admin/Repair", ""))
 		require.Empty(t, policy.GetNodeDialOptions())
 	}
 }

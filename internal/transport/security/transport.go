@@ -21,41 +21,39 @@ const (
 	applicationMethodPrefix = "/milvus."
 )
 
-// newAuthorizer checks a call's headers before gRPC reads its body, so a caller without a token cannot
-// make the server allocate a message. grpc.Server.ServeHTTP ignores this option; use Serve.
-func (p *Policy) newAuthorizer(getRequiredAccess func(fullMethod string) Access) []grpc.ServerOption {
-	if !p.IsAuthenticationEnabled() {
+// authorizeCall is Authorize with a gRPC status.
+func (p *Policy) authorizeCall(authorization string, required Access) error {
+	switch err := p.Authorize(authorization, required); {
+	case err == nil:
 		return nil
+	case errors.Is(err, ErrPermissionDenied):
+		return status.Error(codes.PermissionDenied, err.Error())
+	default:
+		return status.Error(codes.Unauthenticated, err.Error())
 	}
-	return []grpc.ServerOption{grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
-		authorization := ""
-		if values := call.Header[authorizationKey]; len(values) > 0 {
-			authorization = values[0]
-		}
-		switch err := p.Authorize(authorization, getRequiredAccess(call.FullMethodName)); {
-		case err == nil:
-			return ctx, nil
-		case errors.Is(err, ErrPermissionDenied):
-			return ctx, status.Error(codes.PermissionDenied, err.Error())
-		default:
-			return ctx, status.Error(codes.Unauthenticated, err.Error())
-		}
-	})}
 }
 
-// GetPublicServerOptions authenticates the gRPC calls of the public port.
-func (p *Policy) GetPublicServerOptions() []grpc.ServerOption {
-	return p.newAuthorizer(func(fullMethod string) Access {
-		if strings.HasPrefix(fullMethod, applicationMethodPrefix) {
-			return AccessApplication
-		}
-		return AccessOperator
-	})
+// AuthorizePublicCall authenticates a gRPC call of the public port, and returns a gRPC status.
+func (p *Policy) AuthorizePublicCall(fullMethod, authorization string) error {
+	if strings.HasPrefix(fullMethod, applicationMethodPrefix) {
+		return p.authorizeCall(authorization, AccessApplication)
+	}
+	return p.authorizeCall(authorization, AccessOperator)
 }
 
-// GetNodeServerOptions authenticates and encrypts the internal port.
-func (p *Policy) GetNodeServerOptions() []grpc.ServerOption {
-	options := p.newAuthorizer(func(string) Access { return AccessNode })
+// GetNodeServerOptions authenticates and encrypts the internal port. It checks a call's headers before gRPC reads its
+// body, so a caller without a token cannot make the server allocate a message. grpc.Server.ServeHTTP ignores this
+// option; use Serve.
+func (p *Policy) GetNodeServerOptions() (options []grpc.ServerOption) {
+	if p.IsAuthenticationEnabled() {
+		options = append(options, grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+			authorization := ""
+			if values := call.Header[authorizationKey]; len(values) > 0 {
+				authorization = values[0]
+			}
+			return ctx, p.authorizeCall(authorization, AccessNode)
+		}))
+	}
 	if p != nil && p.nodeServerTLS != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(p.nodeServerTLS)))
 	}

@@ -1,0 +1,212 @@
+package unary
+
+import (
+	"context"
+	"encoding"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// maxInlineDuration bounds the time for which a thread starts calls before it waits again. Further calls start
+	// on goroutines, so that a busy connection can use several processors.
+	maxInlineDuration = time.Millisecond
+	maxPooledBytes    = 256 << 10
+)
+
+var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Call is one stream. Its exported methods take the session's mutex if they need it, and the others require it.
+type Call struct {
+	session *session
+	id      uint32
+	headers []hpack.HeaderField
+	isGRPC  bool
+	method  *method
+	// deadline is zero without a timeout.
+	deadline time.Time
+
+	request
+	// isRunning is set while a handler owns the message and the reservation.
+	isRunning bool
+	// isClosed is set once nothing more is sent.
+	isClosed bool
+	// ctx is created by the first GetContext, which most inline calls never need.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// unsent is the part of the response, in responseBuffer, that has not been queued.
+	unsent         []byte
+	responseBuffer *[]byte
+	// sendCredit is the stream's send window, less the session's initialStreamWindow.
+	sendCredit int64
+}
+
+type callKey struct{}
+
+// GetHeader returns the first value of a request header, or "".
+func (c *Call) GetHeader(name string) string { return findHeader(c.headers, name) }
+
+// GetDeadline returns the zero time if the client has set no timeout.
+func (c *Call) GetDeadline() time.Time { return c.deadline }
+
+// GetContext returns the context of the call, with its deadline and its metadata.
+func (c *Call) GetContext() context.Context {
+	headers := make(metadata.MD, len(c.headers))
+	for _, field := range c.headers {
+		headers[field.Name] = append(headers[field.Name], field.Value)
+	}
+	parent := metadata.NewIncomingContext(context.WithValue(context.Background(), callKey{}, c), headers)
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	if c.ctx == nil && c.deadline.IsZero() {
+		c.ctx, c.cancel = context.WithCancel(parent)
+	} else if c.ctx == nil {
+		c.ctx, c.cancel = context.WithDeadline(parent, c.deadline)
+	}
+	if c.isClosed {
+		c.cancel()
+	}
+	return c.ctx
+}
+
+// startCall is called by the reader, without the mutex.
+func (c *Call) startCall() {
+	switch {
+	case c.smallMessage == nil:
+		c.StartHandler()
+	case time.Since(c.session.socket.GetWakeTime()) > maxInlineDuration:
+		go c.runInlineHandler()
+	default:
+		c.runInlineHandler()
+	}
+}
+
+func (c *Call) runInlineHandler() {
+	if !c.method.inlineHandler(c, c.smallMessage) {
+		c.StartHandler()
+	}
+}
+
+// StartHandler answers the call with its registered handler, on a new goroutine.
+func (c *Call) StartHandler() {
+	go func() {
+		interceptor := c.session.server.config.Interceptor
+		c.QueueResponse(c.method.handler(c.method.service, c.GetContext(), c.decodeRequest, interceptor))
+		c.Flush()
+	}()
+}
+
+// decodeRequest is called by the handler, without the mutex.
+func (c *Call) decodeRequest(target any) error {
+	if len(c.chunks) == 0 {
+		return c.reservation.DecodeMessage(c.smallMessage, target.(proto.Message))
+	}
+	encoded := c.chunks.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer encoded.Free()
+	c.freeChunks()
+	return c.reservation.DecodeMessage(encoded.ReadOnlyData(), target.(proto.Message))
+}
+
+// QueueResponse ends the call with err, or else with response, which is a proto.Message or an
+// encoding.BinaryAppender. The next Flush sends it.
+func (c *Call) QueueResponse(response any, err error) {
+	s, buffer := c.session, responseBuffers.Get().(*[]byte)
+	if err == nil {
+		*buffer, err = encodeMessage(*buffer, response, s.server.config.MaxResponseBytes)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c.isRunning, c.responseBuffer = false, buffer
+	switch {
+	case c.isClosed:
+		c.removeCall()
+	case err != nil:
+		c.queueError(err)
+	default:
+		// A client that reads slowly does not keep the memory of its request from others.
+		c.releaseRequest()
+		s.queueHeaders(c.id, false, ":status", "200", "content-type", contentType)
+		s.queueBody(c, *buffer)
+	}
+}
+
+// Flush writes the queued responses of the call's connection, without waiting for the client.
+func (c *Call) Flush() { c.session.runLocked(func() {}) }
+
+// encodeMessage overwrites buffer with message and its prefix.
+func encodeMessage(buffer []byte, message any, maxBytes int) (encoded []byte, err error) {
+	encoded = append(buffer[:0], make([]byte, prefixBytes)...)
+	if appender, isAppender := message.(encoding.BinaryAppender); isAppender {
+		encoded, err = appender.AppendBinary(encoded)
+	} else {
+		encoded, err = proto.MarshalOptions{}.MarshalAppend(encoded, message.(proto.Message))
+	}
+	messageBytes := len(encoded) - prefixBytes
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "encode the response: %v", err)
+	} else if messageBytes > maxBytes {
+		return nil, status.Errorf(codes.ResourceExhausted,
+			"the response has %d bytes, and the limit is %d", messageBytes, maxBytes)
+	}
+	binary.BigEndian.PutUint32(encoded[1:], uint32(messageBytes))
+	return encoded, nil
+}
+
+func (c *Call) queueError(err error) {
+	result, isStatus := status.FromError(err)
+	if !isStatus {
+		result = status.FromContextError(err)
+	}
+	c.session.queueHeaders(c.id, true, ":status", "200", "content-type", contentType,
+		"grpc-status", strconv.Itoa(int(result.Code())), "grpc-message", encodeStatusMessage(result.Message()))
+	c.closeStream()
+}
+
+// closeStream follows the last frame of the response.
+func (c *Call) closeStream() {
+	c.removeCall()
+	if !c.isInputEnded {
+		c.session.resetStream(c.id, http2.ErrCodeNo)
+	}
+}
+
+// abortCall follows a reset of the stream or the end of the session.
+func (c *Call) abortCall() {
+	if len(c.unsent) > 0 {
+		c.session.blocked = slices.DeleteFunc(c.session.blocked, func(other *Call) bool { return other == c })
+	}
+	if c.isRunning {
+		c.cancelCall()
+	} else {
+		c.removeCall()
+	}
+}
+
+func (c *Call) cancelCall() {
+	c.isClosed = true
+	if c.cancel != nil {
+		c.cancel()
+	}
+}
+
+func (c *Call) removeCall() {
+	c.cancelCall()
+	c.releaseRequest()
+	if c.responseBuffer != nil && cap(*c.responseBuffer) <= maxPooledBytes {
+		responseBuffers.Put(c.responseBuffer)
+	}
+	c.responseBuffer, c.unsent = nil, nil
+	delete(c.session.calls, c.id)
+}

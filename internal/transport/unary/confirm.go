@@ -1,0 +1,52 @@
+package unary
+
+import "context"
+
+// confirmations has at most one PING in flight, since clients limit the PINGs that they have yet to answer.
+type confirmations struct {
+	// The ACK of the PING in flight closes current. The callers that have arrived since then wait for next.
+	current, next chan struct{}
+}
+
+// ConfirmCaller returns nil if the client had not abandoned the call of ctx at some time after ConfirmCaller
+// began. It sends a PING: frames are handled in order, so a reset that precedes the ACK has canceled ctx by then.
+// For a call of another server, it returns ctx.Err().
+func ConfirmCaller(ctx context.Context) error {
+	call, isCall := ctx.Value(callKey{}).(*Call)
+	if !isCall {
+		return ctx.Err()
+	}
+	var acknowledged chan struct{}
+	call.session.runLocked(func() { acknowledged = call.session.requestConfirmation() })
+	select {
+	case <-acknowledged:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// requestConfirmation returns a channel that is closed at the ACK of a PING that is sent after the call.
+func (s *session) requestConfirmation() chan struct{} {
+	if s.next == nil {
+		s.next = make(chan struct{})
+	}
+	acknowledged := s.next
+	if s.current == nil {
+		s.startNextConfirmation()
+	}
+	return acknowledged
+}
+
+func (s *session) finishConfirmation() {
+	if s.current != nil {
+		close(s.current)
+		s.startNextConfirmation()
+	}
+}
+
+func (s *session) startNextConfirmation() {
+	s.current, s.next = s.next, nil
+	if s.current != nil {
+		_ = s.framer.WritePing(false, confirmationPing)
+	}
+}

@@ -1,0 +1,118 @@
+package unary
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	// A connection gets a PING after one keepaliveInterval without input, and is closed after one more.
+	keepaliveInterval = 40 * time.Second
+	// goAwayTimeout bounds the wait for the acknowledgement of the first GOAWAY.
+	goAwayTimeout = 5 * time.Second
+	// busyCallCount calls cost far more than a new connection, even with TLS.
+	busyCallCount = 100
+)
+
+// The payloads of the server's PINGs.
+var keepalivePing, goAwayPing, confirmationPing = [8]byte{1}, [8]byte{2}, [8]byte{3}
+
+// drainState is the progress of the graceful shutdown of RFC 9113, section 6.8.
+type drainState uint8
+
+const (
+	notDraining drainState = iota
+	// drainAnnounced accepts the streams that the client has sent before it saw the first GOAWAY.
+	drainAnnounced
+	drainFinishing
+	// drainLingering has ended the output, and waits for the client's close. Closing first would answer the
+	// client's next frame with a TCP reset, which discards the unsent part of the last response.
+	drainLingering
+)
+
+// lifetime is the part of a session that decides when it ends.
+type lifetime struct {
+	drain drainState
+	// busyEndTime is zero without Config.MaxBusyConnectionAge.
+	busyEndTime time.Time
+	callCount   int
+	goAwayTimer *time.Timer
+}
+
+// addJitter keeps the connections that were opened together from being replaced together.
+func addJitter(age time.Duration) time.Duration { return age - age/10 + rand.N(age/5) }
+
+// startTimers must be called before the first frame is read.
+func (s *session) startTimers() (stopTimers func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	config := &s.server.config
+	if config.MaxBusyConnectionAge > 0 {
+		s.busyEndTime = time.Now().Add(addJitter(config.MaxBusyConnectionAge))
+	}
+	var keepaliveTimer *time.Timer
+	keepaliveTimer = s.runAfter(keepaliveInterval, func() {
+		keepaliveTimer.Reset(keepaliveInterval)
+		s.checkSilence()
+	})
+	timers := []*time.Timer{keepaliveTimer}
+	if config.MaxConnectionAge > 0 {
+		timers = append(timers, s.runAfter(addJitter(config.MaxConnectionAge), s.startDrain))
+	}
+	return func() {
+		for _, timer := range timers {
+			timer.Stop()
+		}
+	}
+}
+
+func (s *session) countCall() {
+	s.callCount++
+	if s.callCount >= busyCallCount && !s.busyEndTime.IsZero() && s.socket.GetWakeTime().After(s.busyEndTime) {
+		s.startDrain()
+	}
+}
+
+// checkSilence counts intervals instead of reading the clock, so that a process that was paused does not
+// attribute the silence to its peer.
+func (s *session) checkSilence() {
+	switch s.silentIntervals.Add(1) {
+	case 1:
+	case 2:
+		_ = s.framer.WritePing(false, keepalivePing)
+	default:
+		s.closeSession()
+	}
+}
+
+func (s *session) startDrain() {
+	if s.drain != notDraining {
+		return
+	}
+	s.drain = drainAnnounced
+	_ = s.framer.WriteGoAway(maxStreamID, http2.ErrCodeNo, nil)
+	_ = s.framer.WritePing(false, goAwayPing)
+	s.goAwayTimer = s.runAfter(goAwayTimeout, s.refuseNewStreams)
+}
+
+func (s *session) refuseNewStreams() {
+	if s.drain == drainAnnounced {
+		s.drain = drainFinishing
+		s.goAwayTimer.Stop()
+		_ = s.framer.WriteGoAway(s.lastStreamID, http2.ErrCodeNo, nil)
+	}
+}
+
+// closeOutputIfDrained requires that every queued frame has been written.
+func (s *session) closeOutputIfDrained() {
+	if s.drain != drainFinishing || len(s.calls) > 0 {
+		return
+	}
+	s.drain = drainLingering
+	go func() {
+		s.socket.WaitForBacklog(0)
+		_ = s.socket.CloseWrite()
+	}()
+}
