@@ -138,6 +138,10 @@ func (r *read) processWakeup() error {
 	if err := r.processResponses(); err != nil {
 		return err
 	}
+	if r.findOpenShard() < 0 && r.isShortOfHits() {
+		r.search.ReturnsShare = false
+		r.resetShards(r.route)
+	}
 	return r.refreshRoute()
 }
 

@@ -74,6 +74,9 @@ func planSearch(collection *milvusapi.Collection, request *milvusapi.SearchReque
 		plan.class = heavyRead
 	}
 	plan.iteration = request.Iteration
+	// An iterator never returns to the distances of a page, so it needs every hit that a node has found.
+	isPage := request.Iteration != nil || request.MinDistance != nil
+	plan.search.ReturnsShare = !request.Exact && !plan.hasKeys && !isPage
 	if request.IsContinuation {
 		plan.requiredFeatures |= feature.IterationViews
 	}

@@ -57,21 +57,11 @@ func (e *requestEncoder) encodeSharedPart(r *read, now time.Duration) {
 // AppendBinary appends the request of e.call.
 func (e *requestEncoder) AppendBinary(buffer []byte) ([]byte, error) {
 	c, r := e.call, e.call.read
-	var hashCount uint64
 	shardIDs := make([]uint32, 0, 16)
 	for _, index := range c.shardIndexes {
-		shard := &r.route.shards[index]
-		shardIDs = append(shardIDs, shard.GetId())
-		hashCount += shard.GetRange().GetEnd() - shard.GetRange().GetStart()
+		shardIDs = append(shardIDs, r.route.shards[index].GetId())
 	}
-	var hashFraction float32
-	if r.search != nil {
-		// A list of keys need not be spread evenly over the hash space.
-		if hashFraction = float32(hashCount) / schema.HashSpace; r.hasKeys {
-			hashFraction = 1
-		}
-	}
-	buffer = readcodec.AppendCallFields(append(buffer, e.shared...), c.requestID, shardIDs, hashFraction)
+	buffer = readcodec.AppendCallFields(append(buffer, e.shared...), c.requestID, shardIDs, c.getHashFraction())
 	if e.sharedError != nil || e.callFilter == nil {
 		return buffer, e.sharedError
 	}
