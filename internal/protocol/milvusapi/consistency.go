@@ -25,7 +25,12 @@ type readRequest interface {
 // isStrong maps the five Milvus levels to Segue's two. The clock can only strengthen a read: it lets
 // a client that sends the timestamp of its last write see that write at the Bounded level.
 func isStrong(collection *Collection, request readRequest) bool {
-	level, timestamp := request.GetConsistencyLevel(), request.GetGuaranteeTimestamp()
+	return isStrongLevel(collection, request, request.GetGuaranteeTimestamp())
+}
+
+// isStrongLevel is isStrong with timestamp in place of the request's guarantee_timestamp.
+func isStrongLevel(collection *Collection, request readRequest, timestamp uint64) bool {
+	level := request.GetConsistencyLevel()
 	if request.GetUseDefaultConsistency() {
 		level = getConsistencyLevel(collection)
 	} else if level == commonpb.ConsistencyLevel_Strong {

@@ -48,7 +48,12 @@ func mapRows[Value any](values *column.Column, getValue func(row int) Value) []V
 }
 
 func copyStrings(values *column.Column) []string {
-	return mapRows(values, func(row int) string { return string(values.Bytes(row)) })
+	// The strings share one allocation.
+	text := string(values.Data)
+	return mapRows(values, func(row int) string {
+		end := int(values.Offsets[row+1])
+		return text[end-len(values.Bytes(row)) : end]
+	})
 }
 
 func encodeKeys(keys *column.Column) *schemapb.IDs {

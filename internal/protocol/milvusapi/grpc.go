@@ -29,11 +29,8 @@ func NewTransportConfig(budget *MemoryBudget, inlineBackend InlineBackend) unary
 		MaxResponseBytes: MaxResponseBytes, Interceptor: interceptCall,
 	}
 	if inlineBackend != nil {
-		config.InlineHandlers = map[string]unary.InlineHandler{
-			MethodPrefix + "Search": func(call *unary.Call, request []byte) bool {
-				return startSearch(inlineBackend, call, request)
-			},
-		}
+		server := &inlineServer{backend: inlineBackend}
+		config.InlineHandlers = map[string]unary.InlineHandler{MethodPrefix + "Search": server.startSearch}
 	}
 	return config
 }
@@ -55,11 +52,22 @@ func interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 }
 
 func checkRequest(ctx context.Context, request any) error {
-	for _, name := range metadata.ValueFromIncomingContext(ctx, databaseHeader) {
+	if err := checkDatabases(metadata.ValueFromIncomingContext(ctx, databaseHeader)); err != nil {
+		return err
+	}
+	return checkMessage(request)
+}
+
+func checkDatabases(names []string) error {
+	for _, name := range names {
 		if err := CheckDatabase(name); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func checkMessage(request any) error {
 	if named, hasName := request.(interface{ GetDbName() string }); hasName {
 		if err := CheckDatabase(named.GetDbName()); err != nil {
 			return err

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/transport/unary"
 )
@@ -32,37 +31,37 @@ type SearchCaller interface {
 // inlineSearch implements SearchCaller.
 type inlineSearch struct {
 	*unary.Call
-	plan searchPlan
+	template *searchTemplate
+	request  SearchRequest
 }
 
-// startSearch leaves each search that needs more than one read, and each invalid one, to Server.Search.
-func startSearch(backend InlineBackend, call *unary.Call, encoded []byte) (isStarted bool) {
-	request := &milvuspb.SearchRequest{}
-	if proto.Unmarshal(encoded, request) != nil || checkKnownFields(request) != nil {
+// inlineServer starts the usual searches. It leaves each other one, and each invalid one, to Server.Search.
+type inlineServer struct {
+	backend   InlineBackend
+	templates templateCache
+}
+
+func (s *inlineServer) startSearch(call *unary.Call, encoded []byte) (isStarted bool) {
+	var storage [maxTemplateBytes]byte
+	encodedTemplate, arguments, isValid := splitSearchRequest(encoded, storage[:0])
+	if !isValid || checkDatabases(call.ListHeaderValues(databaseHeader)) != nil {
 		return false
 	}
-	if CheckDatabase(call.GetHeader(databaseHeader)) != nil || CheckDatabase(request.GetDbName()) != nil {
+	template := s.templates.findTemplate(s.backend, encodedTemplate)
+	if template == nil {
 		return false
 	}
-	collection := backend.PeekCollection(request.GetCollectionName())
-	if collection == nil || checkReadable(collection, request.GetPartitionNames()) != nil {
+	search := &inlineSearch{Call: call, template: template}
+	if template.fillSearch(&search.request, arguments) != nil {
 		return false
 	}
-	search := &inlineSearch{Call: call}
-	plan := &search.plan
-	if checkSearchFeatures(request) != nil || plan.parseRequest(collection, request) != nil {
-		return false
-	}
-	if plan.parameters.iterator.isIterator || plan.search.Offset > 0 {
-		return false
-	}
-	return backend.StartSearch(collection, plan.search, search)
+	return s.backend.StartSearch(template.plan.collection, &search.request, search)
 }
 
 func (s *inlineSearch) FinishSearch(result SearchResult, err error) {
 	var response *milvuspb.SearchResults
 	if err == nil {
-		response, err = s.plan.encodeResult(result)
+		response, err = s.template.plan.encodeResult(result)
 	}
 	switch {
 	case err == nil:

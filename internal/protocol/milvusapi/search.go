@@ -50,8 +50,8 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 	if plan.parameters.iterator.isIterator {
 		return s.searchIteratorPage(ctx, &plan, request.GetGuaranteeTimestamp())
 	}
-	maxDepth := min(maxWindowRows, plan.output.getMaxRowCount()/plan.search.GetQueryCount())
-	result, err := searchAtOffset(ctx, s.backend, collection, plan.search, maxDepth)
+	maxDepth := min(maxWindowRows, plan.maxRowCount/plan.search.GetQueryCount())
+	result, err := searchAtOffset(ctx, s.backend, collection, &plan.search, maxDepth)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (s *Server) searchIteratorPage(
 ) (*milvuspb.SearchResults, error) {
 	iterator := plan.parameters.iterator
 	pages := newIteration(s.backend, plan.collection, findHandle(iterator.token, guaranteeTimestamp))
-	result, cursor, err := pages.searchPage(ctx, *plan.search, iterator, plan.output.getMaxRowCount())
+	result, cursor, err := pages.searchPage(ctx, plan.search, iterator, plan.maxRowCount)
 	if err != nil {
 		return nil, err
 	}
@@ -81,10 +81,36 @@ type searchPlan struct {
 	collection *Collection
 	parameters searchParameters
 	output     projection
-	search     *SearchRequest
+	// These are derived from output.
+	maxRowCount int
+	outputNames []string
+	search      SearchRequest
 }
 
 func (p *searchPlan) parseRequest(collection *Collection, request *milvuspb.SearchRequest) (err error) {
+	if err := p.parseSettings(collection, request); err != nil {
+		return err
+	}
+	p.search.Strong = isStrong(collection, request)
+	if p.search.Vectors, err = decodeQueryVectors(p.search.Field, request.GetPlaceholderGroup()); err != nil {
+		return err
+	}
+	return p.addFilter(&p.search, request.GetDsl(), request.GetExprTemplateValues())
+}
+
+// addFilter completes search, which has its vectors.
+func (p *searchPlan) addFilter(search *SearchRequest, text string, templates map[string]*schemapb.TemplateValue) (err error) {
+	if rowCount := search.GetQueryCount() * (search.Offset + search.Limit); rowCount > p.maxRowCount {
+		return newInvalidError("nq * (offset + limit) is %d, and the limit for these output_fields is %d", rowCount, p.maxRowCount)
+	}
+	if search.Filter, err = parseFilter(p.collection, text, templates); err != nil {
+		return err
+	}
+	return checkIsolation(p.collection, search.Filter)
+}
+
+// parseSettings sets all but the consistency, the vectors and the filter.
+func (p *searchPlan) parseSettings(collection *Collection, request *milvuspb.SearchRequest) (err error) {
 	p.collection, p.parameters = collection, searchParameters{roundDecimal: -1}
 	for _, pair := range request.GetSearchParams() {
 		if err := p.parameters.setValue(pair.GetKey(), pair.GetValue()); err != nil {
@@ -94,8 +120,8 @@ func (p *searchPlan) parseRequest(collection *Collection, request *milvuspb.Sear
 	if p.output, err = resolveProjection(getSchema(collection), request.GetOutputFields()); err != nil {
 		return err
 	}
-	p.search, err = buildSearch(collection, request, &p.parameters, &p.output)
-	return err
+	p.maxRowCount, p.outputNames = p.output.getMaxRowCount(), p.output.listNames()
+	return buildSearch(&p.search, collection, &p.parameters, &p.output)
 }
 
 // encodeResult overwrites the distances of result, and aliases its memory.
@@ -105,7 +131,7 @@ func (p *searchPlan) encodeResult(result SearchResult) (response *milvuspb.Searc
 		Ids:              encodeKeys(result.Rows.Keys()),
 		Scores:           convertToScores(result.Distances, p.search.Metric, p.parameters.roundDecimal),
 		Topks:            make([]int64, len(result.HitCounts)),
-		OutputFields:     p.output.listNames(),
+		OutputFields:     p.outputNames,
 		PrimaryFieldName: schema.FindPrimaryKey(getSchema(p.collection)).GetName(),
 	}
 	for index, hitCount := range result.HitCounts {
@@ -203,36 +229,23 @@ func parseBound(name, text string) (*float32, error) {
 	return new(float32(value)), nil
 }
 
-func buildSearch(collection *Collection, request *milvuspb.SearchRequest, parameters *searchParameters, output *projection) (search *SearchRequest, err error) {
+func buildSearch(search *SearchRequest, collection *Collection, parameters *searchParameters, output *projection) (err error) {
 	if parameters.limit == 0 || parameters.limit+parameters.offset > maxWindowRows {
-		return nil, newInvalidError("limit (topk) is %d and offset is %d; limit must be positive and their sum at most %d", parameters.limit, parameters.offset, maxWindowRows)
+		return newInvalidError("limit (topk) is %d and offset is %d; limit must be positive and their sum at most %d", parameters.limit, parameters.offset, maxWindowRows)
 	}
-	search = &SearchRequest{
-		ReadOptions:   ReadOptions{Strong: isStrong(collection, request), OutputFieldIDs: output.listFieldIDs(), Offset: parameters.offset, Limit: parameters.limit},
+	*search = SearchRequest{
+		ReadOptions:   ReadOptions{OutputFieldIDs: output.listFieldIDs(), Offset: parameters.offset, Limit: parameters.limit},
 		ProbeCount:    parameters.probeCount,
 		MinProbeCount: parameters.minProbeCount,
 	}
 	if search.Field, err = resolveVectorField(getSchema(collection), parameters.fieldName); err != nil {
-		return nil, err
+		return err
 	}
 	if search.Metric, err = resolveMetric(search.Field, parameters.metricName); err != nil {
-		return nil, err
+		return err
 	}
 	search.Exact = parameters.exact || len(getAttribute(collection, exactPrefix+search.Field.GetName())) > 0
-	if err := setDistanceRange(search, parameters.radius, parameters.rangeFilter); err != nil {
-		return nil, err
-	}
-	if search.Vectors, err = decodeQueryVectors(search.Field, request.GetPlaceholderGroup()); err != nil {
-		return nil, err
-	}
-	if rowCount := search.GetQueryCount() * (search.Offset + search.Limit); rowCount > output.getMaxRowCount() {
-		return nil, newInvalidError("nq * (offset + limit) is %d, and the limit for these output_fields is %d", rowCount, output.getMaxRowCount())
-	}
-	search.Filter, err = parseFilter(collection, request.GetDsl(), request.GetExprTemplateValues())
-	if err != nil {
-		return nil, err
-	}
-	return search, checkIsolation(collection, search.Filter)
+	return setDistanceRange(search, parameters.radius, parameters.rangeFilter)
 }
 
 func resolveVectorField(collectionSchema *seguepb.Schema, name string) (*seguepb.Field, error) {
@@ -307,8 +320,13 @@ func decodeQueryVectors(field *seguepb.Field, encodedGroup []byte) ([]float32, e
 	if len(values) > 1 {
 		encoded = slices.Concat(values...)
 	}
-	vectors := column.Cast[float32](encoded)
-	for index := range values {
+	return checkQueryVectors(field, encoded)
+}
+
+// checkQueryVectors returns the concatenated vectors in encoded, which it aliases.
+func checkQueryVectors(field *seguepb.Field, encoded []byte) ([]float32, error) {
+	vectors, dimension := column.Cast[float32](encoded), int(field.GetDimension())
+	for index := range len(vectors) / dimension {
 		if err := schema.CheckVector(vectors[index*dimension:][:dimension]); err != nil {
 			return nil, newInvalidError("query vector %d: %v", index, err)
 		}

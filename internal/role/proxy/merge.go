@@ -44,7 +44,7 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 	capacity := min(totalRowCount, plan.queryCount*plan.options.Limit)
 	result := milvusapi.SearchResult{Rows: slices.Clone(plan.layout), HitCounts: make([]uint32, plan.queryCount)}
 	for index := range result.Rows {
-		result.Rows[index].Data = make([]byte, 0, capacity*result.Rows[index].Width)
+		reserveRows(&result.Rows[index], index, cursors, capacity, totalRowCount)
 	}
 	if plan.search != nil {
 		result.Distances = make([]float32, 0, capacity)
@@ -79,6 +79,21 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 		}
 	}
 	return result
+}
+
+// reserveRows sizes merged, which is column columnIndex, for rowCount of the totalRowCount rows of cursors.
+func reserveRows(merged *column.Column, columnIndex int, cursors []cursor, rowCount, totalRowCount int) {
+	if merged.Width > 0 || rowCount == 0 {
+		merged.Data = make([]byte, 0, rowCount*merged.Width)
+		return
+	}
+	totalBytes := 0
+	for index := range cursors {
+		totalBytes += len(cursors[index].rows[columnIndex].Data)
+	}
+	// The rows of the result can be longer than the mean.
+	merged.Data = make([]byte, 0, min(totalBytes, totalBytes*rowCount/totalRowCount*5/4))
+	merged.Offsets = make([]uint32, 0, rowCount+1)
 }
 
 // findFirstCursor returns the cursor with the lowest current row, or nil. A heap would not pay at the

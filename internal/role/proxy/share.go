@@ -30,7 +30,9 @@ func (r *read) isShortOfHits() bool {
 	return false
 }
 
-func (c *call) getHitCount(queryIndex int) int { return int(c.getResponse().GetHitCounts()[queryIndex]) }
+func (c *call) getHitCount(queryIndex int) int {
+	return int(c.getResponse().GetHitCounts()[queryIndex])
+}
 
 // getHashFraction returns Search.hash_fraction, or 0 for another read.
 func (c *call) getHashFraction() float32 {

@@ -134,6 +134,14 @@ func decodeColumn(encoded []byte, data *seguepb.ColumnData) error {
 			data.Width = uint32(r.value)
 		case 3<<3 | bytesType:
 			data.Data = r.payload
+		case 4<<3 | bytesType:
+			if len(data.Offsets) > 0 || len(r.payload)%4 != 0 {
+				r.mergeField(data)
+			} else {
+				data.Offsets = column.Cast[uint32](r.payload)
+			}
+		case 5<<3 | bytesType:
+			data.Nulls = r.payload
 		default:
 			r.mergeField(data)
 		}

@@ -55,8 +55,17 @@ type Call struct {
 
 type callKey struct{}
 
-// GetHeader returns the first value of a request header, or "".
-func (c *Call) GetHeader(name string) string { return findHeader(c.headers, name) }
+func (c *Call) getHeader(name string) string { return findHeader(c.headers, name) }
+
+// ListHeaderValues returns the values of a request header.
+func (c *Call) ListHeaderValues(name string) (values []string) {
+	for _, field := range c.headers {
+		if field.Name == name {
+			values = append(values, field.Value)
+		}
+	}
+	return values
+}
 
 // GetDeadline returns the zero time if the client has set no timeout.
 func (c *Call) GetDeadline() time.Time { return c.deadline }

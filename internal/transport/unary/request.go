@@ -44,7 +44,7 @@ func (s *session) openCall(frame *http2.MetaHeadersFrame) {
 	c := &Call{session: s, id: frame.StreamID, headers: frame.Fields, isGRPC: isGRPCRequest(frame.Fields)}
 	s.calls[c.id] = c
 	c.isInputEnded, c.contentLength = frame.StreamEnded(), -1
-	if text := c.GetHeader("content-length"); text != "" {
+	if text := c.getHeader("content-length"); text != "" {
 		length, err := strconv.ParseUint(text, 10, 63)
 		if err != nil {
 			s.resetStream(c.id, http2.ErrCodeProtocol)
@@ -62,9 +62,9 @@ func (s *session) openCall(frame *http2.MetaHeadersFrame) {
 }
 
 func (c *Call) applyHeaders() error {
-	server, fullMethod := c.session.server, c.GetHeader(":path")
+	server, fullMethod := c.session.server, c.getHeader(":path")
 	if authorize := server.config.Authorize; authorize != nil {
-		if err := authorize(fullMethod, c.GetHeader("authorization")); err != nil {
+		if err := authorize(fullMethod, c.getHeader("authorization")); err != nil {
 			return err
 		}
 	}
@@ -72,7 +72,7 @@ func (c *Call) applyHeaders() error {
 	if c.method == nil {
 		return server.config.RefuseMethod(fullMethod)
 	}
-	if text := c.GetHeader("grpc-timeout"); text != "" {
+	if text := c.getHeader("grpc-timeout"); text != "" {
 		timeout, err := parseTimeout(text)
 		c.deadline = time.Now().Add(timeout)
 		return err
@@ -129,7 +129,7 @@ func (c *Call) checkEndOfInput() {
 	case c.contentLength >= 0 && c.contentLength != c.receivedBytes:
 		c.session.resetStream(c.id, http2.ErrCodeProtocol)
 	case !c.isGRPC:
-		isHead := c.GetHeader(":method") == "HEAD"
+		isHead := c.getHeader(":method") == "HEAD"
 		c.session.queueHeaders(c.id, isHead, ":status", "415", "content-type", "text/plain")
 		if isHead {
 			c.closeStream()
@@ -170,7 +170,7 @@ func (c *Call) storeData(data []byte) error {
 
 // admitMessage requires the prefix, which availableBytes of the message follow.
 func (c *Call) admitMessage(availableBytes int) error {
-	config, encoding := &c.session.server.config, c.GetHeader("grpc-encoding")
+	config, encoding := &c.session.server.config, c.getHeader("grpc-encoding")
 	c.missingBytes = int(binary.BigEndian.Uint32(c.prefix[1:]))
 	reservation, err := config.Reserve(c.missingBytes, c.prefix[0] != 0 || encoding != "" && encoding != "identity")
 	if err != nil {
