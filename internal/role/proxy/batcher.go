@@ -15,6 +15,8 @@ const (
 	minBatchInterval = time.Millisecond
 	// peakWindow is the period over which the highest number of concurrent reads is measured.
 	peakWindow = 100 * time.Millisecond
+	// longPeakWindow is long enough for independent requests to reach several times their mean concurrency.
+	longPeakWindow = 2 * time.Second
 )
 
 // batcher decides when queued calls are written. A packet and the wakeups at both of its ends cost more
@@ -35,13 +37,13 @@ type batcher struct {
 	// dueTime is when the held calls must be written. timer does that if no read starts in time.
 	dueTime time.Duration
 	timer   *time.Timer
-	// peakCounts holds the highest readCount of the window that began at windowStart, and of the one before.
-	peakCounts  [2]int64
-	windowStart time.Duration
+	// These are peaks of readCount, over peakWindow and longPeakWindow.
+	peak, longPeak recentPeak
 	// interval is that of the latest batch.
 	interval time.Duration
 	// window describes the batches since windowStart. prefersSlots is the verdict on the previous window.
 	window       batchStatistics
+	windowStart  time.Duration
 	prefersSlots bool
 	// startSlots wakes the slotLoop. It is nil without one.
 	startSlots func()
@@ -50,12 +52,30 @@ type batcher struct {
 // batchStatistics has sums over batches. concurrentCount adds the reads in progress when each was written.
 type batchStatistics struct{ batchCount, heldCount, concurrentCount int64 }
 
-// prefersSlots reports whether slots save wakeups without slowing clients that wait for their responses. Those keep
-// about their peak number of reads in progress, whereas that of independent requests varies widely. Batches that
-// are half full cost few wakeups anyway, and may need several processors.
-func (s batchStatistics) prefersSlots(peakCount int64) bool {
-	hasUsefulSize := s.heldCount >= 2*s.batchCount && s.heldCount < maxHeldReads/2*s.batchCount
-	return hasUsefulSize && 3*s.concurrentCount < 2*peakCount*s.batchCount
+// prefersSlots reports whether slots save wakeups without slowing clients that wait for their responses. peakCount
+// is at most the number of those, so they are far below it only if they spend most of their time elsewhere. The
+// number of independent requests varies widely. Batches that are half full cost few wakeups anyway, and may need
+// several processors. intervalCount is the length of the window in intervals.
+func (s batchStatistics) prefersSlots(peakCount, intervalCount int64) bool {
+	hasUsefulSize := s.heldCount >= 2*s.batchCount && s.heldCount < maxHeldReads/2*intervalCount
+	return hasUsefulSize && 5*s.concurrentCount < 2*peakCount*s.batchCount && 5*s.heldCount < 2*peakCount*intervalCount
+}
+
+// recentPeak is the highest value of the window that began at windowStart, and of the one before.
+type recentPeak struct {
+	counts      [2]int64
+	windowStart time.Duration
+}
+
+// addCount returns the peak, for windows of windowLength.
+func (p *recentPeak) addCount(count int64, now, windowLength time.Duration) int64 {
+	if elapsed := now - p.windowStart; elapsed >= 2*windowLength {
+		p.windowStart, p.counts = now, [2]int64{}
+	} else if elapsed >= windowLength {
+		p.windowStart, p.counts = now, [2]int64{0, p.counts[0]}
+	}
+	p.counts[0] = max(p.counts[0], count)
+	return max(p.counts[0], p.counts[1])
 }
 
 func newBatcher(maxDelay time.Duration) *batcher {
@@ -89,7 +109,7 @@ func (b *batcher) addFrames(nodes []*queryNode, now time.Duration) (sendTime tim
 	if b.heldCount == 1 {
 		b.interval = min(computeInterval(nodes, now), b.maxDelay)
 	}
-	peakCount := b.updatePeakCountLocked(now)
+	peakCount := b.updateWindowsLocked(now)
 	if b.prefersSlots && b.startSlots != nil && !b.isSlotted.Swap(true) {
 		b.startSlots()
 	}
@@ -137,7 +157,7 @@ func (b *batcher) setSlotStarter(startSlots func()) {
 func (b *batcher) finishSlot(startTime time.Duration) (interval time.Duration) {
 	now := readClock()
 	b.mutex.Lock()
-	b.updatePeakCountLocked(now)
+	b.updateWindowsLocked(now)
 	if b.prefersSlots {
 		interval = b.interval
 	}
@@ -147,16 +167,16 @@ func (b *batcher) finishSlot(startTime time.Duration) (interval time.Duration) {
 	return interval
 }
 
-// updatePeakCountLocked returns the recent peak of concurrent reads.
-func (b *batcher) updatePeakCountLocked(now time.Duration) int64 {
-	if elapsed := now - b.windowStart; elapsed >= 2*peakWindow {
-		b.windowStart, b.peakCounts, b.window, b.prefersSlots = now, [2]int64{}, batchStatistics{}, false
-	} else if elapsed >= peakWindow {
-		b.prefersSlots = b.window.prefersSlots(max(b.peakCounts[0], b.peakCounts[1]))
-		b.windowStart, b.peakCounts, b.window = now, [2]int64{0, b.peakCounts[0]}, batchStatistics{}
+// updateWindowsLocked returns the recent peak of concurrent reads.
+func (b *batcher) updateWindowsLocked(now time.Duration) (peakCount int64) {
+	readCount := b.readCount.Load()
+	longPeakCount := b.longPeak.addCount(readCount, now, longPeakWindow)
+	if elapsed := now - b.windowStart; elapsed >= peakWindow {
+		isRecent := elapsed < 2*peakWindow && b.interval > 0
+		b.prefersSlots = isRecent && b.window.prefersSlots(longPeakCount, int64(elapsed/b.interval))
+		b.windowStart, b.window = now, batchStatistics{}
 	}
-	b.peakCounts[0] = max(b.peakCounts[0], b.readCount.Load())
-	return max(b.peakCounts[0], b.peakCounts[1])
+	return b.peak.addCount(readCount, now, peakWindow)
 }
 
 func (b *batcher) flushAndUnlock(now time.Duration) {

@@ -15,7 +15,7 @@ func TestReadIsHeldOnlyUnderConcurrencyAndAtMostForTheDelay(t *testing.T) {
 			b.addRead([]*queryNode{node}, readClock())
 			return node.isHeld.Load()
 		}
-		b.flushTime, b.windowStart = readClock(), readClock()
+		b.flushTime, b.peak.windowStart = readClock(), readClock()
 		for range 3 {
 			assert.False(t, isHeldAfterAdd(), "at most three concurrent reads")
 		}

@@ -158,15 +158,16 @@ func TestInlineSearchEndsAtItsDeadlineOrCancellationOrRefusal(t *testing.T) {
 
 func TestSlotsAreOnlyForIndependentRequestsInSmallBatches(t *testing.T) {
 	for name, test := range map[string]struct {
-		heldCount, concurrentCount, peakCount int64
-		expected                              bool
+		batchCount, heldCount, concurrentCount, peakCount int64
+		expected                                          bool
 	}{
-		"independent requests":   {5, 6, 13, true},
-		"16 synchronous clients": {8, 14, 16, false},
-		"a light load":           {1, 1, 4, false},
-		"saturation":             {maxHeldReads, 100, 400, false},
+		"independent requests":        {40, 5, 6, 17, true},
+		"16 slow synchronous clients": {40, 4, 9, 16, false},
+		"16 fast synchronous clients": {80, 5, 6, 16, false},
+		"a light load":                {40, 1, 1, 4, false},
+		"saturation":                  {40, maxHeldReads, 100, 400, false},
 	} {
-		window := batchStatistics{batchCount: 40, heldCount: 40 * test.heldCount, concurrentCount: 40 * test.concurrentCount}
-		assert.Equal(t, test.expected, window.prefersSlots(test.peakCount), name)
+		window := batchStatistics{test.batchCount, test.batchCount * test.heldCount, test.batchCount * test.concurrentCount}
+		assert.Equal(t, test.expected, window.prefersSlots(test.peakCount, 40), name)
 	}
 }

@@ -10,14 +10,15 @@ import (
 )
 
 const (
-	// nodePollCount is the number of times per slot that the responses of the query nodes are read.
-	nodePollCount = 3
+	// responseDelay is the time from a batch until its responses are read. An idle node answers sooner, and a later
+	// response is read as it arrives.
+	responseDelay = 700 * time.Microsecond
 	noWakeTime    = time.Duration(math.MaxInt64)
 )
 
 // slotLoop is the timer of the inline searches. While the batcher is slotted, it also reads the busy sockets: the
-// clients' once per batch, since a search would wait for the batch anyway, and the nodes' nodePollCount times. One
-// thread then does the work of a whole batch, and no packet wakes another (journal/public-transport.md).
+// clients' once per batch, since a search would wait for the batch anyway, and the nodes' after responseDelay.
+// One thread then does the work of a whole batch, and few packets wake another (journal/public-transport.md).
 type slotLoop struct {
 	batcher    *batcher
 	timer      *rawsocket.Timer
@@ -41,24 +42,19 @@ func newSlotLoop(batcher *batcher, nodePoller *rawsocket.Poller) (*slotLoop, err
 // runSlots returns after stopSlots.
 func (l *slotLoop) runSlots() {
 	l.batcher.setSlotStarter(func() { l.wakeBy(0) })
-	var slotEnd, interval time.Duration
+	var slotEnd time.Duration
 	for l.timer.Wait() {
 		l.nodePoller.Poll()
+		responseTime := noWakeTime
 		if now := readClock(); l.batcher.isSlotted.Load() && now >= slotEnd {
-			l.clientPoller.Poll()
-			interval = l.batcher.finishSlot(now)
-			slotEnd = now + interval
-			l.clientPoller.SetEnabled(interval > 0)
-			l.nodePoller.SetEnabled(interval > 0)
-		}
-		now := readClock()
-		wakeTime := l.resumeOverdueSearches(now)
-		if l.batcher.isSlotted.Load() {
-			wakeTime = slotEnd
-			// A poll just before the end of the slot would save little latency.
-			if step := interval / nodePollCount; l.batcher.readCount.Load() > 0 && now+step*3/2 < slotEnd {
-				wakeTime = now + step
+			slotEnd = now + l.runSlot(now)
+			if l.batcher.readCount.Load() > 0 {
+				responseTime = readClock() + responseDelay
 			}
+		}
+		wakeTime := l.resumeOverdueSearches(readClock())
+		if l.batcher.isSlotted.Load() {
+			wakeTime = min(slotEnd, responseTime)
 		}
 		if wakeTime != noWakeTime {
 			l.wakeBy(wakeTime)
@@ -68,6 +64,15 @@ func (l *slotLoop) runSlots() {
 	l.clientPoller.SetEnabled(false)
 	l.nodePoller.SetEnabled(false)
 	l.resumeOverdueSearches(noWakeTime)
+}
+
+// runSlot starts the searches that have arrived, writes their calls, and returns the time until the next slot, or 0.
+func (l *slotLoop) runSlot(startTime time.Duration) (interval time.Duration) {
+	l.clientPoller.Poll()
+	interval = l.batcher.finishSlot(startTime)
+	l.clientPoller.SetEnabled(interval > 0)
+	l.nodePoller.SetEnabled(interval > 0)
+	return interval
 }
 
 func (l *slotLoop) stopSlots() { l.timer.Close() }

@@ -44,7 +44,8 @@ type coroutineReader struct {
 	next       func() (struct{}, bool)
 	yield      func(struct{}) bool
 	isFinished bool
-	isPolled   bool
+	// isWatched marks a polled socket whose wakeups are enabled.
+	isPolled, isWatched bool
 	// err is set once the connection is closed.
 	err                 error
 	wakeTime, inputTime time.Time
@@ -92,7 +93,8 @@ func (p *Poller) SetEnabled(isEnabled bool) {
 	}
 }
 
-// Poll reads the polled sockets.
+// Poll reads the polled sockets. A socket whose isExpected still returns true is then also read as its data arrives,
+// until that changes, so late input is not delayed further.
 func (p *Poller) Poll() {
 	now := time.Now()
 	for _, r := range p.listReaders() {
@@ -103,6 +105,7 @@ func (p *Poller) Poll() {
 		r.readBytes = 0
 		if r.isExpected == nil || r.isExpected() {
 			r.resume(now, true)
+			r.setWatched(r.isExpected != nil && r.isExpected())
 		}
 		if r.readBytes >= maxPolledBytes || now.Sub(r.inputTime) > maxPolledGap {
 			go r.stopPolling()
@@ -135,6 +138,9 @@ func (r *coroutineReader) resumeForEvent() (isFinished bool) {
 	if r.poller.isEnabled.Load() && now.Sub(previousInputTime) < maxPolledGap && r.readBytes < maxPolledBytes {
 		r.setPolled(true)
 	}
+	if r.isWatched && !r.isExpected() {
+		r.setWatched(false)
+	}
 	return r.isFinished
 }
 
@@ -163,8 +169,21 @@ func (r *coroutineReader) setPolled(isPolled bool) {
 	} else {
 		return
 	}
-	r.isPolled = isPolled
+	r.isPolled, r.isWatched = isPolled, false
 	p.readers.Store(&readers)
+}
+
+func (r *coroutineReader) setWatched(isWatched bool) {
+	if !r.isPolled || r.isWatched == isWatched {
+		return
+	}
+	r.isWatched = isWatched
+	// Both calls have succeeded on this descriptor before.
+	if isWatched {
+		_ = setWakeupBytes(r.descriptor, 1)
+	} else {
+		_ = setWakeupBytes(r.descriptor, maxPolledBytes)
+	}
 }
 
 func (r *coroutineReader) read(buffer []byte) (int, error) {
