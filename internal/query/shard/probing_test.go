@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -97,4 +98,32 @@ func TestProbingSearchesAreCompleteWhileTheMergedIndexIsOutdated(t *testing.T) {
 		view.Release()
 	}
 	require.Positive(t, replica.GetSearchStatistics().ProbedLists)
+}
+
+// Pages by offset need equal results from replicas whose merged indexes have different histories.
+func TestRestartedReplicaReturnsTheHitsOfItsPeer(t *testing.T) {
+	c := newTestCluster(t, seguepb.DataType_DATA_TYPE_INT64)
+	c.trainCodebook(probedKeyCount / 2)
+	c.writeChunk(testWrite{record.Insert, makeKeyRange(0, probedKeyCount)})
+	c.flushLog(c.getEndSequence())
+	peer := c.loadWithoutUpdates()
+	c.writeChunk(testWrite{record.Delete, makeKeyRange(0, 1500)}, testWrite{record.Upsert, makeKeyRange(2000, 3500)})
+	c.loadRecords(peer, c.flushLog(c.getEndSequence()))
+	c.version = 2
+	c.loadRecords(peer, c.compactSegments(c.getEndSequence(), selectAll))
+	restarted := c.loadWithoutUpdates()
+	require.Len(t, listMerged(peer, 0), 2)
+	require.Len(t, listMerged(restarted, 0), 1)
+
+	views := []*shard.View{acquireView(t, peer), acquireView(t, restarted)}
+	for serial := range 300 {
+		search := &seguepb.Search{
+			FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(-serial)),
+		}
+		readKeys := func(view *shard.View) []int64 {
+			response := c.executeRead([]*shard.View{view}, "", &seguepb.ReadRequest{Limit: 10, Search: search})
+			return column.Cast[int64](response.GetColumns()[0].GetData())
+		}
+		assert.Equal(t, readKeys(views[0]), readKeys(views[1]), "query %d", serial)
+	}
 }
