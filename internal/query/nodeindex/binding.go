@@ -84,6 +84,6 @@ func (b *Binding) FindField(columnIndex int, filteredColumns filter.ColumnSet) *
 // never waits for a build.
 func (b *Binding) RecordUse(targets []filter.IndexTarget, filteredColumns filter.ColumnSet) {
 	if b != nil && b.index.uses.recordRead(targets, filteredColumns) {
-		b.index.scheduleUpdates()
+		b.index.scheduleUrgentUpdates()
 	}
 }

@@ -24,6 +24,8 @@ type Index struct {
 	updateMutex sync.Mutex
 	// bindMutex is held while the segments or the Binding of a loaded replica change.
 	bindMutex sync.Mutex
+	// urgentCount is the number of unfinished updates for new uses.
+	urgentCount atomic.Int32
 
 	// mutex guards replicas and their groupID. No other lock is taken while it is held.
 	mutex    sync.Mutex
@@ -89,7 +91,7 @@ func (r *indexedReplica) IndexTable(ctx context.Context, table *filter.Table) er
 // InstallView implements shard.Indexer.
 func (r *indexedReplica) InstallView(ctx context.Context, next *shard.View, install func(attachment any) error) error {
 	if r.replica.GetEndSequence() > 0 {
-		err := r.replaceView(ctx, next, install)
+		err := r.replaceView(r.index.wrapContext(ctx), next, install)
 		r.scheduleUpdate()
 		return err
 	}

@@ -82,7 +82,7 @@ func selectColumns(parts []*shard.Part, columns filter.ColumnSet) filter.ColumnS
 
 // buildMerged returns an index of the first of pending, as many as fit into one.
 func buildMerged(ctx context.Context, set *partSet, pending []pendingPart, needed *needs) (*Merged, error) {
-	m := &Merged{columnIndex: set.key.columnIndex, copiedColumns: selectColumns(set.parts, needed.copiedColumns)}
+	m := &Merged{columnIndex: set.key.columnIndex}
 	var inputs []ivf.MergeInput
 	for index, part := range pending {
 		vectors := &part.Vectors[m.columnIndex]
@@ -101,18 +101,38 @@ func buildMerged(ctx context.Context, set *partSet, pending []pendingPart, neede
 		return nil, err
 	}
 	m.Source.RowCount = m.Source.Index.RowCount()
-	m.copyColumns(&checkpoint)
+	m.Table = filter.Table{Columns: make(column.Batch, len(pending[0].Vectors)), Indexes: &filter.Indexes{}}
+	m, err := m.completeTable(ctx, set, needed)
+	if err == nil && m.Source.RowCount >= shard.MinHugeHeapRows {
+		m.Source.Index.VisitMemory(paging.RequestHugePages)
+	}
+	return m, err
+}
+
+// completeTable returns m with the columns and scalar indexes that it lacks. set has all members of m.
+func (m *Merged) completeTable(ctx context.Context, set *partSet, needed *needs) (*Merged, error) {
+	missing := selectColumns(set.parts, needed.copiedColumns) &^ m.copiedColumns
+	if missing == 0 {
+		return m, m.prepare(ctx, needed)
+	}
+	result, checkpoint := *m, preempt.NewCheckpoint(ctx)
+	result.copiedColumns, result.Table.Columns = m.copiedColumns|missing, slices.Clone(m.Table.Columns)
+	for columnIndex, vectors := range set.parts[0].Vectors {
+		if missing&filter.GetColumnSet(columnIndex) != 0 && vectors.Vectors.Dimension == 0 {
+			sources := m.listMemberColumns(columnIndex, &set.parts[0].Table.Columns[columnIndex])
+			result.Table.Columns[columnIndex] = gatherColumn(sources, m.Source.Index, &checkpoint)
+		}
+	}
 	if err := checkpoint.Err(); err != nil {
 		return nil, err
 	}
-	if err := m.prepare(ctx, needed); err != nil {
+	if err := result.prepare(ctx, needed); err != nil {
 		return nil, err
 	}
 	if m.Source.RowCount >= shard.MinHugeHeapRows {
-		m.Source.Index.VisitMemory(paging.RequestHugePages)
-		m.Table.VisitIndexMemory(paging.RequestHugePages)
+		result.Table.VisitIndexMemory(paging.RequestHugePages)
 	}
-	return m, nil
+	return &result, nil
 }
 
 // prepare builds the missing scalar indexes of Table. It may run while searches use m.
@@ -125,19 +145,18 @@ func (m *Merged) prepare(ctx context.Context, needed *needs) error {
 	return checkpoint.Err()
 }
 
-func (m *Merged) copyColumns(checkpoint *preempt.Checkpoint) {
-	first := m.members[0].rowSet
-	m.Table = filter.Table{Columns: make(column.Batch, len(first.Vectors)), Indexes: &filter.Indexes{}}
-	for columnIndex, vectors := range first.Vectors {
-		if m.copiedColumns&filter.GetColumnSet(columnIndex) == 0 || vectors.Vectors.Dimension > 0 {
-			continue
+// listMemberColumns returns a column of each member. That of the zero member is one null in the form of layout.
+func (m *Merged) listMemberColumns(columnIndex int, layout *column.Column) (sources []*column.Column) {
+	null := &column.Column{FieldID: layout.FieldID, Width: layout.Width}
+	null.AppendNull()
+	for _, known := range m.members {
+		if known.rowSet == nil {
+			sources = append(sources, null)
+		} else {
+			sources = append(sources, &known.rowSet.Table.Columns[columnIndex])
 		}
-		var sources []*column.Column
-		for _, member := range m.members {
-			sources = append(sources, &member.rowSet.Table.Columns[columnIndex])
-		}
-		m.Table.Columns[columnIndex] = gatherColumn(sources, m.Source.Index, checkpoint)
 	}
+	return sources
 }
 
 // gatherColumn returns the values of the rows of a merged index.

@@ -3,6 +3,7 @@ package nodeindex
 import (
 	"context"
 
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/query/shard"
 )
 
@@ -18,6 +19,36 @@ func (x *Index) Update(ctx context.Context, replica *shard.Replica) error {
 		}
 	}
 	return shard.ErrNotLoaded
+}
+
+// scheduleUrgentUpdates makes the background work stop yielding until each replica has completed another update.
+// Until then the reads of a new use scan, which can keep the node busy and so postpone that update.
+func (x *Index) scheduleUrgentUpdates() {
+	for _, r := range x.listReplicas() {
+		x.urgentCount.Add(1)
+		go func() {
+			defer x.urgentCount.Add(-1)
+			_ = r.updateGroup(r.ctx) // See scheduleUpdate.
+		}()
+	}
+}
+
+// urgentYielder passes each call to the scheduler of its context, unless the index has an urgent update.
+type urgentYielder struct {
+	index  *Index
+	parent context.Context
+}
+
+// Yield implements preempt.Yielder.
+func (y urgentYielder) Yield(ctx context.Context) error {
+	if y.index.urgentCount.Load() == 0 {
+		return preempt.Yield(y.parent)
+	}
+	return ctx.Err()
+}
+
+func (x *Index) wrapContext(ctx context.Context) context.Context {
+	return context.WithValue(ctx, preempt.YielderKey{}, urgentYielder{x, ctx})
 }
 
 func (x *Index) scheduleUpdates() {
@@ -36,6 +67,7 @@ func (r *indexedReplica) scheduleUpdate() {
 // updateGroup builds without bindMutex, so that loads continue.
 func (r *indexedReplica) updateGroup(ctx context.Context) error {
 	x := r.index
+	ctx = x.wrapContext(ctx)
 	x.updateMutex.Lock()
 	defer x.updateMutex.Unlock()
 	r.isUpdateScheduled.Store(false)
@@ -77,32 +109,32 @@ func rebuildStale(ctx context.Context, g group, needed *needs) (list []*Merged, 
 		}
 	}
 	for _, set := range listPartSets(g.views) {
-		retained := set.removeStale(set.selectMerged(g.listMerged()), needed)
-		for _, merged := range retained {
-			if err := merged.prepare(ctx, needed); err != nil {
-				return nil, err
-			}
-		}
-		covering, err := set.adaptMerged(ctx, retained, set, needed)
+		covering, err := set.adaptMerged(ctx, set.removeStale(set.selectMerged(g.listMerged())), set, needed)
 		if err != nil {
 			return nil, err
 		}
-		list = append(list, covering...)
+		for _, merged := range covering {
+			completed, err := merged.completeTable(ctx, set, needed)
+			if err != nil {
+				return nil, err
+			}
+			list = append(list, completed)
+		}
 	}
 	return list, nil
 }
 
 // removeStale returns the first of list, which is in descending size, that need no rebuild.
-func (s *partSet) removeStale(list []*Merged, needed *needs) []*Merged {
+func (s *partSet) removeStale(list []*Merged) []*Merged {
 	// restRowCount is the live rows outside the indexes that are retained so far.
-	restRowCount, columns := 0, selectColumns(s.parts, needed.copiedColumns)
+	restRowCount := 0
 	for _, part := range s.parts {
 		restRowCount += part.CountLiveRows()
 	}
 	for index, merged := range list {
 		liveRowCount := s.estimateLiveRows(merged)
 		staleRowCount := merged.Source.RowCount - liveRowCount + restRowCount - liveRowCount
-		if staleRowRatio*staleRowCount > restRowCount || columns&^merged.copiedColumns != 0 {
+		if staleRowRatio*staleRowCount > restRowCount {
 			return list[:index]
 		}
 		restRowCount -= liveRowCount

@@ -238,7 +238,7 @@ func (l *useList) setExternalUses(declared []filter.IndexTarget, shared []*segue
 // A replica that loads afterwards builds their structures before LoadManifest returns.
 func (x *Index) SetExternalUses(declared []filter.IndexTarget, shared *seguepb.FilterUses) {
 	if x.uses.setExternalUses(declared, shared.GetUses()) {
-		x.scheduleUpdates()
+		x.scheduleUrgentUpdates()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/query/nodeindex"
@@ -192,22 +193,24 @@ func TestSearchAmongIdenticalVectorsSkipsTheRowsOfReplacedSegments(t *testing.T)
 	}
 }
 
-func TestMergedIndexHasTheInitialColumnsUntilTheReadsAreKnown(t *testing.T) {
+func TestMergedIndexAddsAColumnThatASearchFiltersOnAndKeepsItsCodes(t *testing.T) {
 	c := newSegmentedCluster(t)
 	replica := c.loadWithoutUpdates()
-	require.NotEmpty(t, listMerged(replica, c.getColumn(serialFieldID)))
+	// The compaction leaves rows without a segment in the index.
+	c.writeChunk(testWrite{record.Delete, makeKeyRange(0, 50)})
+	c.flushLog(c.getEndSequence())
+	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), selectAll))
+	codes := listMerged(replica, c.getColumn(serialFieldID))[0].Source.Index
 
 	c.executeRead([]*shard.View{acquireView(t, replica)}, "label > 'a'", &seguepb.ReadRequest{Count: true})
 	c.updateIndex(replica)
 	require.Empty(t, listMerged(replica, c.getColumn(labelFieldID)), "only a search needs the copy")
 
 	c.searchWithFilter(replica, "label == 'label3'")
-	index := c.indexes[replica]
-	index.SetExternalUses(nil, &seguepb.FilterUses{Uses: index.ListUnsharedUses()})
-	require.Empty(t, index.ListUnsharedUses())
 	c.updateIndex(replica)
-	require.Empty(t, listMerged(replica, c.getColumn(serialFieldID)))
 	merged := listMerged(replica, c.getColumn(labelFieldID))[0]
+	require.Same(t, codes, merged.Source.Index)
+	c.checkReads(replica)
 	require.Equal(t, 6*segmentKeyCount, merged.Table.CountIndexedRows(filter.GetFieldTarget(c.schema, labelFieldID)))
 }
 
@@ -294,4 +297,24 @@ func TestShardsOfAGroupShareTheirMergedIndexes(t *testing.T) {
 	c.updateIndex(lower)
 	require.Equal(t, []int{lower.PeekView().CountLiveRows()}, listRowCounts(lower))
 	checkGroup()
+}
+
+// slowYielder stands for the scheduler of a busy node.
+type slowYielder struct{}
+
+func (slowYielder) Yield(ctx context.Context) error {
+	time.Sleep(time.Second)
+	return ctx.Err()
+}
+
+func TestIndexesOfANewFilterAreBuiltWithoutYielding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newSegmentedCluster(t)
+		ctx := context.WithValue(t.Context(), preempt.YielderKey{}, slowYielder{})
+		replica := c.addReplica(ctx, nodeindex.New(c.schema), wholeRange)
+		c.loadRecords(replica, c.getLatest())
+		c.searchWithFilter(replica, "label == 'label3'")
+		synctest.Wait()
+		require.NotEmpty(t, listMerged(replica, c.getColumn(labelFieldID)))
+	})
 }
