@@ -11,7 +11,7 @@ const (
 	// A row is a candidate if its estimate, less this many standard deviations, passes the threshold.
 	codeDeviations = 2
 	// These shape getCodeDeviations.
-	minCodeDeviations, maxCodeDeviations = 1, 2.4
+	minCodeDeviations                    = 1
 	shareDeviations                      = 0.7
 	highDifficulty, difficultyDeviations = 3, 0.4
 	// codeErrorVariance is the variance of RaBitQ's error in <signs, query - centroid> for a unit
@@ -59,12 +59,14 @@ func (s *Searcher) scanProbes(p *plan) {
 	}
 }
 
-// getCodeDeviations lowers codeDeviations for a share of a collection. The threshold of a share is
-// that of more than k global neighbors, so the results have a margin already. It raises them
-// for a difficult query, whose results are all about as near as the threshold.
+// getCodeDeviations lowers codeDeviations for a share of a collection. The threshold of a share is that of more
+// than k global neighbors, so the results have a margin already. That margin is smaller for a difficult query, whose
+// results are all about as near as the threshold.
 func getCodeDeviations(k int, hashFraction, difficulty float32) float32 {
 	depthRatio := float64(GetShareCount(k, hashFraction)) / (float64(k) * float64(hashFraction))
-	return min(max(codeDeviations-shareDeviations*float32(math.Log(depthRatio)), minCodeDeviations)+difficultyDeviations*float32(math.Log(float64(max(difficulty/highDifficulty, 1)))), maxCodeDeviations)
+	deviations := max(codeDeviations-shareDeviations*math.Log(depthRatio), minCodeDeviations)
+	deviations += difficultyDeviations * math.Log(max(float64(difficulty)/highDifficulty, 1))
+	return float32(min(deviations, codeDeviations))
 }
 
 func (p *plan) getListError(distance float32) float32 {

@@ -10,10 +10,12 @@ import (
 // measurements behind these constants.
 const (
 	// firstRoundShare is the share of the calibrated probe count that the first round covers.
-	firstRoundShare = 0.5
+	firstRoundShare = 0.55
 	// minEvidenceRows is the number of best candidates that the rule reads, unless the sources hold more results.
 	minEvidenceRows = 32
-	minConfidence   = 85
+	minConfidence   = 40
+	// Beyond this multiple of its count, the calibration has misjudged the query and adds no confidence.
+	maxProbeRatio = 1.15
 	// Each round multiplies the probe count by a factor in this range.
 	minGrowth, maxGrowth = 1.15, 2
 )
@@ -47,16 +49,18 @@ func (e *evidence) addEvidence(bound float32, list uint32) {
 
 // measureConfidence grows as the lists that remain become less likely to hold a result. Its factors are:
 //   - the probe count, over the mean rank of the best rows' lists;
-//   - the square of the score gap between those lists and the last probed one, in units of the spread of the rows'
-//     bounds, because a list's yield falls by a constant factor per such unit; and
-//   - weakly, the probe count over the calibrated one, and the number of best rows per result.
+//   - the score gap between those lists and the last probed one, in units of the spread of the rows' bounds,
+//     because a list's yield falls by a constant factor per such unit;
+//   - the square of the probe count over the calibrated one, which has no sampling noise; and
+//   - weakly, how few of all lists are probed, and how many best rows there are per result.
 //
 // It reads only matching rows, so it holds for any filter, for deletes and for rows that training has not seen.
 func (s *Searcher) measureConfidence(p *plan) float32 {
 	if !p.bestRows.isFull() {
 		return 0
 	}
-	probeRatio := float32(p.probedCount) / s.getProbeCount(p)
+	probedCount := float32(p.probedCount)
+	probeRatio := min(probedCount/s.getProbeCount(p), maxProbeRatio)
 	p.sortedRows = append(p.sortedRows[:0], p.bestRows.entries...)
 	rows := p.sortedRows
 	slices.SortFunc(rows, func(left, right hitEntry) int { return cmp.Compare(left.Distance, right.Distance) })
@@ -75,7 +79,8 @@ func (s *Searcher) measureConfidence(p *plan) float32 {
 	}
 	rowCount, gap := float32(len(rows)), max(gapSum/spreadSum, 0)
 	rowsPerResult := rowCount / (float32(s.query.K) * s.query.HashFraction)
-	return float32(p.probedCount) * rowCount / rankSum * gap * gap * computeSqrt(computeSqrt(probeRatio*rowsPerResult))
+	weakFactors := float32(p.codebook.ListCount()) / probedCount * computeSqrt(rowsPerResult)
+	return probedCount * rowCount / rankSum * gap * probeRatio * probeRatio * computeSqrt(computeSqrt(weakFactors))
 }
 
 // getGrowth returns the factor by which the next round multiplies the probe count of p, which is 1 if p is done.
@@ -97,8 +102,8 @@ func (s *Searcher) getGrowth(p *plan) float32 {
 	case math.IsNaN(float64(shortfall)):
 		return maxGrowth
 	default:
-		// The confidence grows at most as the square of the probe count.
-		return min(max(computeSqrt(shortfall), minGrowth), maxGrowth)
+		// The confidence grows at most as the cube of the probe count.
+		return min(max(float32(math.Cbrt(float64(shortfall))), minGrowth), maxGrowth)
 	}
 }
 
