@@ -125,7 +125,7 @@ func (s *Searcher) queueBufferedRows(probed *probedSource) {
 func (s *Searcher) collectListedRows(p *plan, probed *probedSource) {
 	const prefetchRows = 16
 	rows, lists := s.selectedRows, s.selectedLists
-	slice := listSlice{codes: probed.layout.Codes, source: probed.source}
+	slice := listSlice{codes: probed.layout.Codes, scanner: p.getScanner(probed), source: probed.source}
 	for offset, list := range lists {
 		if offset+prefetchRows < len(lists) {
 			p.prefetchEstimate(lists[offset+prefetchRows])

@@ -144,7 +144,7 @@ func (s *Searcher) abandonProbing() bool {
 				continue
 			}
 			probeCost += listShare * (float32(probed.listCount)*sliceCost +
-				probed.rowCount*(p.getCodeCost()+testedShare*filterCallCost))
+				probed.rowCount*(probed.getCodeCost()+testedShare*filterCallCost))
 		}
 	}
 	if exactCost > probeCost {
