@@ -13,9 +13,9 @@ const (
 	firstRoundShare = 0.55
 	// minEvidenceRows is the number of best candidates that the rule reads, unless the sources hold more results.
 	minEvidenceRows = 32
-	minConfidence   = 40
+	minConfidence   = 38
 	// Beyond this multiple of its count, the calibration has misjudged the query and adds no confidence.
-	maxProbeRatio = 1.15
+	maxProbeRatio = 1.05
 	// Each round multiplies the probe count by a factor in this range.
 	minGrowth, maxGrowth = 1.15, 2
 )
