@@ -20,6 +20,8 @@ const (
 	maxEncodedProbes = 1024
 	// Rank sends this multiple of the calibrated probe count, which few searches exceed.
 	spareFactor = 1.4
+	// A node raises a fixed count for its deleted rows, so Rank sends this multiple of that.
+	fixedSpareFactor = 1.1
 )
 
 type probe struct {
@@ -139,7 +141,7 @@ func getKeyScore(key uint64) float32 {
 // rankLists sets difficulty, and sets probes to the best lists that an unfiltered search is likely to need.
 func (r *ranker) rankLists(options RankOptions) {
 	r.difficulty = getDifficulty(&r.codebook.Parameters.Calibration, r.measureShape())
-	count := float32(options.ProbeCount)
+	count := fixedSpareFactor * float32(options.ProbeCount)
 	if options.ProbeCount <= 0 {
 		count = spareFactor * r.difficulty * r.codebook.getDefaultProbeCount(float32(options.K))
 	}

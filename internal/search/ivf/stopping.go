@@ -1,9 +1,10 @@
 package ivf
 
 import (
-	"cmp"
 	"math"
 	"slices"
+
+	"github.com/segue-db/segue/internal/base/simd"
 )
 
 // A search probes lists in rounds, until measureConfidence reaches minConfidence. journal/stopping-rule.md has the
@@ -26,7 +27,7 @@ type evidence struct {
 	bestRows hitHeap
 	// A row whose bound exceeds evidenceLimit is not one of them.
 	evidenceLimit float32
-	sortedRows    []hitEntry
+	sortedBounds  []float32
 }
 
 func (e *evidence) resetEvidence(query *Query) {
@@ -61,11 +62,16 @@ func (s *Searcher) measureConfidence(p *plan) float32 {
 	}
 	probedCount := float32(p.probedCount)
 	probeRatio := min(probedCount/s.getProbeCount(p), maxProbeRatio)
-	p.sortedRows = append(p.sortedRows[:0], p.bestRows.entries...)
-	rows := p.sortedRows
-	slices.SortFunc(rows, func(left, right hitEntry) int { return cmp.Compare(left.Distance, right.Distance) })
+	rows := p.bestRows.entries
+	p.sortedBounds = resize(p.sortedBounds, len(rows))
+	for index, row := range rows {
+		p.sortedBounds[index] = row.Distance
+		simd.PrefetchValue(&p.codebook.rankOffsets[row.Row])
+		p.prefetchListDistance(row.Row)
+	}
+	slices.Sort(p.sortedBounds)
 	// A copy of the query, or another outlier, must not widen the spread.
-	lowestBound := rows[len(rows)/8].Distance
+	lowestBound := p.sortedBounds[len(rows)/8]
 	var rankSum, gapSum, spreadSum float32
 	lastScore := p.getListScore(p.findRankedList(p.probedCount))
 	for _, row := range rows {
