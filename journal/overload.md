@@ -1,5 +1,7 @@
 # Overload
 
+The controller of reads that this entry describes has been deleted: see [read-scheduler.md](read-scheduler.md). The sections on writes still apply.
+
 ## Problem
 
 The proxy had fixed limits only: 768 reads per collection, and 256 MiB of writes. Those are seconds of queue on a slow cluster, and

@@ -174,7 +174,7 @@ type ReadRequest struct {
 	ReadIndexes []uint64 `protobuf:"varint,11,rep,packed,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty"`
 	// A random number that all requests of one read share. An overloaded node prefers the highest.
 	Rank uint32 `protobuf:"varint,12,opt,name=rank,proto3" json:"rank,omitempty"`
-	// Stops the request of this connection that has the same request_id. It has no other field, and no response of its own.
+	// Stops the request of this connection that has the same request_id. It has no response of its own.
 	Cancel bool `protobuf:"varint,13,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// A feature.Set. A node refuses a request with a feature or a field that it does not know.
 	RequiredFeatures uint64 `protobuf:"varint,15,opt,name=required_features,json=requiredFeatures,proto3" json:"required_features,omitempty"`

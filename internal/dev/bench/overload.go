@@ -38,7 +38,7 @@ type OverloadResult struct {
 	ScanP99Ratio  float64 `json:"scan_p99_ratio"`
 }
 
-// drawUnindexedSearch has a filter that no index serves, so that the query nodes are the bottleneck and not the proxies.
+// drawUnindexedSearch has a filter that no index serves, so that the query nodes are the bottleneck.
 func drawUnindexedSearch(random *rand.Rand) searchPlan {
 	expression := fmt.Sprintf("%s < %d and %[1]s %% %[3]d == %d",
 		rankField, rankCount/5, overloadModulus, random.IntN(overloadModulus))

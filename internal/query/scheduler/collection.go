@@ -40,7 +40,7 @@ type account struct {
 	lane       Class
 }
 
-// chargeTime limits duration, because a task yields within about one slice unless the kernel has descheduled its thread.
+// chargeTime limits duration, because a task yields within about one slice unless its thread was descheduled.
 func (a account) chargeTime(duration time.Duration) {
 	duration = min(duration, 4*timeSlice)
 	a.collection.usedTime += duration

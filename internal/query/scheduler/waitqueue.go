@@ -8,8 +8,8 @@ import (
 const (
 	// A queue is never overloaded while its oldest task has waited for less than minOverloadDelay.
 	minOverloadDelay = 50 * time.Millisecond
-	// Above that, it is observed for as long as that task has waited. It is overloaded if it has not shrunk meanwhile, and
-	// the wait would at that rate exceed maxDelay within trendHorizon.
+	// Above that, it is observed for as long as that task has waited. It is overloaded if it has not shrunk
+	// meanwhile, and the wait would at that rate exceed maxDelay within trendHorizon.
 	trendHorizon, maxDelay = 300 * time.Millisecond, 500 * time.Millisecond
 	// Fewer started tasks than minTrendCount do not measure the capacity.
 	minTrendCount = 16

@@ -58,7 +58,8 @@ func (r *read) classifyRequest() scheduler.Class {
 func (r *read) isLight() bool {
 	request := r.request
 	if search := request.GetSearch(); search != nil {
-		return !search.GetExact() && len(search.GetVectors()) <= maxLightVectorBytes && request.GetLimit() <= maxLightRowCount
+		isSmall := len(search.GetVectors()) <= maxLightVectorBytes && request.GetLimit() <= maxLightRowCount
+		return isSmall && !search.GetExact()
 	}
 	if request.GetFilter() == nil || len(r.replicas) == 0 {
 		return request.GetCount()

@@ -117,8 +117,8 @@ func (r *read) computeResponse() (response *seguepb.ReadResponse) {
 }
 
 func (r *read) newErrorResponse(code seguepb.ReadError, message string, arguments ...any) *seguepb.ReadResponse {
-	nodeID := r.connection.component.env.Registration.GetId()
-	return &seguepb.ReadResponse{Error: code, ErrorMessage: "node " + nodeID + ": " + fmt.Sprintf(message, arguments...)}
+	prefix := "node " + r.connection.component.env.Registration.GetId() + ": "
+	return &seguepb.ReadResponse{Error: code, ErrorMessage: prefix + fmt.Sprintf(message, arguments...)}
 }
 
 // queueError is queueResponse for a failure.

@@ -5,12 +5,15 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/query/scheduler"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/transport/framed"
@@ -92,4 +95,46 @@ func TestPanicFailsOnlyItsReadAndIsNotRetryable(t *testing.T) {
 		require.Equal(f.t, seguepb.ReadError_READ_ERROR_INVALID, response.GetError())
 		require.Contains(f.t, response.GetErrorMessage(), "internal error: runtime error")
 	})
+}
+
+// loopingWork computes until its read tells it to stop.
+type loopingWork struct {
+	*read
+	stopError chan error
+}
+
+func (w loopingWork) Execute() {
+	checkpoint := preempt.NewCheckpoint(w.read)
+	for !checkpoint.ShouldStop(time.Millisecond) {
+		time.Sleep(time.Millisecond)
+	}
+	w.stopError <- checkpoint.Err()
+}
+
+func TestRunningReadStopsAtItsDeadlineItsCancellationOrTheEndOfItsConnection(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		interrupt        func(c *connection, disconnect func())
+		expectedError    error
+		expectedDuration time.Duration
+	}{
+		"deadline":      {func(*connection, func()) {}, context.DeadlineExceeded, 2 * time.Second},
+		"cancellation":  {func(c *connection, _ func()) { c.cancelRead(0) }, context.Canceled, time.Second},
+		"disconnection": {func(_ *connection, disconnect func()) { disconnect() }, context.Canceled, time.Second},
+	} {
+		runWithFixture(t, func(f *fixture) {
+			ctx, disconnect := context.WithCancel(f.t.Context())
+			defer disconnect()
+			node, r := f.component.scheduler, readPool.New().(*read)
+			startTime, work := node.ReadClock(), loopingWork{r, make(chan error)}
+			r.Context, r.connection = ctx, f.component.newConnection(ctx, responseChannel(nil))
+			r.task, r.deadline = scheduler.Task{Work: work, Output: r.connection}, startTime+2*time.Second
+			r.connection.addRead(r)
+			node.Submit(&r.task, startTime)
+			node.StartWorkers()
+			time.Sleep(time.Second)
+			testCase.interrupt(r.connection, disconnect)
+			require.ErrorIs(f.t, <-work.stopError, testCase.expectedError, name)
+			require.InDelta(f.t, testCase.expectedDuration, node.ReadClock()-startTime, float64(time.Millisecond), name)
+		})
+	}
 }
