@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -18,6 +17,9 @@ type simulation struct {
 	// idleHeavyClientCount counts the closed-loop clients that are about to send a Scan.
 	idleHeavyClientCount int
 	result               simulationResult
+	// spareReads and refused save allocations.
+	spareReads []*simulatedRead
+	refused    []*Task
 }
 
 type simulatedNode struct {
@@ -34,17 +36,22 @@ type simulatedRead struct {
 	cost        float64
 	openCount   int
 	isRefused   bool
+	tasks       []Task
 }
 
 // simulationResult counts the reads that have ended in a period. Only heavyCount includes the class Scan.
 type simulationResult struct {
 	completedCount, refusedCount, refusedStrongCount, heavyCount int
-	delays                                                       []time.Duration
+	// delayCounts has the number of completed reads for each delay in milliseconds.
+	delayCounts []int
 }
 
 func (r simulationResult) getDelay(quantile float64) time.Duration {
-	slices.Sort(r.delays)
-	return r.delays[int(quantile*float64(len(r.delays)-1))]
+	milliseconds := -1
+	for remaining := int(quantile * float64(r.completedCount)); remaining > 0; remaining -= r.delayCounts[milliseconds] {
+		milliseconds++
+	}
+	return time.Duration(milliseconds) * time.Millisecond
 }
 
 func newSimulation(nodeCount int) *simulation {
@@ -62,8 +69,12 @@ func (r *simulatedRead) Refuse() {
 
 func (r *simulatedRead) Execute() {
 	r.openCount--
-	switch s, result := r.simulation, &r.simulation.result; {
-	case r.openCount > 0:
+	if r.openCount > 0 {
+		return
+	}
+	s, result := r.simulation, &r.simulation.result
+	s.spareReads = append(s.spareReads, r)
+	switch {
 	case r.class == Scan:
 		s.idleHeavyClientCount++
 		if !r.isRefused {
@@ -76,18 +87,24 @@ func (r *simulatedRead) Execute() {
 		}
 	default:
 		result.completedCount++
-		result.delays = append(result.delays, s.now-r.arrivalTime)
+		result.delayCounts[(s.now-r.arrivalTime).Milliseconds()]++
 	}
 }
 
 func (s *simulation) startRead(class Class) {
-	read := &simulatedRead{simulation: s, class: class, arrivalTime: s.now, cost: 1, openCount: len(s.nodes)}
+	if len(s.spareReads) == 0 {
+		s.spareReads = append(s.spareReads, &simulatedRead{simulation: s, tasks: make([]Task, len(s.nodes))})
+	}
+	read := s.spareReads[len(s.spareReads)-1]
+	s.spareReads = s.spareReads[:len(s.spareReads)-1]
+	read.class, read.arrivalTime, read.cost, read.openCount, read.isRefused = class, s.now, 1, len(s.nodes), false
 	if s.hasRandomCosts {
 		read.cost = s.random.ExpFloat64()
 	}
 	rank := s.random.Uint32()
-	for _, node := range s.nodes {
-		node.Submit(&Task{Work: read, Class: class, Rank: rank}, s.now)
+	for index, node := range s.nodes {
+		read.tasks[index] = Task{Work: read, Class: class, Rank: rank}
+		node.Submit(&read.tasks[index], s.now)
 	}
 }
 
@@ -111,14 +128,15 @@ func (s *simulation) serveTasks(node *simulatedNode, serviceCount int) {
 		task.account.collection.taskCount--
 		task.Work.Execute()
 	}
-	for _, task := range node.shedTasksLocked(nil, s.now) {
+	s.refused = node.shedTasksLocked(s.refused[:0], s.now)
+	for _, task := range s.refused {
 		task.Work.Refuse()
 	}
 }
 
 // runFor offers one strong read per step, and arrivalCount reads in all. A node serves serviceCount per step.
 func (s *simulation) runFor(duration time.Duration, arrivalCount, serviceCount int) simulationResult {
-	s.result = simulationResult{}
+	s.result = simulationResult{delayCounts: make([]int, (s.now + duration).Milliseconds())}
 	for end := s.now + duration; s.now < end; s.now += time.Millisecond {
 		for ; s.idleHeavyClientCount > 0; s.idleHeavyClientCount-- {
 			s.startRead(Scan)

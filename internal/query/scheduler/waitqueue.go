@@ -15,6 +15,8 @@ const (
 	minTrendCount = 16
 	// A shedding queue refuses the tasks that have waited for targetDelay.
 	targetDelay = 10 * time.Millisecond
+	// It starts the task with the highest rank among the oldest maxRankedCount, which bounds the cost of a choice.
+	maxRankedCount = 128
 	// Shedding ends sheddingTimeout after the last refusal.
 	sheddingTimeout = 100 * time.Millisecond
 )
@@ -57,18 +59,23 @@ func (q *waitQueue) addTask(task *Task, now time.Duration) {
 // takeTask requires a task.
 func (q *waitQueue) takeTask(now time.Duration) *Task {
 	q.startedCount++
-	if !q.isShedding(now) {
-		return q.takeOldestTask()
+	if q.isShedding(now) {
+		moveHighestRankFirst(q.entries[q.head:min(q.head+maxRankedCount, len(q.entries))])
 	}
-	best := q.head
-	for index := q.head + 1; index < len(q.entries); index++ {
-		if q.entries[index].rank > q.entries[best].rank {
-			best = index
+	return q.takeOldestTask()
+}
+
+// moveHighestRankFirst keeps the order of the other entries.
+func moveHighestRankFirst(entries []waitingTask) {
+	bestIndex, bestRank := 0, uint32(0)
+	for index := range entries {
+		if rank := entries[index].rank; rank > bestRank {
+			bestIndex, bestRank = index, rank
 		}
 	}
-	task := q.entries[best].task
-	q.entries = slices.Delete(q.entries, best, best+1)
-	return task
+	best := entries[bestIndex]
+	copy(entries[1:], entries[:bestIndex])
+	entries[0] = best
 }
 
 func (q *waitQueue) takeOldestTask() *Task {
