@@ -120,12 +120,12 @@ func (r *run) runOverload(ctx context.Context) error {
 	recovered := searches.searches.getHistogram(recovery.period)
 	admitted, goodputRate := surge.getAnswers()
 	_, scanRate := scan.getAnswers()
-	r.result.OverloadResult = &OverloadResult{
+	r.result.OverloadResult = OverloadResult{
 		CapacityRate: capacityRate, GoodputRate: goodputRate, GoodputLoss: 1 - divide(goodputRate, capacityRate),
 		AdmittedP99Milliseconds: admitted.getPercentile(99), ScanRate: scanRate,
 		LateRefusalCount: recovered.getFailureCount(), RecoveryP99Milliseconds: recovered.getPercentile(99),
 		SurgeP99Ratio: getP99Ratio(surge), ScanP99Ratio: getP99Ratio(scan),
 	}
-	r.printf("overload: %+v", *r.result.OverloadResult)
+	r.printf("overload: %+v", r.result.OverloadResult)
 	return err
 }

@@ -69,7 +69,7 @@ type Result struct {
 	Converted         bool    `json:"converted"`
 	OldFileCount      int     `json:"old_file_count"`
 
-	*OverloadResult
+	OverloadResult
 	Surge    *SurgeResult  `json:"surge,omitempty"`
 	Stages   []StageResult `json:"stages"`
 	Events   []Event       `json:"events"`
