@@ -37,7 +37,7 @@ gives 69–77% of the capacity and a worst window of 7.4–8.2 ms, and 132 MiB/s
 
 The first design had grown to two limits, three detectors and 41 constants, in 542 lines. A peak of client traffic still cut the budget
 from 133 to 6 MiB/s for 45 s. It treated every slowdown as its own fault until it had reached the floor, and then remembered the rate
-of that congestion. Its replacement has one rate and one test for all signals, and 317 lines, which include a second limit in the bucket.
+of that congestion. Its replacement has one rate and one test for all signals, and 313 lines, which include a second limit in the bucket.
 
 A correlation between load and latency proves nothing, so the controller experiments: it pauses, and looks whether the slowdown ends.
 The figures are from the same simulation, whose bounds are 65% of the capacity and a worst window of 8.5 ms.
@@ -48,18 +48,25 @@ The figures are from the same simulation, whose bounds are 65% of the capacity a
 | The same, after one more slow step (12 settings) | 4–6% | 60–69% | 9.5–11.5 ms at worst |
 | Decrease to 75%, pause only if the slowdown persists, undo if it outlasts the pause | 7% | 73–77% | up to 9.1 ms |
 | | 6% | 72–76% | up to 7.9 ms, and 9.1 on a store of 40 MiB/s |
-| **Chosen** | **5%** | 72–78% | up to 7.8 ms |
+| | 5% | 72–78% | up to 7.8 ms |
+| **Chosen: the same, with the noise of the signal** | **5%** | 68–78% | up to 8.1 ms |
 
 **Wrong guess.** I expected the pause to belong before every decrease, because no peak then lowers the rate at all. But each ordinary
 cycle paid 1.5 s of idleness, and repeated the harmful rate for the confirmation. Decreasing first is cheap when it is right, and is undone when it is wrong.
 
-The constants were selected on this simulation. During 30 s in which searches are 4 times slower for another reason, background work keeps 94% of its
-throughput; under a ramp to 10 times, 76–79%. The first 20 s after an unrelated slowdown average 218 MiB/s, against 132. The `headline` model of
-[compaction-debt.md](compaction-debt.md) converts in 136 to 152 s, against 142 to 157.
+**What the simulation missed.** The threshold first included three standard errors of the samples, which assumes that they are independent. On a real host at a
+load of 100 on 32 cores, whole steps are fast or slow. A step that is selected for being slow is usually followed by a faster one, so each pause seemed to
+help, and a conversion ran at about half of its store's bandwidth. With a host slowdown that lasts about a second, the simulation gave 7 to 136 MiB/s of 300
+(log-normal, σ 0.3 and 0.6). The threshold now uses the average change between steps, and gives 160 to 233. With twice that change instead of three times,
+the worst seeds had 75 to 131. A second decrease right after a successful pause is gone too: it doubled the cost of a peak that ended during the pause.
 
-- Means replace quantiles, so a signal is three sums and the error share needs no test of its own. The price is less sensitivity to a slowdown of 1% of the searches.
+The constants were selected on this simulation. During 30 s in which searches are 4 times slower for another reason, background work keeps 94% of its
+throughput; under a ramp to 10 times, 76%. The first 20 s after an unrelated slowdown average 216 MiB/s, against 132. The `headline` model of
+[compaction-debt.md](compaction-debt.md) converts in 114 to 129 s, against 142 to 157.
+
+- Means replace quantiles, so a signal is two sums and the error share needs no test of its own. The price is less sensitivity to a slowdown of 1% of the searches.
 - A constant error rate with another cause no longer lowers the budget. The test of the back-off now derives its errors from the store's capacity.
 - A request costs at least 128 KiB. At 300 MiB/s that allows 2,400 requests per second. This value is not measured.
 
 **The operator's limit** capped compaction too, so 14 MiB/s stopped all writes after 7 minutes. It is now a second balance that only conversions draw on. In the
-`headline` model, limits of 1 and 14 MiB/s refuse no write in 30 minutes, at a pressure of at most 1.63.
+`headline` model, limits of 1 and 14 MiB/s refuse no write in 30 minutes, at a pressure of at most 1.58.

@@ -46,10 +46,10 @@ type Controller struct {
 	pause                          pause
 }
 
-// pause holds the rate at the floor of a signal, which was slow in the step of samples.
+// pause holds the rate at the floor of a signal, which had slowMean before it.
 type pause struct {
 	signal         *signal
-	samples        Samples
+	slowMean       float64
 	remainingSteps int
 }
 
@@ -89,36 +89,28 @@ func (c *Controller) Step(observation Observation) (congestion string) {
 	c.stepsSinceDecrease++
 	switch signal := &c.signals[slowest]; {
 	case c.pause.remainingSteps > 0:
-		return c.continuePause()
+		c.continuePause()
 	case signal.slowStepCount == 0:
 		c.followDemand(observation, stepThroughput)
 	case signal.slowStepCount < phaseSteps:
 	case c.stepsSinceDecrease <= 2*phaseSteps:
-		c.pause = pause{signal: signal, samples: samples[slowest], remainingSteps: phaseSteps}
+		c.pause = pause{signal: signal, slowMean: signal.mean, remainingSteps: phaseSteps}
 	default:
-		return c.decreaseRate(signal, usedRate)
+		c.previousRate, c.rate, c.stepsSinceDecrease = c.rate, max(decreaseFactor*usedRate, signal.floor), 0
+		for index := range c.signals {
+			c.signals[index].slowStepCount = 0
+		}
+		return signal.name
 	}
 	return ""
 }
 
-func (c *Controller) decreaseRate(cause *signal, usedRate float64) (congestion string) {
-	c.previousRate, c.rate, c.stepsSinceDecrease = c.rate, max(decreaseFactor*usedRate, cause.floor), 0
-	for index := range c.signals {
-		c.signals[index].slowStepCount = 0
-	}
-	return cause.name
-}
-
-func (c *Controller) continuePause() (congestion string) {
+// continuePause undoes the last decrease if the signal has not recovered by the end of the pause.
+func (c *Controller) continuePause() {
 	c.pause.remainingSteps--
-	switch signal := c.pause.signal; {
-	case c.pause.remainingSteps > 0:
-	case signal.baseline.count > 0 && signal.isHigher(c.pause.samples, signal.baseline):
-		return c.decreaseRate(signal, c.rate)
-	default:
+	if signal := c.pause.signal; c.pause.remainingSteps == 0 && !signal.isHigher(c.pause.slowMean, signal.baseline) {
 		c.rate, c.stepsSinceDecrease = c.previousRate, math.Inf(1)
 	}
-	return ""
 }
 
 // followDemand raises a rate that limits the work. An unused one is no evidence of spare bandwidth, so it decays.

@@ -25,7 +25,9 @@ type simulation struct {
 	demand, requiredRate                     float64
 	// burstSlowdown multiplies the search latency in one second of ten, if it is not 0.
 	burstSlowdown float64
-	stepCount     int
+	// hostNoise is the standard deviation of logHostSlowdown, which lasts about a second.
+	hostNoise, logHostSlowdown float64
+	stepCount                  int
 	// delayed is the observation that reports have not delivered yet.
 	delayed Observation
 }
@@ -49,6 +51,10 @@ func (s *simulation) run(duration time.Duration) (throughput, worstP99 float64) 
 		var searchLatencies []uint32
 		if s.stepCount++; s.burstSlowdown > 0 && s.stepCount%20 < 2 {
 			slowdown *= s.burstSlowdown
+		}
+		if s.hostNoise > 0 {
+			s.logHostSlowdown = 0.6*s.logHostSlowdown + 0.8*s.hostNoise*s.random.NormFloat64()
+			slowdown *= math.Exp(s.logHostSlowdown)
 		}
 		for range int(s.searchRate * StepInterval.Seconds()) {
 			latency := 2000 * math.Exp(0.4*s.random.NormFloat64()) * slowdown
@@ -181,6 +187,20 @@ func TestBurstsOfSlowSearchesDoNotLowerTheRate(t *testing.T) {
 		throughput, _ := s.run(150 * time.Second)
 		t.Logf("seed %d: %.0f MiB/s", seed, throughput)
 		require.Greater(t, throughput, 200.0)
+	}
+}
+
+func TestNoisyHostDoesNotStarveBackgroundWork(t *testing.T) {
+	for _, hostNoise := range []float64{0.1, 0.3, 0.6} {
+		for seed := range uint64(5) {
+			s := newSimulation(seed)
+			s.hostNoise = hostNoise
+			s.run(25 * time.Second)
+			s.startWork()
+			throughput, _ := s.run(150 * time.Second)
+			t.Logf("noise %.1f, seed %d: %.0f MiB/s", hostNoise, seed, throughput)
+			require.Greater(t, throughput, 150.0)
+		}
 	}
 }
 
