@@ -77,7 +77,7 @@ func TestCommands(t *testing.T) {
 		{arguments: "node drain query-1", request: &seguepb.DrainNodesRequest{NodeIds: []string{"query-1"}}, output: "query-1 may stop"},
 		{
 			arguments: "node decommission query-1", failure: "too old",
-			request:   &seguepb.DrainNodesRequest{NodeIds: []string{"query-1"}, Decommission: true},
+			request: &seguepb.DrainNodesRequest{NodeIds: []string{"query-1"}, Decommission: true},
 		},
 		{arguments: "node drain --cancel query-1", request: &seguepb.DrainNodesRequest{NodeIds: []string{"query-1"}, Cancel: true}},
 		{arguments: "conversion pause", request: &seguepb.SetConversionRequest{Paused: new(true)}},

@@ -384,7 +384,8 @@ func TestOnlyConversionFollowsTheOperatorCapAlsoWithoutTheThrottle(t *testing.T)
 		transfer := func(isConversion bool) time.Duration {
 			start := time.Now()
 			for range 100 {
-				_, err := c.manager.AcquireBudget(t.Context(), &seguepb.BudgetRequest{Bytes: 1 << 20, Conversion: isConversion})
+				request := &seguepb.BudgetRequest{Bytes: 1 << 20, Conversion: isConversion}
+				_, err := c.manager.AcquireBudget(t.Context(), request)
 				require.NoError(t, err)
 			}
 			return time.Since(start)

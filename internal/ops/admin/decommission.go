@@ -29,7 +29,8 @@ func (c *Client) DecommissionNodes(ctx context.Context, nodeIDs []string, onBloc
 				blockers[id] = blocker
 				onBlocker(id, blocker)
 			}
-			isFinished = isFinished && node.GetDecommissionRequested() && node.GetDrainPermitted() && node.GetReplicaCount() == 0
+			hasMoved := node.GetDecommissionRequested() && node.GetDrainPermitted() && node.GetReplicaCount() == 0
+			isFinished = isFinished && hasMoved
 		}
 		switch {
 		case isFinished:

@@ -381,7 +381,8 @@ func TestCompactionDebtMarksOnlyTheRouteOfItsCollection(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			routes := c.getDirective("proxy-0").GetRouting().GetCollections()
 			require.Equal(c, []bool{isOverloaded, false}, []bool{routes[0].GetOverloaded(), routes[1].GetOverloaded()})
-			require.Equal(c, isOverloaded, slices.Equal([]string{"embeddings"}, c.getStatus().GetOverloadedCollections()))
+			names := c.getStatus().GetOverloadedCollections()
+			require.Equal(c, isOverloaded, slices.Equal([]string{"embeddings"}, names))
 			require.Zero(c, c.getStatus().GetRefusingLogCount())
 		}
 	})
