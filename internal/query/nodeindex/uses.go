@@ -15,7 +15,7 @@ const (
 	// maxScalarTargets bounds the scalar indexes that reads add, which use 5.6 bytes per row each.
 	maxScalarTargets = 16
 	// maxInitialFields is the number of fields that are prepared before any filter reads them.
-	maxInitialFields = 4
+	maxInitialFields = 6
 	// maxInitialStringLength excludes fields that probably hold text rather than labels.
 	maxInitialStringLength = 1024
 	// useTimeout is the time without a read after which a structure is dropped.
@@ -231,7 +231,8 @@ func (l *useList) setExternalUses(declared []filter.IndexTarget, shared []*segue
 		}
 	}
 	l.expireUsesLocked()
-	return slices.ContainsFunc(l.getNeeds().uses, func(known *use) bool { return !slices.Contains(previous.uses, known) })
+	isNew := func(known *use) bool { return !slices.Contains(previous.uses, known) }
+	return slices.ContainsFunc(l.getNeeds().uses, isNew)
 }
 
 // SetExternalUses sets the targets that the collection declares, and the uses that the coordinator has from all nodes.
