@@ -26,7 +26,8 @@ func ListDeclaredTargets(record *seguepb.CollectionRecord) (targets []filter.Ind
 
 // findIndexTarget returns false for a vector field, a whole JSON field, and a path that no filter can name.
 func findIndexTarget(collection *seguepb.Schema, index indexDefinition) (filter.IndexTarget, bool) {
-	if field := schema.FindFieldByName(collection, index.FieldName); field != nil && field.GetType() != schema.TypeJSON {
+	field := schema.FindFieldByName(collection, index.FieldName)
+	if field != nil && field.GetType() != schema.TypeJSON {
 		target, err := filter.NewIndexTarget(collection, field.GetId(), nil, field.GetType() == schema.TypeArray)
 		return target, err == nil
 	}

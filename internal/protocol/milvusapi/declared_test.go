@@ -11,7 +11,8 @@ import (
 )
 
 func TestDeclaredTargetsAreThePartitionKeyAndTheScalarIndexes(t *testing.T) {
-	record := &seguepb.CollectionRecord{Attributes: map[string][]byte{}, Schema: &seguepb.Schema{Fields: []*seguepb.Field{
+	record := &seguepb.CollectionRecord{Attributes: map[string][]byte{}}
+	record.Schema = &seguepb.Schema{Fields: []*seguepb.Field{
 		{Id: 100, Name: "id", Type: seguepb.DataType_DATA_TYPE_INT64, PrimaryKey: true},
 		{Id: 101, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: 8},
 		{Id: 102, Name: "seller", Type: schema.TypeString, MaxLength: 65535, PartitionKey: true},
@@ -19,7 +20,7 @@ func TestDeclaredTargetsAreThePartitionKeyAndTheScalarIndexes(t *testing.T) {
 		{Id: 104, Name: "metadata", Type: schema.TypeJSON},
 		{Id: 105, Name: "$meta", Type: schema.TypeJSON, Dynamic: true},
 		{Id: 106, Name: "price", Type: schema.TypeDouble},
-	}}}
+	}}
 	for position, index := range []indexDefinition{
 		{FieldName: "vector"},
 		{FieldName: "metadata"},

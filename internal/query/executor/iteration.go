@@ -19,7 +19,8 @@ func executeIteration(ctx context.Context, current []*shard.View, request *segue
 	views := make([]*shard.View, len(current))
 	var fingerprint uint32
 	for index, view := range current {
-		retained, viewFingerprint, err := view.AcquireIterationView(request.GetIteration().GetId(), func() (uint32, error) {
+		iterationID := request.GetIteration().GetId()
+		retained, viewFingerprint, err := view.AcquireIterationView(iterationID, func() (uint32, error) {
 			return computeFingerprint(ctx, view, request.GetSearch().GetFieldId(), request.GetIteration().GetFilter())
 		})
 		if err != nil {

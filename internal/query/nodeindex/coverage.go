@@ -63,7 +63,9 @@ func listPartSets(views []*shard.View) (sets []*partSet) {
 // selectMerged returns those of list that have the set's key, the largest first.
 func (s *partSet) selectMerged(list []*Merged) []*Merged {
 	selected := slices.DeleteFunc(slices.Clone(list), func(merged *Merged) bool { return merged.getKey() != s.key })
-	slices.SortStableFunc(selected, func(left, right *Merged) int { return right.Source.RowCount - left.Source.RowCount })
+	slices.SortStableFunc(selected, func(left, right *Merged) int {
+		return right.Source.RowCount - left.Source.RowCount
+	})
 	return selected
 }
 
@@ -122,7 +124,8 @@ func subtractMembers(part *shard.Part, members []member) pendingPart {
 			word &^= known.rows[wordIndex]
 		}
 		for ; word != 0; word &= word - 1 {
-			if row := uint32(64*wordIndex + bits.TrailingZeros64(word)); int(row) < part.RowCount && !part.IsDeleted(row) {
+			row := uint32(64*wordIndex + bits.TrailingZeros64(word))
+			if int(row) < part.RowCount && !part.IsDeleted(row) {
 				rest.rows.addRow(row)
 				rest.rowCount++
 			}
@@ -162,7 +165,9 @@ func adaptList(ctx context.Context, list []*Merged, previous, next []*shard.View
 	return result, err
 }
 
-func (s *partSet) adaptMerged(ctx context.Context, list []*Merged, previous *partSet, needed *needs) ([]*Merged, error) {
+func (s *partSet) adaptMerged(
+	ctx context.Context, list []*Merged, previous *partSet, needed *needs,
+) ([]*Merged, error) {
 	for index := 0; index < len(list); {
 		relocated, err := list[index].relocateRows(ctx, previous.byRowSet, s.byRowSet, s.listPendingParts(list))
 		if err != nil {

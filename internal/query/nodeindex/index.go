@@ -184,7 +184,9 @@ func (g group) listMerged() (largest []*Merged) {
 }
 
 func (g group) hasList(list []*Merged) bool {
-	return !slices.ContainsFunc(g.views, func(view *shard.View) bool { return !slices.Equal(GetBinding(view).list, list) })
+	return !slices.ContainsFunc(g.views, func(view *shard.View) bool {
+		return !slices.Equal(GetBinding(view).list, list)
+	})
 }
 
 // attachList binds list to the replicas other than skipped. The caller has held bindMutex since acquireGroup.

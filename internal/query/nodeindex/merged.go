@@ -87,7 +87,8 @@ func buildMerged(ctx context.Context, set *partSet, pending []pendingPart, neede
 	for index, part := range pending {
 		vectors := &part.Vectors[m.columnIndex]
 		inputs = append(inputs, ivf.MergeInput{
-			Index: vectors.Index, Vectors: vectors.Vectors, IsDeleted: pending[index].isExcluded, LiveRowCount: part.rowCount,
+			Index: vectors.Index, Vectors: vectors.Vectors,
+			IsDeleted: pending[index].isExcluded, LiveRowCount: part.rowCount,
 		})
 	}
 	inputs = inputs[:ivf.CountMergeable(inputs)]

@@ -63,8 +63,8 @@ func (t *mutationTarget) deleteSegmentRows(keys *column.Column, batch []hashedRo
 		}
 	}
 	for index, location := range candidates {
-		segment := t.segments[location.Member]
-		if segment.deletes != nil && bytes.Equal(segment.GetKeys().Bytes(int(location.Row)), keys.Bytes(keyRows[index])) {
+		segment, key := t.segments[location.Member], keys.Bytes(keyRows[index])
+		if segment.deletes != nil && bytes.Equal(segment.GetKeys().Bytes(int(location.Row)), key) {
 			segment.deletes.markDeleted(location.Row)
 		}
 	}

@@ -21,14 +21,16 @@ func TestRestartedNodeReceivesTheFilterUsesOfItsPeersAndItsShardGroup(t *testing
 		}
 		expected := &seguepb.FilterUses{Uses: []*seguepb.FilterUse{newUse("a", time.Hour), newUse("b", time.Minute)}}
 		c.runLocked(func() {
-			older := &seguepb.FilterUses{Uses: []*seguepb.FilterUse{newUse("a", time.Minute), newUse("c", -time.Minute)}}
+			older := &seguepb.FilterUses{
+				Uses: []*seguepb.FilterUse{newUse("a", time.Minute), newUse("c", -time.Minute)},
+			}
 			c.nodes["query-0"].filterUses = map[uint64]*seguepb.FilterUses{collectionID: older}
 			c.nodes["query-1"].filterUses = map[uint64]*seguepb.FilterUses{collectionID: expected}
 		})
 		time.Sleep(time.Second)
 		c.stopNode("query-1")
 		c.startNode("query-1", 1, node.CapabilityQuery)
-		c.waitUntil("query-1 has its replicas", func() bool { return len(c.getDirective("query-1").GetReplicas()) == 2 })
+		c.waitUntil("query-1 has replicas", func() bool { return len(c.getDirective("query-1").GetReplicas()) == 2 })
 
 		replicas := c.getDirective("query-1").GetReplicas()
 		require.True(c, proto.Equal(expected, replicas[0].GetFilterUses()), replicas[0].GetFilterUses())

@@ -21,7 +21,9 @@ func TestNodeReportsAFilterUntilItsDirectiveHasItAndThenPreparesItsReplicas(t *t
 		f.assignManifest(manifest)
 		expression, err := filter.Parse(f.collection.GetSchema(), "id > 5", nil)
 		require.NoError(f.t, err)
-		f.sendRequests(&seguepb.ReadRequest{CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Filter: expression})
+		f.sendRequests(&seguepb.ReadRequest{
+			CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Filter: expression,
+		})
 		report := &seguepb.NodeReport{}
 		f.component.FillReport(report)
 		uses := report.GetFilterUses()[collectionID]
@@ -34,7 +36,8 @@ func TestNodeReportsAFilterUntilItsDirectiveHasItAndThenPreparesItsReplicas(t *t
 		time.Sleep(2 * time.Second)
 		view, _ := (*f.component.replicas.Load())[replicaKey{collectionID, 0}].shard.AcquireView()
 		defer view.Release()
-		require.Equal(f.t, 600, view.Parts[0].Table.CountIndexedRows(filter.GetFieldTarget(f.collection.GetSchema(), 100)))
+		target := filter.GetFieldTarget(f.collection.GetSchema(), 100)
+		require.Equal(f.t, 600, view.Parts[0].Table.CountIndexedRows(target))
 		f.component.FillReport(report)
 		require.Empty(f.t, report.GetFilterUses())
 	})

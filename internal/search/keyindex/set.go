@@ -75,7 +75,9 @@ func (s *Set) ReplaceMembers(members []Member, checkpoint *preempt.Checkpoint) (
 	for index, member := range members {
 		rowCount, liveRowCount = rowCount+member.Keys.Len(), liveRowCount+member.LiveRowCount
 		if known := slices.IndexFunc(s.spans, func(other span) bool { return other.keys == member.Keys }); known >= 0 {
-			next.spans = append(next.spans, span{s.spans[known].firstNumber, s.spans[known].endNumber, index, member.Keys})
+			retained := s.spans[known]
+			retained.member = index
+			next.spans = append(next.spans, retained)
 			continue
 		}
 		added = append(added, index)
