@@ -32,6 +32,8 @@ scan 2 lines per row instead of 6, but its gain in time is within the noise of t
 - **The pause between merges** was first 50 times their duration. That would grow on an overloaded host, when searches need the merge
   most, so it now follows their size (84d39cd).
 
+[node-index.md](node-index.md) replaces the single copy and its pause.
+
 ## Spending recall
 
 Unfiltered `headline` searches, 2,000 queries, variants interleaved in one process. A rerank of version 1 costs as much as 80 codes.
