@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
-
 	"github.com/segue-db/segue/internal/transport/unary"
 )
 
@@ -33,6 +31,7 @@ type inlineSearch struct {
 	*unary.Call
 	template *searchTemplate
 	request  SearchRequest
+	response searchResponse
 }
 
 // inlineServer starts the usual searches. It leaves each other one, and each invalid one, to Server.Search.
@@ -59,13 +58,12 @@ func (s *inlineServer) startSearch(call *unary.Call, encoded []byte) (isStarted 
 }
 
 func (s *inlineSearch) FinishSearch(result SearchResult, err error) {
-	var response *milvuspb.SearchResults
 	if err == nil {
-		response, err = s.template.plan.encodeResult(result)
+		err = s.response.setResult(&s.template.plan, result)
 	}
 	switch {
 	case err == nil:
-		s.QueueResponse(response, nil)
+		s.QueueResponse(&s.response, nil)
 	case isNameDependent(err):
 		s.StartHandler()
 	default:

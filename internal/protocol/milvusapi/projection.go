@@ -100,7 +100,22 @@ func (p *projection) getMaxRowCount() int {
 }
 
 func (p *projection) encodeRows(rows column.Batch) ([]*schemapb.FieldData, error) {
-	fieldsData, totalBytes := make([]*schemapb.FieldData, len(p.fields)), 0
+	columns, err := p.selectColumns(rows)
+	if err != nil {
+		return nil, err
+	}
+	fieldsData := make([]*schemapb.FieldData, len(p.fields))
+	for index, field := range p.fields {
+		if fieldsData[index], err = encodeColumn(field, columns[index]); err != nil {
+			return nil, err
+		}
+	}
+	return fieldsData, nil
+}
+
+// selectColumns returns the values of each of fields.
+func (p *projection) selectColumns(rows column.Batch) ([]*column.Column, error) {
+	columns, totalBytes := make([]*column.Column, len(p.fields)), 0
 	for index, field := range p.fields {
 		values := rows.Find(field.GetId())
 		if values == nil {
@@ -112,12 +127,9 @@ func (p *projection) encodeRows(rows column.Batch) ([]*schemapb.FieldData, error
 		if field.GetDynamic() && p.selectsKeys {
 			values = selectKeys(values, p.dynamicKeys)
 		}
-		var err error
-		if fieldsData[index], err = encodeColumn(field, values); err != nil {
-			return nil, err
-		}
+		columns[index] = values
 	}
-	return fieldsData, nil
+	return columns, nil
 }
 
 // selectKeys returns a copy of a column of JSON objects that has only the given keys.

@@ -32,8 +32,9 @@ type Call struct {
 	session *session
 	id      uint32
 	headers []hpack.HeaderField
-	isGRPC  bool
-	method  *method
+	// isHead marks an HTTP HEAD request.
+	isGRPC, isHead bool
+	method         *method
 	// deadline is zero without a timeout.
 	deadline time.Time
 

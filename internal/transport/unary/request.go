@@ -57,6 +57,9 @@ func (s *session) openCall(frame *http2.MetaHeadersFrame) {
 			c.queueError(err)
 			return
 		}
+	} else {
+		// The request has not been authorized, so it may retain little memory.
+		c.isHead, c.headers = c.getHeader(":method") == "HEAD", nil
 	}
 	c.checkEndOfInput()
 }
@@ -129,9 +132,8 @@ func (c *Call) checkEndOfInput() {
 	case c.contentLength >= 0 && c.contentLength != c.receivedBytes:
 		c.session.resetStream(c.id, http2.ErrCodeProtocol)
 	case !c.isGRPC:
-		isHead := c.getHeader(":method") == "HEAD"
-		c.session.queueHeaders(c.id, isHead, ":status", "415", "content-type", "text/plain")
-		if isHead {
+		c.session.queueHeaders(c.id, c.isHead, ":status", "415", "content-type", "text/plain")
+		if c.isHead {
 			c.closeStream()
 		} else {
 			c.session.queueBody(c, []byte(notGRPCMessage))
