@@ -1,5 +1,7 @@
 # The gRPC transport of the public port
 
+grpc-go, the first choice, was replaced by [a server with slots](#an-own-server-with-slots).
+
 ## Problem
 
 After [batching](read-batching.md), grpc-go's server and the thread wakeups around it are about half of a proxy, and its client is most of
@@ -38,3 +40,62 @@ shutdown that face untrusted clients and that nobody else maintains. A benchmark
 
 The generator now gives each request to the worker that finished last. One pair of runs gave 425 against 466 µs, with the balancer at 79
 and 82.
+
+## An own server with slots
+
+In `headline` the proxies took 500 µs per search, 55% of it in the kernel and the scheduler. The floor is the packets: 1.33 per search
+to the nodes, at about 36 µs each. The transport above had gained only a fifth because every packet still woke a thread. A prototype
+put timed reads under grpc-go at 192 µs against 228, and timed reads with an own server at 82, so the cheap route was not built.
+
+Commit 4f7e4e8 restores the server half of f10bd07, with these differences.
+
+- **No coroutine per search.** A blocking call that someone later adds to the search path would stall every connection of the thread. The
+  inline path is instead explicit (`StartSearch`, `FinishSearch`) and covers only the usual search. Anything else, and any error, takes
+  the ordinary handler on a goroutine.
+- **`SO_RCVLOWAT` instead of a private epoll set.** A low-water mark of 32 KiB stops a socket's wakeups, and a read that does not wait
+  ignores it. The socket stays in the runtime's poller, so its close, its writes, TLS, bulk uploads and idle connections need no new code,
+  and without slots each connection has its own goroutine. The cost is one `recvfrom` per busy socket and poll. A connection with fewer
+  than 50 requests per second is never polled, so many slow clients gain only the missing handoffs.
+- **The reader never blocks.** Writes go to a backlog, and a client that leaves 8 MiB of acknowledgements unread is disconnected.
+
+The load is one of `headline`'s four proxies: 2,250 searches/s, 6,250 written rows/s, 12 nodes, 60,000 rows and 3 processors. The host had
+32 cores and a load average of 40 to 155, so the two binaries of a row ran at the same time. Waiting for a core also joins requests into
+batches, which hides the gain: the busier the host, the cheaper grpc-go was.
+
+| Proxy, CPU µs per search | Before | After | Load average |
+| --- | --- | --- | --- |
+| grpc-go; everything below but the response encoder | 283, 296, 329 | 245, 236, 251 | 135 to 144 |
+| grpc-go; the own server with the first slots (one after the other; balancer 78 and 60) | 525 | 256 | About 40, and more |
+| grpc-go; the own server without slots, 16 synchronous clients | 287 | 210 | 101 |
+| The own server without and with slots | 384, 308, 299, 238 | 316, 266, 271, 230 | 58, 105, 139, 156 |
+| `shop` at 1,240 searches/s: [shares and templates](search-messages.md) | 391, 411, 380 | 332, 354, 326 | 141 |
+
+The goal of 170 µs was not shown. In a profile of `shop`, writes were about a quarter of the proxy, `sendto` 13% and the scheduler 10%.
+
+### Synchronous clients
+
+Slots add latency, which is throughput for clients that wait for each response. The limit was a loss of 5% with 16 of them.
+
+| Searches/s of 16 clients | grpc-go | Own server |
+| --- | --- | --- |
+| No slots | 2,256 | 2,567 |
+| Slots below a mean concurrency of 2/3 of the 200 ms peak; three polls of the nodes per slot | 2,548, 1,597, 1,503 | 1,936, 1,422, 1,294 |
+| And late responses read as they arrive; no slots if 2/3 of the peak arrive per interval | 4,915, 5,304 | 3,348, 4,323 |
+| **Slots below 40% of the 4 s peak** | 2,917, 3,634, 2,868 | 3,114, 3,924, 2,948 |
+
+With the last rule, 4 clients made 1,468 searches/s against 1,402, and 128 made 10,323 against 9,818, in one run each.
+
+The wrong guess was that 16 clients keep about 16 reads in the proxy. Half of their cycle is in the client and the balancer. What does
+separate them is the bound: their peak never exceeds their number, whereas that of independent requests grows with the window. Below half
+of the peak, a batch would end by its interval without slots too. A perfectly even open load can miss the 40%, and then loses only the
+gain of the slots. Synchronous clients that are spread over several proxies were not measured.
+
+### Checks
+
+h2spec 2.2.1 passes in strict mode, with no skipped case, as a test of package `unary`. `FuzzSession` ran 317,000 inputs. The client suites
+pass with pymilvus 2 and 3, Node and Go.
+
+### Connection age
+
+After a rolling restart the last proxy had no client for 51 s, the age of a connection. An age of 10 s gives it clients after 5 to 6 s, but
+thousands of idle TLS clients would pay a handshake for nearly each call. The short age therefore applies only after 100 calls.

@@ -32,3 +32,8 @@ buffered its 4 MiB window. Requests are refused instead of queued, since a queue
 Reads of a collection without replicas wait up to 10 s, and could hold every slot. A fixed quota would either cap a
 cluster with one collection or fail with several stalled ones. A collection may instead hold three times the free slots:
 768 of 1,024 alone, and then 192 for a second one.
+
+## Later
+
+The public port now has its own gRPC server ([public-transport.md](public-transport.md)), which admits a message by its prefix without any
+internal type of grpc-go. It discards the data of a refused stream instead of buffering its window.

@@ -99,9 +99,12 @@ func (p *searchPlan) parseRequest(collection *Collection, request *milvuspb.Sear
 }
 
 // addFilter completes search, which has its vectors.
-func (p *searchPlan) addFilter(search *SearchRequest, text string, templates map[string]*schemapb.TemplateValue) (err error) {
+func (p *searchPlan) addFilter(
+	search *SearchRequest, text string, templates map[string]*schemapb.TemplateValue,
+) (err error) {
 	if rowCount := search.GetQueryCount() * (search.Offset + search.Limit); rowCount > p.maxRowCount {
-		return newInvalidError("nq * (offset + limit) is %d, and the limit for these output_fields is %d", rowCount, p.maxRowCount)
+		return newInvalidError("nq * (offset + limit) is %d, and the limit for these output_fields is %d",
+			rowCount, p.maxRowCount)
 	}
 	if search.Filter, err = parseFilter(p.collection, text, templates); err != nil {
 		return err
@@ -229,12 +232,17 @@ func parseBound(name, text string) (*float32, error) {
 	return new(float32(value)), nil
 }
 
-func buildSearch(search *SearchRequest, collection *Collection, parameters *searchParameters, output *projection) (err error) {
+func buildSearch(
+	search *SearchRequest, collection *Collection, parameters *searchParameters, output *projection,
+) (err error) {
 	if parameters.limit == 0 || parameters.limit+parameters.offset > maxWindowRows {
-		return newInvalidError("limit (topk) is %d and offset is %d; limit must be positive and their sum at most %d", parameters.limit, parameters.offset, maxWindowRows)
+		return newInvalidError("limit (topk) is %d and offset is %d; limit must be positive and their sum at most %d",
+			parameters.limit, parameters.offset, maxWindowRows)
 	}
 	*search = SearchRequest{
-		ReadOptions:   ReadOptions{OutputFieldIDs: output.listFieldIDs(), Offset: parameters.offset, Limit: parameters.limit},
+		ReadOptions: ReadOptions{
+			OutputFieldIDs: output.listFieldIDs(), Offset: parameters.offset, Limit: parameters.limit,
+		},
 		ProbeCount:    parameters.probeCount,
 		MinProbeCount: parameters.minProbeCount,
 	}

@@ -99,7 +99,10 @@ func newSearchTemplate(backend InlineBackend, encoded []byte) *searchTemplate {
 		return nil
 	}
 	t := &searchTemplate{encoded: encoded, request: request}
-	if t.plan.parseSettings(collection, request) != nil || t.plan.parameters.iterator.isIterator || t.plan.search.Offset > 0 {
+	if t.plan.parseSettings(collection, request) != nil {
+		return nil
+	}
+	if t.plan.parameters.iterator.isIterator || t.plan.search.Offset > 0 {
 		return nil
 	}
 	vector := make([]byte, 4*t.plan.search.Field.GetDimension())

@@ -1,6 +1,7 @@
 package milvusapi
 
 import (
+	"context"
 	"sync"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
@@ -23,18 +25,28 @@ type inlineMemoryBackend struct {
 	nextError    error
 }
 
-func (b *inlineMemoryBackend) PeekCollection(name string) *Collection {
+func (b *inlineMemoryBackend) FindCachedCollection(ctx context.Context, name string) (*Collection, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.collection.GetName() != name {
-		return nil
-	}
-	return b.collection
+	return b.FindCollection(ctx, name)
 }
 
-func (b *inlineMemoryBackend) StartSearch(collection *Collection, request *SearchRequest, caller SearchCaller) bool {
+func (b *inlineMemoryBackend) PeekCollection(name string) *Collection {
+	collection, _ := b.FindCachedCollection(context.Background(), name)
+	return collection
+}
+
+func (b *inlineMemoryBackend) Search(ctx context.Context, collection *Collection, request *SearchRequest) (SearchResult, error) {
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.memoryBackend.Search(ctx, collection, request)
+}
+
+func (b *inlineMemoryBackend) GetRouting() *seguepb.Routing { return nil }
+
+func (b *inlineMemoryBackend) StartSearch(collection *Collection, request *SearchRequest, caller SearchCaller) bool {
 	result, _ := b.Search(caller.GetContext(), collection, request)
+	b.mutex.Lock()
 	err := b.nextError
 	b.startedCount, b.nextError = b.startedCount+1, nil
 	b.mutex.Unlock()
@@ -87,9 +99,7 @@ func TestInlineSearchHasTheResponseOfTheOrdinaryOne(t *testing.T) {
 	server, backend := newInlineServer(t)
 	client, requests := milvuspb.NewMilvusServiceClient(connectClient(t, server)), listInlineSearches(t)
 	for _, request := range append(requests, requests...) {
-		var expected *milvuspb.SearchResults
-		var err error
-		backend.runLocked(func() { expected, err = server.Search(t.Context(), request) })
+		expected, err := server.Search(t.Context(), request)
 		require.NoError(t, err)
 		actual, err := client.Search(t.Context(), request)
 		require.NoError(t, err)

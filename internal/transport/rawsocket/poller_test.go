@@ -18,6 +18,7 @@ type polledPair struct {
 	client        net.Conn
 	server        *Conn
 	receivedBytes atomic.Int64
+	isExpected    atomic.Bool
 	result        chan error
 }
 
@@ -37,7 +38,8 @@ func connectPolledPair(t *testing.T) *polledPair {
 	require.NoError(t, err)
 	p.server = accepted.(*Conn)
 	p.poller.SetEnabled(true)
-	go p.server.Serve(&p.poller, nil, func() {
+	p.isExpected.Store(true)
+	go p.server.Serve(&p.poller, p.isExpected.Load, func() {
 		for buffer := make([]byte, 1000); ; {
 			byteCount, err := p.server.Read(buffer)
 			p.receivedBytes.Add(int64(byteCount))
@@ -66,6 +68,17 @@ func (p *polledPair) sendBytes(t *testing.T, byteCount int) {
 	require.NoError(t, err)
 }
 
+// sendUnreadBytes sends until some input causes no read, since an earlier event can still be pending.
+func (p *polledPair) sendUnreadBytes(t *testing.T) (sentBytes int64) {
+	for p.receivedBytes.Load() == sentBytes {
+		require.Less(t, sentBytes, int64(maxPolledBytes), "each input has caused a read")
+		p.sendBytes(t, 1500)
+		sentBytes += 1500
+		time.Sleep(20 * time.Millisecond)
+	}
+	return sentBytes
+}
+
 func (p *polledPair) waitForBytes(t *testing.T, expected int64) {
 	require.Eventually(t, func() bool { return p.receivedBytes.Load() == expected }, 30*time.Second, time.Millisecond)
 }
@@ -74,14 +87,18 @@ func TestSmallInputOfAPolledSocketWaitsForPollOrForTheEndOfPolling(t *testing.T)
 	for name, read := range map[string]func(*Poller){"poll": (*Poller).Poll, "end": func(p *Poller) { p.SetEnabled(false) }} {
 		t.Run(name, func(t *testing.T) {
 			p := connectPolledPair(t)
-			time.Sleep(5 * time.Millisecond)
-			p.sendBytes(t, 2500)
-			time.Sleep(5 * time.Millisecond)
-			assert.Zero(t, p.receivedBytes.Load())
+			sentBytes := p.sendUnreadBytes(t)
 			read(&p.poller)
-			p.waitForBytes(t, 2500)
+			p.waitForBytes(t, sentBytes)
 		})
 	}
+}
+
+func TestExpectedInputThatIsLateForThePollIsReadAsItArrives(t *testing.T) {
+	p := connectPolledPair(t)
+	p.poller.Poll()
+	p.sendBytes(t, 1)
+	p.waitForBytes(t, 1)
 }
 
 func TestIdleSocketIsNoLongerPolled(t *testing.T) {

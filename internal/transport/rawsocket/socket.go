@@ -103,7 +103,9 @@ func (c *Conn) Close() error {
 // CloseWrite ends the output. It does not wait for the backlog.
 func (c *Conn) CloseWrite() error {
 	var shutdownError error
-	err := c.raw.Control(func(descriptor uintptr) { shutdownError = syscall.Shutdown(int(descriptor), syscall.SHUT_WR) })
+	err := c.raw.Control(func(descriptor uintptr) {
+		shutdownError = syscall.Shutdown(int(descriptor), syscall.SHUT_WR)
+	})
 	return errors.Join(err, shutdownError)
 }
 

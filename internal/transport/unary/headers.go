@@ -82,5 +82,6 @@ func isWellFormed(frame *http2.MetaHeadersFrame) bool {
 
 func isGRPCRequest(fields []hpack.HeaderField) bool {
 	subtype, isGRPC := strings.CutPrefix(findHeader(fields, "content-type"), contentType)
-	return isGRPC && (subtype == "" || subtype[0] == '+' || subtype[0] == ';') && findHeader(fields, ":method") == "POST"
+	hasValidSubtype := subtype == "" || subtype[0] == '+' || subtype[0] == ';'
+	return isGRPC && hasValidSubtype && findHeader(fields, ":method") == "POST"
 }

@@ -61,7 +61,8 @@ func (s *session) queueData(call *Call) (isComplete bool) {
 			return false
 		}
 		isLast := int(byteCount) == len(call.unsent)
-		if unwrittenBytes := s.getUnwrittenBytes(); unwrittenBytes >= maxDataBytes || unwrittenBytes >= maxBulkBytes && !isLast {
+		unwrittenBytes := s.getUnwrittenBytes()
+		if unwrittenBytes >= maxDataBytes || unwrittenBytes >= maxBulkBytes && !isLast {
 			s.hasSendableData = true
 			return false
 		}

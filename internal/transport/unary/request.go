@@ -186,7 +186,8 @@ func (c *Call) admitMessage(availableBytes int) error {
 	if availableBytes < c.missingBytes {
 		c.bodyTimer = c.session.runAfter(config.BodyTimeout, func() {
 			if !c.isComplete && !c.isClosed {
-				c.queueError(status.Errorf(codes.Unavailable, "the request did not arrive within %v", config.BodyTimeout))
+				c.queueError(status.Errorf(codes.Unavailable,
+					"the request did not arrive within %v", config.BodyTimeout))
 			}
 		})
 	}

@@ -84,7 +84,9 @@ func NewServer(config Config, poller *rawsocket.Poller) *Server {
 func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	for _, described := range description.Methods {
 		name := "/" + description.ServiceName + "/" + described.MethodName
-		s.methods[name] = &method{handler: described.Handler, inlineHandler: s.config.InlineHandlers[name], service: service}
+		s.methods[name] = &method{
+			handler: described.Handler, inlineHandler: s.config.InlineHandlers[name], service: service,
+		}
 	}
 }
 

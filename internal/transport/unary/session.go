@@ -64,7 +64,8 @@ func newSession(server *Server, socket Socket, stream net.Conn) *session {
 	s.framer = http2.NewFramer(&s.pending, s.input)
 	s.framer.SetMaxReadFrameSize(maxFrameBytes)
 	s.framer.SetReuseFrames()
-	s.framer.ReadMetaHeaders, s.framer.MaxHeaderListSize = hpack.NewDecoder(defaultHeaderTableBytes, nil), maxHeaderBytes
+	s.framer.ReadMetaHeaders = hpack.NewDecoder(defaultHeaderTableBytes, nil)
+	s.framer.MaxHeaderListSize = maxHeaderBytes
 	s.encoder = hpack.NewEncoder(&s.headerBlock)
 	s.sendWindow, s.initialStreamWindow = defaultWindowBytes, defaultWindowBytes
 	_ = s.framer.WriteSettings(
