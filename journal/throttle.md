@@ -70,3 +70,6 @@ throughput; under a ramp to 10 times, 76%. The first 20 s after an unrelated slo
 
 **The operator's limit** capped compaction too, so 14 MiB/s stopped all writes after 7 minutes. It is now a second balance that only conversions draw on. In the
 `headline` model, limits of 1 and 14 MiB/s refuse no write in 30 minutes, at a pressure of at most 1.58.
+
+**On a cluster.** One run of a sixth of `headline` (1.67 million rows, one shard, a store of 50 MiB/s) at a host load of 120 on 32 cores converted in 130 s, with no
+failed search. The version with standard errors had converted 38% of the bytes after 106 s, when it was stopped. The host was too busy to compare latencies.
