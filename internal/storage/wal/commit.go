@@ -184,8 +184,9 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 		t.putLatencies = append(t.putLatencies, uint32(min(duration, time.Hour).Microseconds()))
 	}
 	if len(object) < smallChunkBytes {
-		t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.addDuration(duration))
+		t.server.putAverage.addDuration(duration)
 	}
+	t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.getDuration())
 	t.finishAppendsLocked(appends, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, sequence, nil)
 	return nil
 }

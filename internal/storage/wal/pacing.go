@@ -28,13 +28,17 @@ type putAverage struct {
 	sampleCount time.Duration
 }
 
-// addDuration returns the new average.
-func (a *putAverage) addDuration(duration time.Duration) time.Duration {
+func (a *putAverage) addDuration(duration time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.sampleCount = min(a.sampleCount+1, putAverageCount)
 	// The bound keeps an outage from raising the average for long.
 	a.duration += (min(duration, 2*maxBatchInterval) - a.duration) / a.sampleCount
+}
+
+func (a *putAverage) getDuration() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	return a.duration
 }
 
