@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxBatchedAppendBytes is the size at which the call is a small part of an append's cost.
-	maxBatchedAppendBytes = 128 << 10
+	maxBatchedAppendBytes = 512 << 10
 	// maxBatchBytes is the size at which a batch is sent before its time.
 	maxBatchBytes = 1 << 20
 )
