@@ -101,7 +101,8 @@ var scenarioChanges = map[string]func(*Scenario){
 		s.RowCount, s.CollectionCount, s.ShardCount, s.SearchRate, s.WriteRate = 2_000_000, 2, 2, 1000, 1000
 		s.Overload, s.BaselineDuration = true, 10*time.Second
 		s.Cluster.Generation, s.Cluster.ProxyCount, s.Cluster.DataNodeCount = localcluster.NewGeneration, 2, 2
-		s.Cluster.QueryNodeCount, s.Cluster.QueryCoreCount = 4, 2
+		// With more nodes than replicas, placement can separate the collections.
+		s.Cluster.QueryNodeCount, s.Cluster.QueryCoreCount = 2, 4
 		s.Limits = map[string]float64{
 			"goodput_loss": 0.1, "admitted_p99_ms": 50, "late_refusal_count": 0, "surge_p99_ratio": 2,
 			"scan_p99_ratio": 2, "failed_searches": 0,
