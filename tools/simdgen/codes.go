@@ -133,7 +133,8 @@ func (t target) emitScanCodes(prepare func(), sumWords sumWordsEmitter) {
 	for index, value := range []U32{0xff7fffff, 0x7f7fffff, U32(t.width / 4)} {
 		DATA(4*(blockRows+index), value)
 	}
-	lowest, highest, laneCount := constants.Offset(64), t.hoistBroadcast(constants.Offset(68)), t.hoistBroadcast(constants.Offset(72))
+	lowest := constants.Offset(4 * blockRows)
+	highest, laneCount := t.hoistBroadcast(lowest.Offset(4)), t.hoistBroadcast(lowest.Offset(8))
 	multiplier, cutoff := t.hoistBroadcast(getParameter("multiplier")), t.hoistBroadcast(getParameter("cutoff"))
 	total := t.hoistBroadcast(getParameter("total"))
 	prepare()
@@ -212,7 +213,9 @@ func (t target) emitScanCodes(prepare func(), sumWords sumWordsEmitter) {
 
 // selectRows returns the bit mask of the lanes whose offset is in [0, rowCount), and whose bound is not greater
 // than cutoff. compress moves those lanes to the front.
-func (t target) selectRows(offsets, rowCount, bounds, cutoff reg.VecVirtual) (selected reg.GPVirtual, compress func(...reg.VecVirtual)) {
+func (t target) selectRows(offsets, rowCount, bounds, cutoff reg.VecVirtual) (
+	selected reg.GPVirtual, compress func(...reg.VecVirtual),
+) {
 	const lessThan = U8(1)
 	selected = GP64()
 	if t == avx512 {
