@@ -40,7 +40,9 @@ type levelTable struct {
 	encodedLevels []byte
 	// The first convertedGroups scored groups, which have convertedScores scores, are in levels.
 	convertedGroups, convertedScores int
-	// levelRanks holds the number of lists below each level, among the first rankedLevels coveredLevels.
+	// lastLevel is the latest result of findLevel.
+	lastLevel byte
+	// levelRanks holds about the number of lists below each level, among the first rankedLevels coveredLevels.
 	levelRanks   [maxLevel + 2]uint32
 	rankedLevels int
 }
@@ -164,7 +166,8 @@ func (p *plan) findLevel(count int) byte {
 	}
 	p.masks = resize(p.masks, len(p.levels)/64)
 	simd.MaskRange(p.levels, p.masks, 0, byte(high))
-	return byte(high)
+	p.lastLevel = byte(high)
+	return p.lastLevel
 }
 
 // getListDistance returns the squared distance of the query and the centroid of list.
@@ -201,24 +204,24 @@ func (p *plan) getListRank(list uint32) float32 {
 	if p.rankedLevels != len(p.coveredLevels) {
 		p.rankedLevels = len(p.coveredLevels)
 		clear(p.levelRanks[:])
-		for _, level := range p.coveredLevels {
-			p.levelRanks[int(level)+1]++
+		const sampleCount = 2048
+		for index, step := 0, len(p.coveredLevels)/sampleCount+1; index < len(p.coveredLevels); index += step {
+			p.levelRanks[int(p.coveredLevels[index])+1] += uint32(step)
 		}
 		for level := range maxLevel + 1 {
 			p.levelRanks[level+1] += p.levelRanks[level]
 		}
 	}
 	level := int(p.levels[list])
-	return float32(p.levelRanks[level]+p.levelRanks[level+1]) / 2
+	return float32(p.levelRanks[level]+p.levelRanks[level+1]+1) / 2
 }
 
-// findRankedList returns a list of about the given 1-based rank.
-func (p *plan) findRankedList(rank int) uint32 {
-	if rank <= p.sortedCount {
-		return p.probes[rank-1].list
+// findLastList returns a probed list of about the worst rank.
+func (p *plan) findLastList() uint32 {
+	if p.probedCount <= p.sortedCount {
+		return p.probes[p.probedCount-1].list
 	}
-	level := p.findLevel(rank)
-	return uint32(max(bytes.IndexByte(p.levels[:p.codebook.ListCount()], level), 0))
+	return uint32(max(bytes.IndexByte(p.levels[:p.codebook.ListCount()], p.lastLevel), 0))
 }
 
 // estimateListDistance is getListDistance, or about maxLevelError less. It needs the levels, and

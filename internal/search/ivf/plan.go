@@ -207,7 +207,8 @@ func (s *Searcher) planSearch() (isProbing bool) {
 			continue
 		}
 		p.sortedCount, p.targetCount = len(p.probes), p.limitCount(s.getProbeCount(p))
-		if s.query.ProbeCount <= 0 {
+		// Each round of scanListed reads all remaining candidates, so it starts with the whole count.
+		if s.query.ProbeCount <= 0 && !p.hasMethod(scanListed) {
 			p.setTargetCount(max(firstRoundShare*s.getProbeCount(p), min(p.difficulty, 1)*p.codebook.getMinProbeCount()))
 		}
 		p.targetCount = max(p.targetCount, min(s.query.MinProbeCount, p.codebook.ListCount()))

@@ -66,8 +66,8 @@ func (s *Searcher) Release() { searcherPool.Put(s) }
 func (s *Searcher) GetStatistics() Statistics { return s.total }
 
 // Search returns min(query.K, matching rows) hits with exact distances, sorted by distance and then
-// by tie order. With MaxDistance or ReturnsShare, an approximate search may return fewer. The hits are valid until
-// the next call or Release.
+// by tie order. With MaxDistance or ReturnsShare, an approximate search may return fewer.
+// The hits are valid until the next call or Release.
 func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 	s.total, s.results = Statistics{}, s.results[:0]
 	if query.K <= 0 {

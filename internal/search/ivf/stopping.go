@@ -17,6 +17,9 @@ const (
 	minConfidence   = 38
 	// Beyond this multiple of its count, the calibration has misjudged the query and adds no confidence.
 	maxProbeRatio = 1.05
+	// A plan is sparse if it scans under maxSparseShare of its lists' rows, and has probed at most maxSparseRatio
+	// times the calibrated count.
+	maxSparseShare, maxSparseRatio = 0.1, 1.3
 	// Each round multiplies the probe count by a factor in this range.
 	minGrowth, maxGrowth = 1.15, 2
 )
@@ -53,7 +56,7 @@ func (e *evidence) addEvidence(bound float32, list uint32) {
 //   - the score gap between those lists and the last probed one, in units of the spread of the rows' bounds,
 //     because a list's yield falls by a constant factor per such unit;
 //   - the square of the probe count over the calibrated one, which has no sampling noise; and
-//   - weakly, how few of all lists are probed, and how many best rows there are per result.
+//   - weakly, how few of all lists are probed, and getDepthFactor.
 //
 // It reads only matching rows, so it holds for any filter, for deletes and for rows that training has not seen.
 func (s *Searcher) measureConfidence(p *plan) float32 {
@@ -73,7 +76,7 @@ func (s *Searcher) measureConfidence(p *plan) float32 {
 	// A copy of the query, or another outlier, must not widen the spread.
 	lowestBound := p.sortedBounds[len(rows)/8]
 	var rankSum, gapSum, spreadSum float32
-	lastScore := p.getListScore(p.findRankedList(p.probedCount))
+	lastScore := p.getListScore(p.findLastList())
 	for _, row := range rows {
 		rankSum += p.getListRank(row.Row)
 		gapSum += lastScore - p.getListScore(row.Row)
@@ -84,9 +87,18 @@ func (s *Searcher) measureConfidence(p *plan) float32 {
 		return minConfidence * probeRatio
 	}
 	rowCount, gap := float32(len(rows)), max(gapSum/spreadSum, 0)
-	rowsPerResult := rowCount / (float32(s.query.K) * s.query.HashFraction)
-	weakFactors := float32(p.codebook.ListCount()) / probedCount * computeSqrt(rowsPerResult)
-	return probedCount * rowCount / rankSum * gap * probeRatio * probeRatio * computeSqrt(computeSqrt(weakFactors))
+	listFactor := computeSqrt(computeSqrt(float32(p.codebook.ListCount()) / probedCount))
+	return probedCount * rowCount / rankSum * gap * probeRatio * probeRatio * listFactor * s.getDepthFactor(p)
+}
+
+// getDepthFactor corrects for the best rows being more than the results, and so being spread over more lists. That
+// matters most in a sparse plan, whose lists grow almost in proportion to its rows.
+func (s *Searcher) getDepthFactor(p *plan) float32 {
+	rowsPerResult := float32(p.bestRows.capacity) / (float32(s.query.K) * s.query.HashFraction)
+	if p.candidateShare < maxSparseShare && float32(p.probedCount) <= maxSparseRatio*s.getProbeCount(p) {
+		return computePower(rowsPerResult, curveTailExponent)
+	}
+	return computePower(rowsPerResult, 1.0/8)
 }
 
 // getGrowth returns the factor by which the next round multiplies the probe count of p, which is 1 if p is done.
