@@ -59,18 +59,20 @@ Commit 4f7e4e8 restores the server half of f10bd07, with these differences.
 - **The reader never blocks.** Writes go to a backlog, and a client that leaves 8 MiB of acknowledgements unread is disconnected.
 
 The load is one of `headline`'s four proxies: 2,250 searches/s, 6,250 written rows/s, 12 nodes, 60,000 rows and 3 processors. The host had
-32 cores and a load average of 40 to 155, so the two binaries of a row ran at the same time. Waiting for a core also joins requests into
+32 cores and a load average of 27 to 156, so the two binaries of a row ran at the same time. Waiting for a core also joins requests into
 batches, which hides the gain: the busier the host, the cheaper grpc-go was.
 
 | Proxy, CPU µs per search | Before | After | Load average |
 | --- | --- | --- | --- |
 | grpc-go; everything below but the response encoder | 283, 296, 329 | 245, 236, 251 | 135 to 144 |
+| The same | 540, 303, 382 | 309, 239, 274 | 27, 83, 86 |
 | grpc-go; the own server with the first slots (one after the other; balancer 78 and 60) | 525 | 256 | About 40, and more |
 | grpc-go; the own server without slots, 16 synchronous clients | 287 | 210 | 101 |
 | The own server without and with slots | 384, 308, 299, 238 | 316, 266, 271, 230 | 58, 105, 139, 156 |
 | `shop` at 1,240 searches/s: [shares and templates](search-messages.md) | 391, 411, 380 | 332, 354, 326 | 141 |
 
-The goal of 170 µs was not shown. In a profile of `shop`, writes were about a quarter of the proxy, `sendto` 13% and the scheduler 10%.
+At the load average of 27, p50 rose from 3.0 to 3.4 ms and p99 from 7.0 to 8.5 ms; in the five busier runs p99 was equal or lower. The
+goal of 170 µs was not reached. In a profile of `shop`, writes were about a quarter of the proxy, `sendto` 13% and the scheduler 10%.
 
 ### Synchronous clients
 
@@ -82,17 +84,18 @@ Slots add latency, which is throughput for clients that wait for each response. 
 | Slots below a mean concurrency of 2/3 of the 200 ms peak; three polls of the nodes per slot | 2,548, 1,597, 1,503 | 1,936, 1,422, 1,294 |
 | And late responses read as they arrive; no slots if 2/3 of the peak arrive per interval | 4,915, 5,304 | 3,348, 4,323 |
 | **Slots below 40% of the 4 s peak** | 2,917, 3,634, 2,868 | 3,114, 3,924, 2,948 |
+| The same, later | 4,698, 2,555, 3,238 | 5,264, 2,796, 3,479 |
 
 With the last rule, 4 clients made 1,468 searches/s against 1,402, and 128 made 10,323 against 9,818, in one run each.
 
 The wrong guess was that 16 clients keep about 16 reads in the proxy. Half of their cycle is in the client and the balancer. What does
 separate them is the bound: their peak never exceeds their number, whereas that of independent requests grows with the window. Below half
 of the peak, a batch would end by its interval without slots too. A perfectly even open load can miss the 40%, and then loses only the
-gain of the slots. Synchronous clients that are spread over several proxies were not measured.
+gain of the slots. Spread over four proxies, 16 clients made 1,896 and 3,029 searches/s against 1,870 and 3,049.
 
 ### Checks
 
-h2spec 2.2.1 passes in strict mode, with no skipped case, as a test of package `unary`. `FuzzSession` ran 317,000 inputs. The client suites
+h2spec 2.2.1 passes in strict mode, with no skipped case, as a test of package `unary`. `FuzzSession` ran 490,000 inputs. The client suites
 pass with pymilvus 2 and 3, Node and Go.
 
 ### Connection age
