@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
+	"time"
 )
 
 // Offsets from Config.BasePort.
@@ -31,12 +33,15 @@ func getPortCount(nodeCount int) int { return firstNodePort + nodeCount*portsPer
 
 func formatAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
+// checkAddressFree dials instead of listening, because a process that another goroutine forks meanwhile would
+// keep the listener open until its exec.
 func checkAddressFree(address string) error {
-	listener, err := net.Listen("tcp", address)
+	connection, err := net.DialTimeout("tcp", address, time.Second)
 	if err != nil {
-		return fmt.Errorf("%w; choose another base port", err)
+		return nil
 	}
-	return listener.Close()
+	connection.Close()
+	return fmt.Errorf("%s: %w; choose another base port", address, syscall.EADDRINUSE)
 }
 
 // ReservePorts returns a base port for a cluster of up to nodeCount nodes, the nodes that an upgrade

@@ -15,6 +15,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/membership"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/column"
@@ -198,6 +199,7 @@ func (mockReadIndexes) ReadIndex(ctx context.Context, log uint32) (uint64, error
 func newTestEnv(t testing.TB) *node.Env {
 	store := objstore.NewMemory()
 	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Peers: node.NewPeers(), Catalog: catalog.New(store)}
+	env.Membership = &membership.Client{}
 	// This directory has no revision, so it replaces the names of no routing.
 	directory := format.Seal(format.KindDirectory, catalog.RecordVersion, format.NewObject(0))
 	require.NoError(t, objstore.Create(t.Context(), store, catalog.DirectoryKey, directory, nil))
