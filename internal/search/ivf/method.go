@@ -38,6 +38,8 @@ const (
 const (
 	// candidatesPerResult is about how many matching rows pass the bound for each result.
 	candidatesPerResult = 12
+	// On average, this share of a buffer's rows is newer than its scalar indexes.
+	unindexedShare = 1.0 / 32
 	// measureConcentration reads this many lists at a time.
 	listsPerSample = 16
 	// Up to this many candidates in the collection are scanned exactly if they are clustered.
@@ -64,7 +66,8 @@ func (r *probedSource) estimateFilter(filter IndexedFilter) {
 	if r.layout != nil {
 		r.maskedCount = float32(filter.EstimateMaskedCount())
 	} else {
-		// The newest rows of a buffer have no scalar index.
+		// The actual number of unindexed rows differs between replicas, whose methods and results must not.
+		r.appendCost = filterCallCost * (r.candidateCount + unindexedShare*r.rowCount)
 		r.listingCost += r.appendCost
 	}
 }

@@ -54,7 +54,8 @@ func indexFilters(sources []ivf.Source, hasMasks bool) []ivf.Source {
 				filter.candidates, filter.isCandidate[row] = append(filter.candidates, row), true
 			}
 		}
-		slices.Reverse(filter.candidates)
+		// Candidates have no particular order, but consecutive ones are scanned together.
+		slices.Reverse(filter.candidates[:len(filter.candidates)/2])
 		source.Filter = filter
 	}
 	return sources
@@ -71,6 +72,21 @@ func TestRecallHoldsUnderIndexedFilters(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestRecallHoldsUnderAFilterThatSurroundsTheQuery(t *testing.T) {
+	c := getCollection(t, metricL2)
+	matches := matchNearestShare(c.rows, testDimension, 0.02)
+	var queries [][]float32
+	for row := range slices.Chunk(c.rows, testDimension) {
+		if matches(row) && len(queries) < 50 {
+			queries = append(queries, row)
+		}
+	}
+	sources := indexFilters(filterSources(c.sources, matches), true)
+	for _, k := range []int{10, 100} {
+		assert.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metricL2, K: k}, queries, sources), 0.95, "k = %d", k)
 	}
 }
 
