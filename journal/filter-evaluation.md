@@ -36,3 +36,19 @@ Measured on the shard of `BenchmarkReplica`, on a loaded host: a count of 0.01% 
 
 [filtered-search.md](filtered-search.md) closed the gap for indexed strings. Arithmetic is interpreted row by row; a column-at-a-time evaluator would speed up
 counts that use it.
+
+## Paging
+
+A page of a query has the keys above the previous page. Each segment was read in key order up to the page size, or scanned whole if
+that looked cheaper, and the choice ignored the cost of an unindexed filter. So the work per page grew with the collection. All segments now advance to a
+common key in rounds, and a page evaluates only the rows of its key range.
+
+CPU seconds of the query nodes at 400,000 and 4 million rows:
+
+| Step | Iterator, `price % 100 == 1` | Delete, `price < 500` |
+| --- | --- | --- |
+| Rounds that grow by half, from one page | 0.13 and 3.05 | 0.35 and 4.46 |
+| Rounds that grow by a quarter, from a quarter page | 0.10 and 1.84 | 0.48 and 3.60 |
+| And rows prefetched in batches of 64, since key order is random in a segment | 0.10 and 1.30 | 0.36 and 3.77 |
+
+Each is one run on a loaded host. A heap over the segments' next matches was rejected: a segment without matches would be read to its end for every page.

@@ -1,5 +1,7 @@
 # A selective filter reads only the code blocks that it matches
 
+[conjunctions.md](conjunctions.md) has since replaced the sketch test, the correlation test and the limit of 7%.
+
 **Problem.** The `headline` scenario overloaded its host: query nodes used about 2.3 ms of CPU per search. An in-process copy
 of its 6 shards (`BenchmarkScenario/headline`) showed that the 30% of searches with a filter took 69% of the time. A filter of
 0.3% was scored exactly, 5,000 float32 rows per shard. One of 1% scanned every code of 5 times the lists, and each shard ranked

@@ -26,7 +26,7 @@ const (
 	sliceCost                            = 50
 	filterCallCost                       = 15
 	// maskRowCost masks a row or an index entry, and listedRowCost finds the list of a candidate.
-	maskRowCost, listedRowCost = 0.15, 6
+	maskRowCost, listedRowCost = 0.15, 10
 	// maskCallCost is the part of masking a list that does not depend on its rows.
 	maskCallCost = 80
 	// singleRowCost is the part of a scan of one row that does not depend on the dimension.
