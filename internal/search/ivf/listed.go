@@ -94,13 +94,24 @@ func (s *Searcher) selectListedRows(p *plan, probed *probedSource, level byte) {
 
 // scanListedRows scans the remaining listed candidates of the best p.targetCount lists.
 func (s *Searcher) scanListedRows(p *plan) {
-	level := p.findLevel(p.targetCount)
+	// A first round of all lists needs no levels.
+	isRanked := len(p.levels) > 0 || p.targetCount < p.codebook.ListCount()
+	var level byte
+	if isRanked {
+		level = p.findLevel(p.targetCount)
+	}
 	for index := range p.sources {
 		probed := &p.sources[index]
 		if probed.method != scanListed {
 			continue
 		}
-		s.selectListedRows(p, probed, level)
+		if isRanked {
+			s.selectListedRows(p, probed, level)
+		} else {
+			s.selectedRows = append(s.selectedRows[:0], s.listedRows[probed.listedStart:probed.listedEnd]...)
+			s.selectedLists = append(s.selectedLists[:0], s.listedLists[probed.listedStart:probed.listedEnd]...)
+			probed.listedEnd = probed.listedStart
+		}
 		if probed.buffer != nil {
 			s.queueBufferedRows(probed)
 		} else {
@@ -125,10 +136,14 @@ func (s *Searcher) queueBufferedRows(probed *probedSource) {
 func (s *Searcher) collectListedRows(p *plan, probed *probedSource) {
 	const prefetchRows = 16
 	rows, lists := s.selectedRows, s.selectedLists
+	prefetchDistance, getDistance := (*plan).prefetchEstimate, (*plan).estimateListDistance
+	if len(p.levels) == 0 {
+		prefetchDistance, getDistance = (*plan).prefetchListDistance, (*plan).getListDistance
+	}
 	slice := listSlice{codes: probed.layout.Codes, scanner: p.getScanner(probed), source: probed.source}
 	for offset, list := range lists {
 		if offset+prefetchRows < len(lists) {
-			p.prefetchEstimate(lists[offset+prefetchRows])
+			prefetchDistance(p, lists[offset+prefetchRows])
 		}
 		isSameList := offset > 0 && list == slice.list
 		if isSameList && rows[offset] == slice.end {
@@ -137,7 +152,7 @@ func (s *Searcher) collectListedRows(p *plan, probed *probedSource) {
 		}
 		s.addSlice(p, &slice)
 		if !isSameList {
-			p.startSlice(&slice, list, p.estimateListDistance(list))
+			p.startSlice(&slice, list, getDistance(p, list))
 		}
 		slice.start, slice.end = rows[offset], rows[offset]+1
 	}

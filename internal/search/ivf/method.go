@@ -31,8 +31,8 @@ const (
 	maskCallCost = 80
 	// singleRowCost is the part of a scan of one row that does not depend on the dimension.
 	singleRowCost = 15
-	// rankDimensionCost scores one dimension of one list.
-	rankDimensionCost = 0.02
+	// These price one dimension of one list: for its level, with the rounds that follow, and for its distance.
+	rankDimensionCost, centroidDimensionCost = 0.15, 0.08
 )
 
 const (
@@ -170,7 +170,8 @@ func (s *Searcher) selectMethods(p *plan) {
 		remaining++
 	}
 	p.sources, p.candidateShare = p.sources[:remaining], max(scannedCount, 1)/max(rowCount, 1)
-	if p.hasMethod(scanListed) && savedCost <= p.estimateRankCost(probeCount) || s.isSmallTenant(p) {
+	listDistanceCost := min(p.estimateRankCost(probeCount), p.estimateUnrankedCost())
+	if p.hasMethod(scanListed) && savedCost <= listDistanceCost || s.isSmallTenant(p) {
 		s.moveToExact(p)
 	}
 }
@@ -194,7 +195,24 @@ func (p *plan) estimateRankCost(probeCount float32) float32 {
 	return rankDimensionCost * float32(scoredCount*c.CodeDimension)
 }
 
-// reviseMethods lists the candidates of each source for which the next round makes that the cheapest method.
+// estimateUnrankedCost prices a scan of all candidates, each with its own centroid distance. It is infinite unless
+// every source is listed.
+func (p *plan) estimateUnrankedCost() (cost float32) {
+	for index := range p.sources {
+		switch probed := &p.sources[index]; {
+		case probed.method != scanListed:
+			return infinity
+		case probed.layout == nil:
+			cost += probed.exactCost
+		default:
+			cost += probed.candidateCount * (singleRowCost + centroidDimensionCost*float32(p.codebook.CodeDimension))
+		}
+	}
+	return cost
+}
+
+// reviseMethods lists the candidates of each source for which the next round makes that the cheapest method. It
+// extends the first round to all lists if that costs less than ranking them.
 func (s *Searcher) reviseMethods(p *plan) {
 	for index := range p.sources {
 		probed := &p.sources[index]
@@ -204,6 +222,10 @@ func (s *Searcher) reviseMethods(p *plan) {
 		if probed.method == scanListed && !probed.isListed {
 			s.listCandidates(p, probed)
 		}
+	}
+	isFirstRound := p.probedCount == 0 && s.query.ProbeCount <= 0
+	if isFirstRound && p.estimateUnrankedCost() <= p.estimateRankCost(s.getProbeCount(p)) {
+		p.targetCount = p.codebook.ListCount()
 	}
 }
 
