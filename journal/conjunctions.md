@@ -46,7 +46,17 @@ distance. That was 16% of a search with a range of 0.1%. A listed scan now consu
 
 ## Single ranges still cost more than no filter
 
-RANGES
+The goal was missed. The same runs, for 10 hits:
+
+| Range | None | 0.01% | 0.1% | 0.3% | 1% | 3% | 10% | 20% | 50% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Parent | 300 | 194 | 1,118 | 1,260 | 1,076 | 953 | 610 | 506 | 421 |
+| 514137d | 232 | 202 | 749 | 1,023 | 1,505 | 807 | 499 | 360 | 329 |
+
+The loss at 1% is probably from searches that start with masks and then list. Pricing a listed row at 12 or 20 ns instead of 6 gained
+at most a tenth there; it is now 10. Later changes of the stopping rule made a range of 0.1% scan half of its candidates, at recall 0.998. So up to about 3,000
+candidates are now scanned in one round without levels, each with its own centroid distance: 1,147 to 841 µs at 0.1%, and 1,023 to 769 for another category with
+brands. Extending that to 5,000 candidates lost, 1,300 to 2,160 µs.
 
 Counted at 1%, per shard: 640 lists, 1,450 codes and 58 reranked rows, against 71 lists, 10,800 codes and 104 rows without a filter. The
 cost is no longer the codes. It is spread over ranking more lists on the node, listing or masking, one cache miss per code, and the rounds of the
