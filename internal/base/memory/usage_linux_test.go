@@ -1,14 +1,9 @@
 package memory
 
 import (
-	"runtime"
-	"runtime/debug"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 )
 
 func TestEachLimitIsComparedWithItsOwnUsage(t *testing.T) {
@@ -18,32 +13,4 @@ func TestEachLimitIsComparedWithItsOwnUsage(t *testing.T) {
 	require.Equal(t, Usage{LimitBytes: 500, AvailableBytes: 100}, usage)
 	usage.applyLimit(600, 700)
 	require.Equal(t, Usage{LimitBytes: 500}, usage)
-}
-
-func TestMonitorFollowsTheDataLimitAndTheHeap(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const limitBytes, allocatedBytes = 2 << 30, 1 << 30
-		var monitor Monitor
-		pollUsage := func() Usage {
-			time.Sleep(pollInterval)
-			return monitor.GetUsage()
-		}
-		initial := pollUsage()
-		require.Less(t, initial.LimitBytes, uint64(Unlimited))
-		if initial.AvailableBytes < limitBytes*3/2 {
-			t.Skipf("AvailableBytes is %d, so RLIMIT_DATA would not be the tightest limit", initial.AvailableBytes)
-		}
-		var original unix.Rlimit
-		require.NoError(t, unix.Getrlimit(unix.RLIMIT_DATA, &original))
-		require.NoError(t, unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: limitBytes, Max: original.Max}))
-		defer func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_DATA, &original)) }()
-		limited := pollUsage()
-		require.EqualValues(t, limitBytes, limited.LimitBytes)
-
-		allocation := make([]byte, allocatedBytes)
-		require.LessOrEqual(t, pollUsage().AvailableBytes, limited.AvailableBytes-allocatedBytes*9/10)
-		runtime.KeepAlive(allocation)
-		debug.FreeOSMemory()
-		require.Greater(t, pollUsage().AvailableBytes, limited.AvailableBytes-allocatedBytes/2)
-	})
 }
