@@ -213,6 +213,7 @@ func BenchmarkCase(b *testing.B) {
 	run(collectionConfig{name: "scaled-l2", source: scaleRows(newSynthetic(128))}, runDefault)
 	run(collectionConfig{name: "dimension=100", source: newSynthetic(100)}, runDefault)
 	run(collectionConfig{name: "dimension=768", source: newSynthetic(768), rowCount: 500_000}, runDefault)
+	run(collectionConfig{name: "wide-shards=3", source: newSynthetic(768), rowCount: 750_000, shardCount: 3}, runUnlike)
 	run(collectionConfig{name: "dimension=1536", source: newSynthetic(1536), rowCount: 250_000}, runDefault)
 	run(collectionConfig{name: "string-keys", hasStringKeys: true}, func(c *collection) { runDefault(c); c.runOtherCases() })
 	run(collectionConfig{name: "half-deleted", deletedPercent: 50}, runDefault)
