@@ -92,15 +92,11 @@ func (c *collection) parseFilter(text string) *seguepb.Expression {
 // countWork returns the codes that all replicas have scanned, and the bytes of codes and vectors
 // that they have read.
 func (c *collection) countWork() (codeCount, byteCount float64) {
-	dimension, codeSize := c.source.Dimension(), 0
-	if c.codebook != nil {
-		codeSize = rabitq.GetCodeRowSize(c.codebook.GetMergedDimension())
-	}
+	dimension := c.source.Dimension()
 	for _, replica := range c.replicas {
 		total := replica.GetSearchStatistics()
 		codeCount += float64(total.ScannedCodes)
-		refinedBytes := total.RefinedRows * (rabitq.GetCodeDimension(dimension) + 8)
-		byteCount += float64(total.ScannedCodes*codeSize + refinedBytes + total.ExactRows*4*dimension)
+		byteCount += float64(total.ScannedCodes*rabitq.GetCodeRowSize(dimension) + total.RefinedRows*(rabitq.GetCodeDimension(dimension)+8) + total.ExactRows*4*dimension)
 	}
 	return codeCount, byteCount
 }

@@ -45,11 +45,6 @@ func PackFactors(bias, scale float32) uint32 {
 	}
 }
 
-// UnpackScale returns the scale of a factor word.
-func UnpackScale(factors uint32) float32 {
-	return math.Float32frombits(factors % (1 << scaleBits) << scaleShift)
-}
-
 // GetRowOffset returns the index of a row's first word. Its other words follow at a stride of GroupRows.
 func GetRowOffset(row uint32, rowWords int) int {
 	return int(row-row%GroupRows)*rowWords + int(row%GroupRows)
@@ -172,7 +167,7 @@ func scanCodesPortable(table *CodeTable, slices []CodeSlice, cutoff float32, out
 					int32(entries[32+code>>16&15]+entries[96+code>>20&15]) + int32(entries[48+code>>24&15]+entries[112+code>>28])
 			}
 			factors := binary.LittleEndian.Uint32(data[wordCount*stride:])
-			bias, scale := math.Float32frombits(factors), UnpackScale(factors)
+			bias, scale := math.Float32frombits(factors), math.Float32frombits(factors%(1<<scaleBits)<<scaleShift)
 			bound := slice.Base + bias + scale*(-2*table.step*float32(sum)+(table.total-slice.Margin))
 			if !(bound > -math.MaxFloat32) {
 				bound = -math.MaxFloat32

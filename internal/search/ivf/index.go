@@ -14,8 +14,6 @@ type Index struct {
 	codebook *Codebook
 	layout   rabitq.Layout
 	refiner  rabitq.Refiner
-	// codeDimension is the bits per code of layout. It is less than that of codebook if they are prefixes.
-	codeDimension int
 	// origins is empty unless the index is merged.
 	origins Origins
 	// groups and filledLists map a position to its list. filledLists has the lists that hold a row.
@@ -44,7 +42,6 @@ func NewIndex(codebook *Codebook, stored *rabitq.Index, vectors column.Vectors) 
 
 func newIndex(codebook *Codebook, layout rabitq.Layout, refiner rabitq.Refiner) *Index {
 	x := &Index{codebook: codebook, layout: layout, refiner: refiner, groups: make([]positionGroup, layout.RowCount()/32+1)}
-	x.codeDimension = codebook.CodeDimension
 	for index, end := range layout.Offsets[1:] {
 		if start := layout.Offsets[index]; start < end {
 			x.groups[start/32].starts |= 1 << (start % 32)

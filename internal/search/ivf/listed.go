@@ -140,7 +140,7 @@ func (s *Searcher) collectListedRows(p *plan, probed *probedSource) {
 	if len(p.levels) == 0 {
 		prefetchDistance, getDistance = (*plan).prefetchListDistance, (*plan).getListDistance
 	}
-	slice := listSlice{codes: probed.layout.Codes, scanner: p.getScanner(probed), source: probed.source}
+	slice := listSlice{codes: probed.layout.Codes, source: probed.source}
 	for offset, list := range lists {
 		if offset+prefetchRows < len(lists) {
 			prefetchDistance(p, lists[offset+prefetchRows])

@@ -90,33 +90,32 @@ func MergeIndexes(inputs []MergeInput, checkpoint *preempt.Checkpoint) *Index {
 	for _, input := range inputs {
 		rowCount, shift = rowCount+input.LiveRowCount, max(shift, bits.Len(uint(input.Index.RowCount())))
 	}
-	codes := paging.Allocate[byte](rabitq.GetCodesSize(rowCount, codebook.GetMergedDimension()))
-	layout := rabitq.Layout{Offsets: make([]uint32, codebook.ListCount()+1), Codes: codes}
+	layout := rabitq.Layout{Offsets: make([]uint32, codebook.ListCount()+1), Codes: paging.Allocate[byte](rabitq.GetCodesSize(rowCount, codebook.Dimension()))}
 	origins := Origins{paging.Allocate[uint32](rowCount)[:0], uint32(shift)}
-	copier := newCodeCopier(codebook, codes)
+	words, rowWords := column.Cast[uint32](layout.Codes), rabitq.GetCodeRowSize(codebook.Dimension())/4
 	for list := range uint32(codebook.ListCount()) {
 		for member, input := range inputs {
 			source := &input.Index.layout
 			start, end := source.GetListRange(list)
-			if checkpoint.ShouldStop(time.Duration(1 + int(end-start)*2*copier.storedWords)) {
+			if checkpoint.ShouldStop(time.Duration(1 + int(end-start)*2*rowWords)) {
 				return nil
 			}
 			for position := start; position < end; position++ {
-				if (position-start)%simd.MaxScanRows == 0 {
-					copier.prepareRows(source.Codes, list, position, min(position+simd.MaxScanRows, end))
-				}
 				row := source.GetRow(position)
 				if input.IsDeleted(row) {
 					continue
 				}
-				copier.copyRow(source.Codes, position, uint32(len(origins.entries)))
+				to, from := words[simd.GetRowOffset(uint32(len(origins.entries)), rowWords):], column.Cast[uint32](source.Codes)[simd.GetRowOffset(position, rowWords):]
+				for word := 0; word < rowWords*simd.GroupRows; word += simd.GroupRows {
+					to[word] = from[word]
+				}
 				origins.entries = append(origins.entries, uint32(member)<<shift|row)
 			}
 		}
 		layout.Offsets[list+1] = uint32(len(origins.entries))
 	}
 	merged := newIndex(codebook, layout, nil)
-	merged.origins, merged.codeDimension = origins, codebook.GetMergedDimension()
+	merged.origins = origins
 	if slices.ContainsFunc(inputs, func(input MergeInput) bool { return input.Index.CountRegionRows() > 0 }) {
 		merged.mergeRegions(inputs)
 	}

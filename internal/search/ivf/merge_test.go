@@ -7,9 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/dev/dataset"
-	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
@@ -62,22 +59,4 @@ func sortByRow(hits []ivf.Hit) []ivf.Hit {
 		return (int(left.Source)-int(right.Source))<<32 + int(left.Row) - int(right.Row)
 	})
 	return hits
-}
-
-func TestMergedIndexOfWideRowsKeepsPrefixes(t *testing.T) {
-	const dimension, rowCount = 800, 20_000
-	source := newSynthetic(dimension)
-	rows := dataset.GetRows(source, 0, rowCount)
-	for _, metric := range []seguepb.Metric{metricL2, metricCosine} {
-		codebook := trainCodebook(t, rows[:len(rows)/4], dimension, metric)
-		flushed, unflushed := rows[:len(rows)/10*9], rows[len(rows)/10*9:]
-		merged := mergeSources(filterSources(buildRun(t, allCodecs[1], codebook, flushed, 3), matchRandomShare(0.9)))
-		require.Len(t, merged.Index.GetLayout().Codes, rabitq.GetCodesSize(merged.RowCount, 256))
-		sources, query := []ivf.Source{buildBuffer(codebook, unflushed), merged}, ivf.Query{Metric: metric, K: 10}
-		assert.GreaterOrEqual(t, measureRecall(t, query, getQueries(source, 100), sources), 0.97, metric)
-		var searcher ivf.Searcher
-		query.Vector = getQueries(source, 1)[0]
-		searcher.Search(&query, sources)
-		assert.Less(t, searcher.GetStatistics().RefinedRows, 300, metric)
-	}
 }

@@ -78,6 +78,11 @@ func (r *probedSource) hasMasks() bool { return r.filter != nil && r.maskedCount
 // they clearly hold more, and also several times the results. It reads the source with the most rows.
 func (s *Searcher) measureConcentration(p *plan) float32 {
 	largest := &p.sources[0]
+	for index := range p.sources {
+		if p.sources[index].rowCount > largest.rowCount {
+			largest = &p.sources[index]
+		}
+	}
 	if !largest.hasMasks() || 2*largest.maskedCount > largest.rowCount {
 		return 1
 	}
@@ -113,15 +118,15 @@ func countBits(masks []uint64) (count int) {
 	return count
 }
 
-func (r *probedSource) getCodeCost() float32 {
-	return codeRowCost + codeDimensionCost*float32(r.codeDimension)
+func (p *plan) getCodeCost() float32 {
+	return codeRowCost + codeDimensionCost*float32(p.codebook.CodeDimension)
 }
 
 // estimateCost prices probeCount lists of one source by one method.
 func (s *Searcher) estimateCost(p *plan, probed *probedSource, method scanMethod, probeCount float32) float32 {
 	listShare := min(probeCount/float32(p.codebook.ListCount()), 1)
 	scannedRows, lookupCost := listShare*probed.rowCount, listShare*float32(probed.listCount)*sliceCost
-	rowCost := singleRowCost + simd.GroupRows*probed.getCodeCost()
+	rowCost := singleRowCost + simd.GroupRows*p.getCodeCost()
 	// nearShare is the share of the filter's rows that the lists hold.
 	nearShare := min(listShare*p.concentration, 1)
 	switch {
@@ -131,10 +136,10 @@ func (s *Searcher) estimateCost(p *plan, probed *probedSource, method scanMethod
 		return probed.listingCost + nearShare*probed.candidateCount*rowCost
 	case method == scanMasked:
 		maskCost := listShare*float32(probed.listCount)*maskCallCost + scannedRows*maskRowCost
-		return lookupCost + maskCost + min(nearShare*probed.maskedCount*rowCost, scannedRows*probed.getCodeCost())
+		return lookupCost + maskCost + min(nearShare*probed.maskedCount*rowCost, scannedRows*p.getCodeCost())
 	}
 	testedRows := min(scannedRows, candidatesPerResult*p.depth*s.query.HashFraction*probed.rowCount/p.totalRowCount)
-	return lookupCost + scannedRows*probed.getCodeCost() + testedRows*(filterCallCost+probed.exactCost/probed.rowCount)
+	return lookupCost + scannedRows*p.getCodeCost() + testedRows*(filterCallCost+probed.exactCost/probed.rowCount)
 }
 
 // selectMethod returns the cheapest method for probeCount lists of one source.

@@ -12,8 +12,7 @@ const alwaysExactRows = 256
 type plan struct {
 	ranker
 	isPrepared bool
-	// scanners has the scanner of whole codes, and then that of prefixes.
-	scanners [2]codeScanner
+	table      simd.CodeTable
 	// roundingError bounds the float32 error of an estimate-space distance.
 	roundingError float32
 	// sources are probed.
@@ -27,8 +26,8 @@ type plan struct {
 	// The next round starts at probes[nextProbe].
 	nextProbe int
 	// The first sortedCount probes are in rank order.
-	sortedCount int
-	deviations  float32
+	sortedCount               int
+	tableVariance, deviations float32
 	// totalRowCount is the number of rows in the sources of all plans.
 	totalRowCount float32
 	// concentration is the result of measureConcentration.
@@ -70,7 +69,6 @@ type probedSource struct {
 	layout               *rabitq.Layout
 	buffer               *Buffer
 	replacedLists        []uint64
-	codeDimension        int
 	rowCount, matchCount float32
 	// exactCost prices the matching rows, and appendCost the search for them.
 	exactCost, appendCost float32
@@ -121,7 +119,6 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 	source, dimension := &s.sources[sourceIndex], float32(len(s.query.Vector))
 	probed := probedSource{source: uint32(sourceIndex), buffer: source.Buffer, listCount: uint32(codebook.ListCount())}
 	probed.rowCount, probed.matchCount = float32(source.RowCount), float32(source.RowCount)
-	probed.codeDimension = codebook.CodeDimension
 	if source.Filter != nil {
 		probed.matchCount = float32(min(max(source.Filter.EstimateCount(), 0), source.RowCount))
 	}
@@ -135,7 +132,6 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 		exactRowCount, probed.appendCost = probed.matchCount, filterCallCost*probed.rowCount
 	}
 	if source.Index != nil {
-		probed.codeDimension = source.Index.codeDimension
 		probed.layout, probed.replacedLists = &source.Index.layout, source.Index.replacedLists
 		probed.firstList, probed.listCount = probed.layout.FirstList, uint32(len(probed.layout.Offsets)-1)
 	}
@@ -178,10 +174,6 @@ func (s *Searcher) planSearch() (isProbing bool) {
 		}
 		probed := s.describeSource(index, p.codebook)
 		p.sources = append(p.sources, probed)
-		// The largest source is scanned first, because it gives the best threshold.
-		if last := len(p.sources) - 1; probed.rowCount > p.sources[0].rowCount {
-			p.sources[0], p.sources[last] = probed, p.sources[0]
-		}
 		rowCount, matchCount = rowCount+probed.rowCount, matchCount+probed.matchCount
 	}
 	for index := range s.plans {
@@ -217,8 +209,8 @@ func (s *Searcher) planSearch() (isProbing bool) {
 			p.setListDistance(probe.list, probe.distance)
 			p.listMeasures[probe.list].rank = uint32(index + 1)
 		}
-		p.scanners[0].rowSize, p.scanners[1].rowSize = 0, 0
-		p.probedLists = resetBitmap(p.probedLists, p.codebook.ListCount())
+		p.table.Build(p.query)
+		p.tableVariance, p.probedLists = p.table.GetErrorVariance(), resetBitmap(p.probedLists, p.codebook.ListCount())
 		isProbing = isProbing || len(p.sources) > 0
 	}
 	return isProbing

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
 
 const (
@@ -13,6 +14,9 @@ const (
 	minCodeDeviations                    = 1
 	shareDeviations                      = 0.7
 	highDifficulty, difficultyDeviations = 3, 0.4
+	// codeErrorVariance is the variance of RaBitQ's error in <signs, query - centroid> for a unit
+	// query - centroid: 1 - 2/pi.
+	codeErrorVariance = 1 - 2/math.Pi
 	// listsPerBatch bounds the lists whose locations are prefetched at once.
 	listsPerBatch = 64
 )
@@ -65,6 +69,10 @@ func getCodeDeviations(k int, hashFraction, difficulty float32) float32 {
 	return float32(min(deviations, codeDeviations))
 }
 
+func (p *plan) getListError(distance float32) float32 {
+	return p.deviations * computeSqrt(codeErrorVariance*distance+p.tableVariance)
+}
+
 // prefetchLookups overlaps the cache misses of collectSlices, whose branches would serialize them.
 func (p *plan) prefetchLookups(probes []probe) {
 	for index := range p.sources {
@@ -95,22 +103,9 @@ func (p *plan) prefetchLookups(probes []probe) {
 	}
 }
 
-// getScanner returns the scanner of a source's codes.
-func (p *plan) getScanner(probed *probedSource) *codeScanner {
-	scanner := &p.scanners[0]
-	if probed.codeDimension < len(p.query) {
-		scanner = &p.scanners[1]
-	}
-	if scanner.rowSize == 0 {
-		scanner.prepare(p.query, probed.codeDimension)
-	}
-	return scanner
-}
-
-// startSlice sets the list of slice, which has its scanner. distance is the list's squared centroid distance.
 func (p *plan) startSlice(slice *listSlice, list uint32, distance float32) {
-	slice.list, slice.base = list, distance-p.roundingError
-	slice.margin = p.deviations * computeSqrt(slice.scanner.codeVariance*distance+slice.scanner.tableVariance)
+	slice.rowSize = rabitq.GetCodeRowSize(p.codebook.CodeDimension)
+	slice.list, slice.base, slice.margin = list, distance-p.roundingError, p.getListError(distance)
 }
 
 // locateSlice sets the positions of slice to those of its list in the source.
@@ -127,32 +122,26 @@ func (r *probedSource) locateSlice(slice *listSlice) {
 	}
 }
 
-// collectSlices queues at most listsPerBatch lists of each source.
 func (s *Searcher) collectSlices(p *plan, probes []probe) {
-	var buffer [listsPerBatch]probe
-	distinct := buffer[:0]
+	p.prefetchLookups(probes)
+	var slice listSlice
 	for _, probe := range probes {
 		// Received probes could repeat a list.
-		if !testBit(p.probedLists, probe.list) {
-			setBit(p.probedLists, probe.list)
-			distinct = append(distinct, probe)
-		}
-	}
-	p.prefetchLookups(distinct)
-	for index := range p.sources {
-		probed := &p.sources[index]
-		if probed.method == scanListed {
+		if testBit(p.probedLists, probe.list) {
 			continue
 		}
-		slice := listSlice{scanner: p.getScanner(probed)}
-		for _, probe := range distinct {
-			p.startSlice(&slice, probe.list, probe.distance)
-			probed.locateSlice(&slice)
-			if probed.method == scanMasked {
-				s.collectMaskedRows(p, probed, &slice)
-			} else {
-				s.addSlice(p, &slice)
+		setBit(p.probedLists, probe.list)
+		p.startSlice(&slice, probe.list, probe.distance)
+		for index := range p.sources {
+			probed := &p.sources[index]
+			if probed.method == scanListed {
+				continue
 			}
+			if probed.locateSlice(&slice); probed.method == scanMasked {
+				s.collectMaskedRows(p, probed, &slice)
+				continue
+			}
+			s.addSlice(p, &slice)
 		}
 	}
 }

@@ -15,9 +15,7 @@ const slicesPerBatch = 256
 type sliceBatch struct {
 	slices                 [slicesPerBatch]simd.CodeSlice
 	sliceCount, queuedRows int
-	// scanner is that of the queued slices.
-	scanner *codeScanner
-	output  simd.ScanOutput
+	output                 simd.ScanOutput
 	// outputMasks selects rows of output.
 	outputMasks [simd.MaxScanRows / 64]uint64
 }
@@ -26,7 +24,7 @@ type sliceBatch struct {
 // is a row's offset in its list.
 type listSlice struct {
 	codes                    []byte
-	scanner                  *codeScanner
+	rowSize                  int
 	source, list, start, end uint32
 	// base and margin are those of simd.CodeSlice.
 	base, margin float32
@@ -34,14 +32,14 @@ type listSlice struct {
 
 // addSlice queues the rows of slice, which may be empty. scanSlices must follow the last call.
 func (s *Searcher) addSlice(p *plan, slice *listSlice) {
+	s.statistics.ScannedCodes += int(slice.end - slice.start)
 	for start := slice.start; start < slice.end; {
-		if s.sliceCount == slicesPerBatch || s.queuedRows == simd.MaxScanRows || s.scanner != slice.scanner {
+		if s.sliceCount == slicesPerBatch || s.queuedRows == simd.MaxScanRows {
 			s.scanSlices(p)
-			s.scanner = slice.scanner
 		}
 		end := min(slice.end, start+uint32(simd.MaxScanRows-s.queuedRows))
 		queued := &s.slices[s.sliceCount]
-		queued.SetRows(slice.codes, slice.scanner.rowSize, start, end)
+		queued.SetRows(slice.codes, slice.rowSize, start, end)
 		queued.Base, queued.Margin, queued.Source, queued.List = slice.base, slice.margin, slice.source, slice.list
 		s.sliceCount++
 		s.queuedRows += int(end - start)
@@ -51,13 +49,8 @@ func (s *Searcher) addSlice(p *plan, slice *listSlice) {
 
 // scanSlices turns the queued slices into candidates.
 func (s *Searcher) scanSlices(p *plan) {
-	if s.sliceCount == 0 {
-		return
-	}
-	codeBytes := s.queuedRows * s.scanner.rowSize
-	s.statistics.ScannedCodes += s.queuedRows
-	// A scan reads about 8 bytes per nanosecond.
-	if !s.query.Checkpoint.ShouldStop(time.Duration(codeBytes / 8)) {
+	scanTime := time.Duration(s.queuedRows * p.codebook.CodeDimension / 64)
+	if s.sliceCount > 0 && !s.query.Checkpoint.ShouldStop(scanTime) {
 		s.scanBatch(p)
 	}
 	clear(s.slices[:s.sliceCount])
@@ -65,7 +58,7 @@ func (s *Searcher) scanSlices(p *plan) {
 }
 
 func (s *Searcher) scanBatch(p *plan) {
-	count := s.scanner.table.Scan(s.slices[:s.sliceCount], s.getCutoff(p), &s.output)
+	count := p.table.Scan(s.slices[:s.sliceCount], s.getCutoff(p), &s.output)
 	if count == 0 {
 		return
 	}

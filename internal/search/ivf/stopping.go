@@ -162,7 +162,7 @@ func (s *Searcher) abandonProbing() bool {
 				continue
 			}
 			probeCost += listShare * (float32(probed.listCount)*sliceCost +
-				probed.rowCount*(probed.getCodeCost()+testedShare*filterCallCost))
+				probed.rowCount*(p.getCodeCost()+testedShare*filterCallCost))
 		}
 	}
 	if exactCost > probeCost {
