@@ -36,5 +36,8 @@ virtual machine has no performance counters to show it.
 Of 80 µs per shard, the kernel takes 31% (7.5 ns per line), reranking 28%, queueing slices about 10%, and float32 rows, planning and the stopping
 rule 5% each. A reranked row costs about 300 ns, for three dependent loads: its origin, its delete bit and its 8-bit row.
 
+Ranges of 0.03% to 3% were 5 to 35% slower than before on those two shards. The stopping rule and the filter masks both changed them, and we did not
+measure them apart.
+
 Spilled rows and a fixed list size were not built. Both need every row assigned again on each replica, at 3 to 6 µs per row, which is
 5 to 10 s for a shard of 1.7M rows at every restart. They belong in a new stored format.
