@@ -868,3 +868,41 @@ million GETs cost about $2. Encoding takes 4 core-hours, so the store bounds the
 
 Training takes about 5 minutes on 6 cores of one data node. It then reassigns every row, which costs 33 core-hours and the traffic of a
 conversion. Each process that ranks or assigns holds 200 MB per codebook, and needs 0.8 s to load it.
+
+## Codecs
+
+### Record
+
+An upsert of 50 rows with a 128-d vector and four scalar fields, on one core of a 32-core AMD EPYC host
+that was busy with other work. Range of three runs of `go test ./internal/format/record -run '^$' -bench .`:
+
+| | Version 1 | Version 2 |
+| --- | --- | --- |
+| Bytes | 27,653 | 26,928 |
+| Encode, µs | 27–35 | 19–28 |
+| Decode, µs | 33–48 | 3.6–3.8 |
+
+### Segment
+
+120,000 rows with a 128-d vector and four scalar fields, on one core of a 32-core AMD EPYC host that was
+busy with other work. Range of three runs of `go test ./internal/format/segment -run '^$' -bench .`:
+
+| | Version 1 | Version 2 |
+| --- | --- | --- |
+| Bytes per row | 549 | 541 |
+| Encode, GB of vectors per second | 3.8–4.7 | 3.1–3.3 |
+| `Open` and `ReadVectors`, µs | 2–3 | 8–10 |
+
+A bare copy of the vectors ran at 9.5–18 GB/s.
+
+### Tombstone
+
+100,000 random keys out of 10 million, from 2,000 chunks; string keys are `product-<n>`. One core of a
+32-core AMD EPYC host that was busy with other work. Slowest of three runs of
+`go test ./internal/format/tombstone -run '^$' -bench .`:
+
+| | Version 1, integer | Version 2, integer | Version 1, string | Version 2, string |
+| --- | --- | --- | --- | --- |
+| Bytes per tombstone | 16 | 5.0 | 26.9 | 9.0 |
+| Encode, ms | 1.0 | 21 | 0.8 | 53 |
+| Decode, ms | 0.07 | 3.8 | 0.2 | 17 |
