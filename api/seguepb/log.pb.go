@@ -1491,7 +1491,9 @@ type LogReport struct {
 	// The owner has refused a write for unflushed bytes since the previous report.
 	Backpressure bool `protobuf:"varint,7,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
 	// The first lost chunks. While there is one, the log refuses reads and writes.
-	Damages       []*Damage `protobuf:"bytes,10,rep,name=damages,proto3" json:"damages,omitempty"`
+	Damages []*Damage `protobuf:"bytes,10,rep,name=damages,proto3" json:"damages,omitempty"`
+	// The PUT in flight has taken longer than its size explains, so this owner may have lost the bucket.
+	Stalled       bool `protobuf:"varint,11,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1582,13 @@ func (x *LogReport) GetDamages() []*Damage {
 		return x.Damages
 	}
 	return nil
+}
+
+func (x *LogReport) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 type LogRange struct {
@@ -1847,7 +1856,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x05range\x18\x03 \x01(\v2\x10.segue.HashRangeR\x05range\x12%\n" +
 	"\x0eflush_sequence\x18\x04 \x01(\x04R\rflushSequence\x12'\n" +
 	"\x0funflushed_bytes\x18\x05 \x01(\x04R\x0eunflushedBytes\x12%\n" +
-	"\x0eunflushed_rows\x18\x06 \x01(\x04R\runflushedRows\"\xaf\x02\n" +
+	"\x0eunflushed_rows\x18\x06 \x01(\x04R\runflushedRows\"\xc9\x02\n" +
 	"\tLogReport\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\bR\x06active\x12!\n" +
@@ -1857,7 +1866,8 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x10put_latencies_us\x18\x06 \x03(\rR\x0eputLatenciesUs\x12\"\n" +
 	"\fbackpressure\x18\a \x01(\bR\fbackpressure\x12'\n" +
 	"\adamages\x18\n" +
-	" \x03(\v2\r.segue.DamageR\adamages\"d\n" +
+	" \x03(\v2\r.segue.DamageR\adamages\x12\x18\n" +
+	"\astalled\x18\v \x01(\bR\astalled\"d\n" +
 	"\bLogRange\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12#\n" +
 	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\x12!\n" +

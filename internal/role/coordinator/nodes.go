@@ -66,6 +66,8 @@ type nodeState struct {
 	// failedSince holds the time of the first error of each replica that reports one.
 	failedSince map[placement.ShardKey]time.Time
 	drain       drainState
+	// logFailureTime is the last time at which one of its logs exceeded logActivationTimeout.
+	logFailureTime time.Time
 	// isLeaving is set from a request to decommission the node until its cancellation.
 	isLeaving bool
 	// releasing holds replicas that have left the routing and stay loaded for requests in flight.

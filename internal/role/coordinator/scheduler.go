@@ -25,15 +25,17 @@ const (
 	settlingQuietPeriod = 400 * time.Millisecond
 	// rebalanceDelay is how long the set of nodes must be stable before replicas or logs move for balance.
 	rebalanceDelay = 3 * time.Second
-	// logActivationTimeout is how long an owner may take to activate a log before another node gets it.
+	// logActivationTimeout is how long a log may be inactive or stalled before another node gets it.
 	logActivationTimeout = 30 * time.Second
+	// logFailureBackoff is how long a node that has exceeded logActivationTimeout gets no log for balance.
+	logFailureBackoff = 10 * time.Minute
 )
 
 // logState is the assignment of one log.
 type logState struct {
 	ownerID string
 	shards  []*seguepb.ShardLogState
-	// activeTime is when the log was last assigned or seen active.
+	// activeTime is when the log was last assigned, or seen active and not stalled.
 	activeTime time.Time
 	// previousOwnerDown is set if the log was last taken from a node that was not live.
 	previousOwnerDown bool
@@ -318,18 +320,35 @@ func (s *scheduler) listLogOwnersLocked() []string {
 	return ownerIDs
 }
 
+// excludeFailedOwnersLocked returns nodes without the owners that report to the coordinator and cannot write a fence
+// or a chunk, since their bucket connection may be down. Such a node is not Ready for logFailureBackoff afterwards.
+func (s *scheduler) excludeFailedOwnersLocked(
+	nodes []placement.Node, canTakeOver bool, now time.Time,
+) []placement.Node {
+	nodes = slices.Clone(nodes)
+	for log := range s.logs {
+		state := &s.logs[log]
+		owner := s.nodes[state.ownerID]
+		isWritable := s.isLogActiveLocked(log) && !owner.findLogReport(log).GetStalled()
+		if isWritable || !canTakeOver || state.activeTime.IsZero() {
+			state.activeTime = now
+		} else if owner != nil && owner.live && now.Sub(state.activeTime) > logActivationTimeout {
+			owner.logFailureTime = now
+			nodes = slices.DeleteFunc(nodes, func(node placement.Node) bool { return node.ID == state.ownerID })
+		}
+	}
+	for index := range nodes {
+		if now.Sub(s.nodes[nodes[index].ID].logFailureTime) < logFailureBackoff {
+			nodes[index].Ready = false
+		}
+	}
+	return nodes
+}
+
 func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardState, now time.Time) {
 	// A takeover needs both the bucket and etcd. Without them it would only stop an owner that may still work.
 	canTakeOver := s.bucketReachable && !s.isEtcdDownLocked()
-	for log := range s.logs {
-		state := &s.logs[log]
-		if s.isLogActiveLocked(log) || !canTakeOver || state.activeTime.IsZero() {
-			state.activeTime = now
-		} else if now.Sub(state.activeTime) > logActivationTimeout {
-			// The owner reports to the coordinator and cannot write its fence, so its bucket connection may be down.
-			nodes = slices.DeleteFunc(slices.Clone(nodes), func(node placement.Node) bool { return node.ID == state.ownerID })
-		}
-	}
+	nodes = s.excludeFailedOwnersLocked(nodes, canTakeOver, now)
 	rebalance := canTakeOver && now.Sub(s.logDisruptionTime) > rebalanceDelay && s.areLogsActiveLocked()
 	laggingLogs := s.findLaggingLogsLocked(shards)
 	for log, ownerID := range placement.PlanLogs(nodes, s.listLogOwnersLocked(), rebalance) {

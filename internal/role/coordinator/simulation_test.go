@@ -154,6 +154,7 @@ type testNode struct {
 
 	directive      *seguepb.NodeDirective
 	directiveCount int
+	hasStalledLogs bool
 	loadTimes      map[placement.ShardKey]time.Time
 	drainRequested bool
 	// paused stops the node's reports and its handling of directives.
@@ -426,7 +427,9 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 	}
 	for _, log := range s.node.directive.GetLogs() {
 		if log.GetOwnerId() == s.node.registration.GetId() {
-			report.Logs = append(report.Logs, &seguepb.LogReport{Log: log.GetLog(), Active: true, EndSequence: 7})
+			report.Logs = append(report.Logs, &seguepb.LogReport{
+				Log: log.GetLog(), Active: true, EndSequence: 7, Stalled: s.node.hasStalledLogs,
+			})
 		}
 	}
 	return report, nil

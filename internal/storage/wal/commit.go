@@ -39,6 +39,12 @@ func (t *term) checkBackpressureLocked(percent int) bool {
 		t.writing && (t.config.Clock()-t.writingSince)*100 >= stallTimeout*time.Duration(percent)
 }
 
+// isStalledLocked reports whether the PUT in flight has exceeded stallTimeout plus its longest transfer time.
+func (t *term) isStalledLocked() bool {
+	timeout := stallTimeout + getTransferDuration(t.writingBytes, minBytesPerSecond)
+	return t.writing && t.config.Clock()-t.writingSince >= timeout
+}
+
 // getStatus returns nil if the term admits no more requests.
 func (t *term) getStatus() *seguepb.AppendStatus {
 	t.mutex.Lock()
@@ -133,7 +139,7 @@ func (t *term) takeAppends() (appends []*pendingAppend, sequence uint64, started
 	if t.queue = slices.Delete(t.queue, 0, count); len(t.queue) > 0 {
 		syncutil.Notify(t.queued)
 	}
-	t.writing, t.writingSince = count > 0, t.config.Clock()
+	t.writing, t.writingSince, t.writingBytes = count > 0, t.config.Clock(), byteCount
 	return appends, t.tail.getEnd(), t.writingSince
 }
 

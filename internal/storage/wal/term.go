@@ -64,6 +64,8 @@ type term struct {
 	// writing is set from before a chunk's first PUT attempt until the end advances.
 	writing      bool
 	writingSince time.Duration
+	// writingBytes is an upper bound of the size of that chunk's records.
+	writingBytes int
 
 	admittedCount uint64
 	// lastAdmitted is nil before the first admission.
@@ -235,7 +237,7 @@ func (t *term) collectReport() *seguepb.LogReport {
 	report := &seguepb.LogReport{
 		Log: t.bucket.log, Active: syncutil.IsClosed(t.active) && t.isAdmittingLocked(), EndSequence: t.tail.getEnd(),
 		FirstKnownSequence: t.usage.firstKnown, PutLatenciesUs: t.putLatencies, Backpressure: t.refusedForUnflushed,
-		Damages: t.reportDamages(),
+		Damages: t.reportDamages(), Stalled: t.isStalledLocked(),
 	}
 	t.putLatencies, t.refusedForUnflushed = nil, false
 	for _, shard := range t.owned.assignment.Load().GetShards() {
