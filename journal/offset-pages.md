@@ -34,3 +34,20 @@ A call now has one *group*: the shards that have the same replicas. Placement al
 | Tiers, calls by group | 0, 0 | 0, 0 |
 
 A search loop must keep this property: its result is a function of the rows, the index files, the group and the request.
+
+## Merged indexes with different histories
+
+The incremental merged index broke that property. A replica that has loaded a flush has a large index with dead rows and a small
+one, and a restarted replica has one index. Their costs and row counts select different methods and probe counts, and
+nothing removed a difference below a tenth of the rows. The test had 400,000 rows in 4 shards on 4 nodes, 3% upserts and inserts,
+3% deletes, a flush, and a restart of two nodes. It read 6 pages for 100 queries under each of 5 filters.
+
+| Servers | Queries that repeat a row |
+| --- | --- |
+| Before the incremental index (a98bb54) | 0 of 1,000 |
+| Incremental index | 12 of 1,000, all filtered; 0 of 500 after a restart of all nodes |
+| With a rebuild after writes stop | 2 of 3,000 |
+
+Sending equal searches to one replica would also work, but every first page would lose the choice of the faster replica. A plan
+that ignores the division into indexes would give up the exact scan of a small one. The rebuild costs nothing under a
+write load, and its delay grows with the rows, so sporadic writes cause few.

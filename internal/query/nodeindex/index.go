@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/query/shard"
@@ -44,6 +45,8 @@ type indexedReplica struct {
 	// ctx is the context of the background work.
 	ctx                                    context.Context
 	isUpdateScheduled, isIndexingUnflushed atomic.Bool
+	// idleTimer calls rebuildIdleGroup. Only loads use it, which do not overlap.
+	idleTimer *time.Timer
 }
 
 // NewReplica is shard.NewReplica for a replica of the index. Its background work runs under ctx.
@@ -90,6 +93,7 @@ func (r *indexedReplica) IndexTable(ctx context.Context, table *filter.Table) er
 
 // InstallView implements shard.Indexer.
 func (r *indexedReplica) InstallView(ctx context.Context, next *shard.View, install func(attachment any) error) error {
+	defer r.scheduleIdleRebuild()
 	if r.replica.GetEndSequence() > 0 {
 		err := r.replaceView(r.index.wrapContext(ctx), next, install)
 		r.scheduleUpdate()

@@ -64,8 +64,12 @@ func (r *indexedReplica) scheduleUpdate() {
 	}
 }
 
-// updateGroup builds without bindMutex, so that loads continue.
 func (r *indexedReplica) updateGroup(ctx context.Context) error {
+	return r.rebuildGroup(ctx, staleRowRatio)
+}
+
+// rebuildGroup builds without bindMutex, so that loads continue. ratio has the meaning of staleRowRatio.
+func (r *indexedReplica) rebuildGroup(ctx context.Context, ratio int) error {
 	x := r.index
 	ctx = x.wrapContext(ctx)
 	x.updateMutex.Lock()
@@ -81,7 +85,7 @@ func (r *indexedReplica) updateGroup(ctx context.Context) error {
 	defer start.release()
 	var list []*Merged
 	err := runGuarded(start.views, func() (err error) {
-		list, err = rebuildStale(ctx, start, x.uses.getNeeds())
+		list, err = rebuildStale(ctx, start, x.uses.getNeeds(), ratio)
 		return err
 	})
 	if err != nil || start.hasList(list) {
@@ -100,7 +104,7 @@ func (r *indexedReplica) updateGroup(ctx context.Context) error {
 }
 
 // rebuildStale builds the missing scalar indexes of a group, and returns its merged indexes.
-func rebuildStale(ctx context.Context, g group, needed *needs) (list []*Merged, err error) {
+func rebuildStale(ctx context.Context, g group, needed *needs, ratio int) (list []*Merged, err error) {
 	for _, view := range g.views {
 		for index := range view.Parts {
 			if err := buildScalarIndexes(ctx, &view.Parts[index].Table, needed); err != nil {
@@ -109,7 +113,7 @@ func rebuildStale(ctx context.Context, g group, needed *needs) (list []*Merged, 
 		}
 	}
 	for _, set := range listPartSets(g.views) {
-		covering, err := set.adaptMerged(ctx, set.removeStale(set.selectMerged(g.listMerged())), set, needed)
+		covering, err := set.adaptMerged(ctx, set.removeStale(set.selectMerged(g.listMerged()), ratio), set, needed)
 		if err != nil {
 			return nil, err
 		}
@@ -125,7 +129,7 @@ func rebuildStale(ctx context.Context, g group, needed *needs) (list []*Merged, 
 }
 
 // removeStale returns the first of list, which is in descending size, that need no rebuild.
-func (s *partSet) removeStale(list []*Merged) []*Merged {
+func (s *partSet) removeStale(list []*Merged, ratio int) []*Merged {
 	// restRowCount is the live rows outside the indexes that are retained so far.
 	restRowCount := 0
 	for _, part := range s.parts {
@@ -134,7 +138,7 @@ func (s *partSet) removeStale(list []*Merged) []*Merged {
 	for index, merged := range list {
 		liveRowCount := s.estimateLiveRows(merged)
 		staleRowCount := merged.Source.RowCount - liveRowCount + restRowCount - liveRowCount
-		if staleRowRatio*staleRowCount > restRowCount {
+		if ratio*staleRowCount > restRowCount {
 			return list[:index]
 		}
 		restRowCount -= liveRowCount

@@ -318,3 +318,21 @@ func TestIndexesOfANewFilterAreBuiltWithoutYielding(t *testing.T) {
 		require.NotEmpty(t, listMerged(replica, c.getColumn(labelFieldID)))
 	})
 }
+
+func TestReplicaWithoutWritesGetsTheMergedIndexOfAFirstLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newSegmentedCluster(t)
+		replica := c.loadLatest(wholeRange)
+		c.writeChunk(testWrite{record.Delete, makeKeyRange(0, 20)}, testWrite{record.Upsert, makeKeyRange(500, 530)})
+		c.loadRecords(replica, c.flushLog(c.getEndSequence()))
+		c.writeChunk(testWrite{record.Upsert, makeKeyRange(900, 910)})
+		c.applyLog(replica, c.getEndSequence())
+		time.Sleep(time.Minute)
+		require.Equal(t, []int{6 * segmentKeyCount, 30}, listRowCounts(replica), "unflushed rows postpone the rebuild")
+
+		c.loadRecords(replica, c.flushLog(c.getEndSequence()))
+		time.Sleep(time.Minute)
+		require.Equal(t, listRowCounts(c.loadWithoutUpdates()), listRowCounts(replica))
+		c.checkReads(replica)
+	})
+}
