@@ -148,6 +148,12 @@ var defects = []defect{
 		expectedRules: []history.Rule{history.RuleStaleRow, history.RuleWriteOrder, history.RuleMissingRow},
 		faults:        []string{"isolation"}, faultRoles: []string{"proxy"},
 	},
+	{
+		name: "delete-by-filter-has-no-condition", path: "internal/storage/wal/admission.go",
+		original:      "if request.Token.Term == t.nonce {",
+		replacement:   "if request.DependsOnRead {\n		conflict = nil\n	} else if request.Token.Term == t.nonce {",
+		expectedRules: []history.Rule{history.RuleCallOrder},
+	},
 }
 
 // applyDefect returns the absolute path of the defect's file, and its source with the defect.
