@@ -3,14 +3,22 @@ package maintenance
 import (
 	"time"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/control/throttle"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // flushRateTimeConstant spans several flushes of a shard.
 const flushRateTimeConstant = time.Minute
 
-func (m *Manager) recordFlushLocked(shard *shardState, sizeBytes uint64) {
-	shard.flush.byteRate.addAmount(float64(sizeBytes), time.Now(), flushRateTimeConstant)
+// recordFlushLocked counts each file as the budget charges it, which for a small file is far more than its size.
+func (m *Manager) recordFlushLocked(shard *shardState, segments []*seguepb.Segment) {
+	var costBytes uint64
+	for _, file := range catalog.ListFiles(&seguepb.ShardContents{Segments: segments}) {
+		costBytes += throttle.ComputeCost(file.GetSizeBytes())
+	}
+	shard.flush.byteRate.addAmount(float64(costBytes), time.Now(), flushRateTimeConstant)
 	shard.flush.replicaCount = len(m.cluster.Host.ListReplicas(shard.collection.ID, shard.Description.GetId()))
 }
 

@@ -45,7 +45,7 @@ type flushState struct {
 	// changeTime is when the flush sequence last changed. dirtyTime is when the shard was first seen
 	// with possible records after that, or zero.
 	changeTime, dirtyTime time.Time
-	// byteRate measures the flushed segments outside bulk loads.
+	// byteRate measures the budget cost of the flushed segments outside bulk loads.
 	byteRate rateMeter
 	// replicaCount is that of the last flush.
 	replicaCount int
@@ -203,7 +203,7 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 		TargetSegmentBytes: m.config.SegmentBytes,
 		Operation:          &seguepb.Task_Flush{Flush: &seguepb.FlushTask{EndSequence: endSequence}},
 	}
-	var flushedBytes uint64
+	var flushedSegments []*seguepb.Segment
 	attempt := &jobs.Attempt{Task: task, Worker: worker, Collection: shard.collection.Collection, Shard: shard.Shard}
 	m.runner.StartAttemptLocked(attempt, func(ctx context.Context, result *seguepb.TaskResult) error {
 		if previous != nil {
@@ -213,9 +213,7 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 				return ctx.Err()
 			}
 		}
-		for _, segment := range result.GetSegments() {
-			flushedBytes += compaction.GetSegmentBytes(segment)
-		}
+		flushedSegments = result.GetSegments()
 		return m.runner.CommitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
 			return compaction.CommitFlush(manifest, fromSequence, endSequence, result, task.GetAttemptId())
 		})
@@ -224,7 +222,7 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 		close(running.done)
 		shard.flush.backoff.RecordUnlessTransient(err)
 		if err == nil {
-			m.recordFlushLocked(shard, flushedBytes)
+			m.recordFlushLocked(shard, flushedSegments)
 		}
 	})
 }

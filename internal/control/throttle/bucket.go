@@ -26,8 +26,10 @@ type Request struct {
 	Granted chan struct{}
 }
 
-// getCost returns the bytes that the request is charged.
-func (r *Request) getCost() uint64 { return max(r.ByteCount, minRequestBytes) }
+// ComputeCost returns the bytes that a transfer of byteCount bytes is charged.
+func ComputeCost(byteCount uint64) uint64 { return max(byteCount, minRequestBytes) }
+
+func (r *Request) getCost() uint64 { return ComputeCost(r.ByteCount) }
 
 // tokens is a balance in bytes that grows at a rate, which may be infinite.
 type tokens struct {
