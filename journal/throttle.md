@@ -66,9 +66,10 @@ throughput; under a ramp to 10 times, 76%. The first 20 s after an unrelated slo
 
 - Means replace quantiles, so a signal is two sums and the error share needs no test of its own. The price is less sensitivity to a slowdown of 1% of the searches.
 - A constant error rate with another cause no longer lowers the budget. The test of the back-off now derives its errors from the store's capacity.
-- A request costs at least 128 KiB. At 300 MiB/s that allows 2,400 requests per second. This value is not measured.
-- The required rate counts flushed files at that cost too. While it counted their sizes, 2 of 27 `verify` seeds on a saturated host missed the conversion timeout:
-  compaction of files of a few KiB used a budget of 5 to 30 MiB/s, the required rate was about 0.1 MiB/s, and 3,000 to 4,000 segments accumulated.
+- A request costs at least 16 KiB, and the required rate counts flushed files at that cost. The floor of 4 MiB/s then allows 256 requests per second.
+  The first value was 128 KiB, with a required rate in file sizes. On a saturated host, 2 of 27 `verify` seeds then missed the conversion timeout: compaction of
+  files of a few KiB used up a budget of 5 to 30 MiB/s, the required rate was about 0.1 MiB/s, and 3,000 to 4,000 segments accumulated. Correcting only the required
+  rate left 3 of 23 failing; each new leader measures it from zero, and it does not hold against the store's signals. Neither value was measured on a real store.
 
 **The operator's limit** capped compaction too, so 14 MiB/s stopped all writes after 7 minutes. It is now a second balance that only conversions draw on. In the
 `headline` model, limits of 1 and 14 MiB/s refuse no write in 30 minutes, at a pressure of at most 1.58.

@@ -15,7 +15,7 @@ const (
 	// burstDuration bounds the unused budget that accumulates.
 	burstDuration = 50 * time.Millisecond
 	// minRequestBytes is the least that a request costs, so the rate also bounds the requests per second.
-	minRequestBytes = 128 << 10
+	minRequestBytes = 16 << 10
 )
 
 // Request is a transfer that waits for budget.

@@ -259,7 +259,7 @@ func TestBucketSharesItsRate(t *testing.T) {
 	}{
 		"conversion gets half":           {mebibyte, math.Inf(1), 500, 500},
 		"compaction gets what is left":   {mebibyte, 10 * mebibyte, 900, 100},
-		"small requests have a min cost": {1, math.Inf(1), 4000, 4000},
+		"small requests have a min cost": {1, math.Inf(1), 32_000, 32_000},
 	} {
 		var bucket Bucket
 		start := time.Now()
