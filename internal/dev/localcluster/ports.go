@@ -50,8 +50,9 @@ func ReservePorts(nodeCount int) (basePort int, release func(), err error) {
 	// The blocks are below the ephemeral ports. A listener on port lockPort+n reserves block n.
 	const lockPort, firstPort, blockSize, totalBlockCount = 10000, 10100, 100, 89
 	blockCount := (getPortCount(nodeCount) + blockSize - 1) / blockSize
-	for attempt := 0; attempt < 200 && blockCount <= totalBlockCount; attempt++ {
-		firstBlock := rand.IntN(totalBlockCount - blockCount + 1)
+	// Aligned ranges of one size leave no gaps between them.
+	for _, rangeIndex := range rand.Perm(totalBlockCount / blockCount) {
+		firstBlock := rangeIndex * blockCount
 		var locks []net.Listener
 		release = func() {
 			for _, lock := range locks {
