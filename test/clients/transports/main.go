@@ -1,5 +1,5 @@
 // Command transports times the same requests over gRPC and REST against one proxy, on Linux. Requests are encoded
-// beforehand and responses are not decoded, so the client adds little. docs/clients.md has the results.
+// beforehand and responses are not decoded, so the client adds little.
 package main
 
 import (
