@@ -45,3 +45,6 @@ What remains above 100 kB in the L2 rows is mostly the unflushed rows.
 - **That the refiner's error is its rounding to 8 bits.** For a row of norm 10^9, its bias is a difference of two numbers near
   10^19. A wrong upper bound then pruned true results: recall 0.946, against 0.998 with that error in the margin.
 - **That a region can use the full calibration.** Its 2,048 queries took most of a merge; 256 give the same recall under L2.
+- **That a region can use the full training sample.** The node index trains a region once for each shard's load and again for each
+  rebuild of the group. With three distant groups in 200,000 rows, that took about 8 CPU s after each new codebook. Searches in that time seemed to
+  cost 2.3 to 2.7 ms instead of 0.2. With 24 rows per list they took 0.24 to 0.26 ms in three runs, and the recall tests still pass. The repeated training remains.

@@ -217,7 +217,9 @@ func (b *regionBuilder) trainCodebook(rows []uint32) *Codebook {
 	config.QueryCount = regionQueryCount
 	sampleCount := sampleRowsPerList
 	if b.trainsLists && len(rows) > minProbedRows {
-		config.CollectionRowCount, sampleCount = len(rows), GetSampleRowCount(len(rows), config.Dimension)
+		// Each replica trains again in every merge, so the sample is the smallest that supports the lists.
+		config.CollectionRowCount = len(rows)
+		sampleCount = minSampleRowsPerList*getListCount(len(rows), 1) + regionQueryCount
 	}
 	trained, err := Train(context.Background(), b.gatherVectors(selectEvenly(rows, sampleCount), nil), config)
 	if err != nil {
