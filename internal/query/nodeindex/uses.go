@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
@@ -22,6 +24,8 @@ const (
 	useTimeout = 30 * time.Minute
 	// An expiry time is a multiple of expiryStep, so that it rarely has to be shared again.
 	expiryStep = 10 * time.Minute
+	// maxSharedUseBytes bounds a use in a node's report. One with a longer path stays local to the node.
+	maxSharedUseBytes = 256
 )
 
 const (
@@ -252,7 +256,9 @@ func (x *Index) ListUnsharedUses() (unshared []*seguepb.FilterUse) {
 		if known.expiryTime.After(known.sharedExpiryTime) && time.Now().Before(known.expiryTime) {
 			encoded := encodeUse(known.target, known.structure)
 			encoded.ExpiryUnixSeconds = known.expiryTime.Unix()
-			unshared = append(unshared, encoded)
+			if proto.Size(encoded) <= maxSharedUseBytes {
+				unshared = append(unshared, encoded)
+			}
 		}
 	}
 	return unshared

@@ -14,8 +14,12 @@ import (
 // The query nodes of a collection share their filter uses through the coordinator, so that a new or restarted
 // replica builds the indexes of its peers before it serves. A new leader learns them from the next reports.
 
-// maxFilterUses bounds the uses of one collection.
-const maxFilterUses = 128
+const (
+	// maxFilterUses bounds the uses of one collection.
+	maxFilterUses = 128
+	// maxFilterUseBytes bounds their total size, because a directive repeats them for each shard.
+	maxFilterUseBytes = 8 << 10
+)
 
 func isSameUse(left, right *seguepb.FilterUse) bool {
 	isSameStep := func(left, right *seguepb.PathStep) bool { return proto.Equal(left, right) }
@@ -29,10 +33,15 @@ func mergeFilterUses(known, reported []*seguepb.FilterUse, now time.Time) (merge
 	slices.SortStableFunc(candidates, func(left, right *seguepb.FilterUse) int {
 		return cmp.Compare(right.GetExpiryUnixSeconds(), left.GetExpiryUnixSeconds())
 	})
+	remainingBytes := maxFilterUseBytes
 	for _, use := range candidates {
+		if proto.Size(use) > remainingBytes {
+			continue
+		}
 		isRepeated := slices.ContainsFunc(merged, func(other *seguepb.FilterUse) bool { return isSameUse(use, other) })
 		if !isRepeated && use.GetExpiryUnixSeconds() > now.Unix() && len(merged) < maxFilterUses {
 			merged = append(merged, use)
+			remainingBytes -= proto.Size(use)
 		}
 	}
 	return merged
