@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -91,6 +92,12 @@ func (e *refusalError) Error() string { return e.status.GetReason() }
 func isRefusal(err, class error) bool {
 	var refusal *refusalError
 	return errors.As(err, &refusal) && refusal.status.GetCode() == milvusapi.GetErrorCodes(class).Code
+}
+
+// isAlreadyExists compares the reason, because invalid and unsupported requests have the same code.
+func isAlreadyExists(err error) bool {
+	var refusal *refusalError
+	return errors.As(err, &refusal) && strings.HasPrefix(refusal.Error(), milvusapi.ErrAlreadyExists.Error())
 }
 
 // callWithRetry repeats method under backpressure and during a failover.

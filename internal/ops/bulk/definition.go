@@ -88,6 +88,12 @@ func (c *client) readDefinition(ctx context.Context, source *collection) (*defin
 	for _, index := range indexes.GetIndexDescriptions() {
 		result.Indexes = append(result.Indexes, indexDefinition{index.GetIndexName(), index.GetFieldName(), index.GetParams()})
 	}
+	for _, name := range listVectorFields(source.schema) {
+		metric := description.GetStatus().GetExtraInfo()[milvusapi.MetricInfoPrefix+name]
+		if metric != "" && result.getMetric(name) == "" {
+			result.setMetric(name, metric)
+		}
+	}
 	return result, nil
 }
 
@@ -115,7 +121,8 @@ func (c *client) createCollection(ctx context.Context, name string, source *defi
 func (c *client) createIndexes(ctx context.Context, name string, source *definition) error {
 	for _, index := range source.Indexes {
 		request := &milvuspb.CreateIndexRequest{CollectionName: name, FieldName: index.Field, ExtraParams: index.Parameters}
-		if index.Name != index.Field {
+		// The cluster generates any other name again.
+		if milvusapi.CheckIndexName(index.Name) == nil {
 			request.IndexName = index.Name
 		}
 		if _, err := callWithRetry(ctx, c, c.service.CreateIndex, request); err != nil {

@@ -101,7 +101,7 @@ func (i *importer) completeCreation(ctx context.Context) error {
 		// No run can have created the collection from this file.
 		return nil
 	}
-	if err := i.client.createCollection(ctx, i.options.Collection, created); !isRefusal(err, milvusapi.ErrAlreadyExists) {
+	if err := i.client.createCollection(ctx, i.options.Collection, created); !isAlreadyExists(err) {
 		return err
 	}
 	return nil
@@ -115,7 +115,9 @@ func (i *importer) buildDefinition() (created *definition, err error) {
 			return nil, err
 		}
 	}
-	created.ShardCount = cmp.Or(i.options.ShardCount, created.ShardCount)
+	if err := i.adaptDefinition(created); err != nil {
+		return nil, err
+	}
 	collectionSchema, err := created.decodeSchema()
 	if err != nil {
 		return nil, err

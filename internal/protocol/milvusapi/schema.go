@@ -54,8 +54,33 @@ func checkName(kind, name string) error {
 	return nil
 }
 
-// decodeSchema validates a client's schema and assigns the field IDs.
+// decodeSchema validates the schema of a new collection and assigns the field IDs.
 func decodeSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, error) {
+	decoded, err := decodeStoredSchema(source)
+	if err != nil {
+		return nil, err
+	}
+	for _, field := range decoded.GetFields() {
+		if err := CheckNewFieldName(field.Name); err != nil {
+			return nil, err
+		}
+		if field.PartitionKey && field != findPartitionKey(decoded) {
+			return nil, newInvalidError("field %q is a second partition key (is_partition_key)", field.Name)
+		}
+	}
+	return decoded, nil
+}
+
+// CheckNewFieldName refuses a name that only a field of an existing collection may have.
+func CheckNewFieldName(name string) error {
+	if slices.Contains(booleanLiterals, name) {
+		return newInvalidError("field %q: a filter would read this name as a boolean constant", name)
+	}
+	return nil
+}
+
+// decodeStoredSchema applies only the rules that the collections of every release satisfy.
+func decodeStoredSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, error) {
 	switch {
 	case len(source.GetFunctions()) > 0:
 		return nil, newUnsupportedError("schema functions")
@@ -86,9 +111,6 @@ func decodeSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, error) {
 		}
 		if field.PrimaryKey {
 			keyCount++
-		}
-		if field.PartitionKey && findPartitionKey(decoded) != nil {
-			return nil, newInvalidError("field %q is a second partition key (is_partition_key)", field.Name)
 		}
 		if schema.IsVector(field) {
 			vectorCount++
@@ -130,8 +152,6 @@ func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
 		return nil, newInvalidError("a primary key cannot be nullable or have a default value")
 	case field.AutoId && !field.PrimaryKey:
 		return nil, newInvalidError("only the primary key can have auto_id")
-	case slices.Contains(booleanLiterals, field.Name):
-		return nil, newInvalidError("a filter would read this name as a boolean constant")
 	case len(source.GetIndexParams()) > 0:
 		return nil, newUnsupportedError("index_params in a schema; pass them to CreateIndex")
 	case source.GetIsFunctionOutput():

@@ -208,7 +208,27 @@ func (p *parser) parseRange(operator token, left, middle operand) operand {
 	return p.buildLogical(operatorAnd, first, p.buildOrdering(next, middle, p.parseBinary(precedenceOrdering+1)))
 }
 
+// resolveKeywordField makes an identifier of a keyword that names a declared field and is compared with a constant,
+// as in the filters that clients build for a primary key. The current token must start an operand.
+func (p *parser) resolveKeywordField() {
+	name := p.text[p.token.offset:p.offset]
+	hasName := func(field *seguepb.Field) bool { return field.GetName() == name }
+	if p.token.kind != tokenSymbol || !slices.ContainsFunc(p.schema.GetFields(), hasName) {
+		return
+	}
+	lookahead := *p
+	lookahead.advance()
+	precedence := lookahead.getPrecedence()
+	isComparison := precedence == precedenceEquality || precedence == precedenceOrdering || lookahead.isSymbol("in")
+	lookahead.advance()
+	isLiteral := lookahead.token.kind == tokenNumber || lookahead.token.kind == tokenString
+	if isComparison && (isLiteral || slices.ContainsFunc([]string{"-", "[", "{"}, lookahead.isSymbol)) {
+		p.token = token{tokenIdentifier, p.token.offset, name}
+	}
+}
+
 func (p *parser) parseUnary() operand {
+	p.resolveKeywordField()
 	if !p.isSymbol("not") && !p.isSymbol("-") && !p.isSymbol("+") {
 		return p.parsePostfix()
 	}
