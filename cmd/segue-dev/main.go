@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/segue-db/segue/internal/base/buildinfo"
+	"github.com/segue-db/segue/internal/base/flagerror"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 )
 
@@ -34,7 +35,7 @@ func main() {
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stop)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "segue-dev:", err)
+		fmt.Fprintln(os.Stderr, "segue-dev:", flagerror.RemoveValue(err.Error()))
 		if exit, found := errors.AsType[*localcluster.ExitError](err); found && exit.ExitCode > 0 {
 			os.Exit(exit.ExitCode)
 		}

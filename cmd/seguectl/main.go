@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/internal/base/buildinfo"
+	"github.com/segue-db/segue/internal/base/flagerror"
 	"github.com/segue-db/segue/internal/ops/admin"
 )
 
@@ -24,7 +25,7 @@ func main() {
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "seguectl:", formatError(err))
+		fmt.Fprintln(os.Stderr, "seguectl:", flagerror.RemoveValue(formatError(err)))
 		os.Exit(1)
 	}
 }

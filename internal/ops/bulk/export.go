@@ -207,18 +207,29 @@ func (c *client) copyRows(ctx context.Context, source *collection, output sink) 
 	return err
 }
 
-// writeFileAtomically passes a temporary file to write, and renames it to path if write succeeds.
+// writeFileAtomically passes a temporary file to write, and renames it to path if write succeeds. A file
+// that it replaces keeps its permissions.
 func writeFileAtomically(path string, write func(*os.File) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s has mode %s, expected a regular file", path, info.Mode())
+	mode, isReplacement := os.FileMode(0o666), false
+	if info, err := os.Stat(path); err == nil {
+		mode, isReplacement = info.Mode(), true
+	}
+	if !mode.IsRegular() {
+		return fmt.Errorf("%s has mode %s, expected a regular file", path, mode)
 	}
 	temporaryPath := fmt.Sprintf("%s.%08x.partial", path, rand.Uint32())
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode.Perm())
 	if err != nil {
 		return err
 	}
 	defer os.Remove(temporaryPath)
 	defer file.Close()
+	if isReplacement {
+		// The umask can have removed permissions.
+		if err := file.Chmod(mode.Perm()); err != nil {
+			return err
+		}
+	}
 	if err := write(file); err != nil {
 		return err
 	}
