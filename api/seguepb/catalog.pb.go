@@ -320,13 +320,16 @@ func (x *ClusterRecord) GetEtcdClaim() *EtcdClaim {
 	return nil
 }
 
-// A starting node's request to use the bucket with another etcd. It succeeds if no running node rejects it.
+// A node's request to use the bucket with another etcd. It succeeds if no running node rejects it.
 type EtcdClaim struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	EtcdId string                 `protobuf:"bytes,1,opt,name=etcd_id,json=etcdId,proto3" json:"etcd_id,omitempty"`
 	Nonce  uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The ID of the node that rejected the claim.
-	RejectedBy    string `protobuf:"bytes,3,opt,name=rejected_by,json=rejectedBy,proto3" json:"rejected_by,omitempty"`
+	RejectedBy string `protobuf:"bytes,3,opt,name=rejected_by,json=rejectedBy,proto3" json:"rejected_by,omitempty"`
+	// The node has used the recorded etcd, and found this one at the same endpoints. Only a node that still reaches
+	// the recorded etcd needs to reject the claim.
+	IsReplacement bool `protobuf:"varint,4,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +383,13 @@ func (x *EtcdClaim) GetRejectedBy() string {
 		return x.RejectedBy
 	}
 	return ""
+}
+
+func (x *EtcdClaim) GetIsReplacement() bool {
+	if x != nil {
+		return x.IsReplacement
+	}
+	return false
 }
 
 // Names every collection and snapshot. A collection exists from the swap that lists it here.
@@ -1444,12 +1454,13 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x14converted_generation\x18\a \x01(\rR\x13convertedGeneration\x12\x17\n" +
 	"\aetcd_id\x18\b \x01(\tR\x06etcdId\x12/\n" +
 	"\n" +
-	"etcd_claim\x18\t \x01(\v2\x10.segue.EtcdClaimR\tetcdClaim\"[\n" +
+	"etcd_claim\x18\t \x01(\v2\x10.segue.EtcdClaimR\tetcdClaim\"\x82\x01\n" +
 	"\tEtcdClaim\x12\x17\n" +
 	"\aetcd_id\x18\x01 \x01(\tR\x06etcdId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vrejected_by\x18\x03 \x01(\tR\n" +
-	"rejectedBy\"\xa4\x04\n" +
+	"rejectedBy\x12%\n" +
+	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\"\xa4\x04\n" +
 	"\tDirectory\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12C\n" +
 	"\vcollections\x18\x02 \x03(\v2!.segue.Directory.CollectionsEntryR\vcollections\x127\n" +

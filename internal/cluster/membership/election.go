@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -52,7 +53,8 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 		if granted, err := c.grantLease(ctx, leaderTTLSeconds, heartbeatInterval); err == nil {
 			isSuperseded, silentCount := false, 0
 			for {
-				holder, holderLease, err := c.putIfAbsent(granted.ctx, leaderKey, []byte(address), granted.id)
+				holder, holderLease, err := c.putIfAbsent(
+					granted.ctx, c.getExpectedID(), leaderKey, []byte(address), granted.id)
 				if err == nil && holderLease == granted.id {
 					if !isLeader {
 						isLeader = true
@@ -107,14 +109,15 @@ func (c *Client) waitForLeaderChange(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// watchLeader reports the leader until ctx ends.
+// watchLeader reports the leader until ctx ends, or until the endpoints lead to another etcd.
 func (c *Client) watchLeader(ctx context.Context, setLeader func(address string)) {
 	for {
-		getContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		response, err := c.etcd.Get(getContext, leaderKey)
-		cancel()
+		result, err := c.runOperation(ctx, c.getExpectedID(), clientv3.OpGet(leaderKey))
+		if errors.Is(err, ErrOtherEtcd) {
+			return
+		}
 		if err == nil {
-			address := ""
+			response, address := result.GetResponseRange(), ""
 			if len(response.Kvs) > 0 {
 				address = string(response.Kvs[0].Value)
 			}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -28,7 +29,12 @@ const (
 	leaderKey      = keyPrefix + "leader"
 	requestTimeout = 2 * time.Second
 	retryDelay     = 200 * time.Millisecond
+	// EtcdIDValue names the value that identifies an etcd.
+	EtcdIDValue = "etcd-id"
 )
+
+// ErrOtherEtcd reports that the endpoints lead to an etcd that is not the cluster's.
+var ErrOtherEtcd = errors.New("this etcd is not the one that the bucket names")
 
 // Config locates etcd.
 type Config struct {
@@ -36,14 +42,19 @@ type Config struct {
 	// TLS and Dial are optional.
 	TLS  *tls.Config
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// GetExpectedID is optional. While it returns an ID, an etcd with another EtcdIDValue is treated like an
+	// unreachable one: elections, listings, GetValue and PutValue fail there with ErrOtherEtcd.
+	GetExpectedID func() string
 }
 
 // Client is one process's connection to etcd. Methods without a loop make one attempt, bounded by a
 // timeout of 2 s.
 type Client struct {
-	etcd         *clientv3.Client
-	logger       *slog.Logger
-	isRegistered atomic.Bool
+	etcd          *clientv3.Client
+	connections   *connectionSet
+	getExpectedID func() string
+	logger        *slog.Logger
+	isRegistered  atomic.Bool
 	// contactTime is when etcd last granted or renewed a lease.
 	contactTime atomic.Pointer[time.Time]
 }
@@ -54,8 +65,10 @@ func New(config Config, logger *slog.Logger) (*Client, error) {
 		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
 		MinConnectTimeout: requestTimeout,
 	})}
-	if config.Dial != nil {
-		options = append(options, grpc.WithContextDialer(config.Dial))
+	connections := newConnectionSet(config.Dial)
+	options = append(options, grpc.WithContextDialer(connections.dialEndpoint))
+	if config.GetExpectedID == nil {
+		config.GetExpectedID = func() string { return "" }
 	}
 	etcd, err := clientv3.New(clientv3.Config{
 		Endpoints: config.Endpoints, TLS: config.TLS, DialOptions: options, Logger: zap.NewNop(),
@@ -64,7 +77,7 @@ func New(config Config, logger *slog.Logger) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the etcd client: %w", err)
 	}
-	return &Client{etcd: etcd, logger: logger}, nil
+	return &Client{etcd: etcd, connections: connections, getExpectedID: config.GetExpectedID, logger: logger}, nil
 }
 
 // Close ends the connection.
@@ -75,39 +88,67 @@ func (c *Client) GetValue(ctx context.Context, name string) ([]byte, error) {
 	return c.get(ctx, valuesPrefix+name)
 }
 
+// GetUnboundValue is GetValue on whichever etcd the endpoints lead to.
+func (c *Client) GetUnboundValue(ctx context.Context, name string) ([]byte, error) {
+	return extractValue(c.runOperation(ctx, "", clientv3.OpGet(valuesPrefix+name)))
+}
+
 // PutValue stores a value.
 func (c *Client) PutValue(ctx context.Context, name string, value []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	_, err := c.etcd.Put(ctx, valuesPrefix+name, string(value))
+	_, err := c.runOperation(ctx, c.getExpectedID(), clientv3.OpPut(valuesPrefix+name, string(value)))
 	return err
 }
 
-// PutValueIfAbsent stores a value unless one exists, and returns the stored value.
+// PutValueIfAbsent stores a value unless one exists, and returns the stored value. It accepts any etcd.
 func (c *Client) PutValueIfAbsent(ctx context.Context, name string, value []byte) ([]byte, error) {
-	stored, _, err := c.putIfAbsent(ctx, valuesPrefix+name, value, clientv3.NoLease)
+	stored, _, err := c.putIfAbsent(ctx, "", valuesPrefix+name, value, clientv3.NoLease)
 	return stored, err
 }
 
-func (c *Client) get(ctx context.Context, key string) ([]byte, error) {
+// runOperation applies operation if etcd has the ID expectedID, or if that is empty.
+func (c *Client) runOperation(
+	ctx context.Context, expectedID string, operation clientv3.Op,
+) (*etcdserverpb.ResponseOp, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := c.etcd.Get(ctx, key)
-	if err != nil || len(response.Kvs) == 0 {
+	transaction := c.etcd.Txn(ctx)
+	if expectedID != "" {
+		transaction = transaction.If(clientv3.Compare(clientv3.Value(valuesPrefix+EtcdIDValue), "=", expectedID))
+	}
+	response, err := transaction.Then(operation).Commit()
+	if err != nil {
 		return nil, err
 	}
-	return response.Kvs[0].Value, nil
+	if !response.Succeeded {
+		return nil, ErrOtherEtcd
+	}
+	return response.Responses[0], nil
+}
+
+func extractValue(response *etcdserverpb.ResponseOp, err error) ([]byte, error) {
+	pairs := response.GetResponseRange().GetKvs()
+	if len(pairs) == 0 {
+		return nil, err
+	}
+	return pairs[0].Value, nil
+}
+
+func (c *Client) get(ctx context.Context, key string) ([]byte, error) {
+	return extractValue(c.runOperation(ctx, c.getExpectedID(), clientv3.OpGet(key)))
 }
 
 // putIfAbsent returns the value that key has afterwards, and its lease.
-func (c *Client) putIfAbsent(ctx context.Context, key string, value []byte, lease clientv3.LeaseID) ([]byte, clientv3.LeaseID, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	response, err := c.etcd.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
-		Then(clientv3.OpPut(key, string(value), clientv3.WithLease(lease))).Else(clientv3.OpGet(key)).Commit()
+func (c *Client) putIfAbsent(
+	ctx context.Context, expectedID, key string, value []byte, lease clientv3.LeaseID,
+) ([]byte, clientv3.LeaseID, error) {
+	result, err := c.runOperation(ctx, expectedID, clientv3.OpTxn(
+		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), "=", 0)},
+		[]clientv3.Op{clientv3.OpPut(key, string(value), clientv3.WithLease(lease))},
+		[]clientv3.Op{clientv3.OpGet(key)}))
 	if err != nil {
 		return nil, clientv3.NoLease, err
 	}
+	response := result.GetResponseTxn()
 	if response.Succeeded {
 		return value, lease, nil
 	}

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,12 +16,13 @@ import (
 const (
 	registrationTTLSeconds      = 6
 	registrationRenewalInterval = 2 * time.Second
+	otherEtcdRetryDelay         = time.Second
 )
 
 // RegistrationHooks connects KeepRegistered to its node.
 type RegistrationHooks struct {
 	// Check runs after each registration, the first and each one after a lost lease. An error ends
-	// KeepRegistered.
+	// KeepRegistered, except ErrOtherEtcd, after which the node connects and registers again.
 	Check func(ctx context.Context) error
 	// OnChecked runs when the registration records that Check has succeeded.
 	OnChecked func()
@@ -36,10 +38,13 @@ func (c *Client) KeepRegistered(ctx context.Context, node *seguepb.NodeRegistrat
 		granted, err := c.grantLease(ctx, registrationTTLSeconds, registrationRenewalInterval)
 		if err == nil {
 			if err = c.putRegistration(granted, node, false); err == nil {
-				if checkErr := hooks.Check(granted.ctx); checkErr != nil && granted.ctx.Err() == nil {
+				err = hooks.Check(granted.ctx)
+				if err != nil && granted.ctx.Err() == nil && !errors.Is(err, ErrOtherEtcd) {
 					granted.revoke()
-					return checkErr
+					return err
 				}
+			}
+			if err == nil {
 				if err = c.putRegistration(granted, node, true); err == nil {
 					c.isRegistered.Store(true)
 					hooks.OnChecked()
@@ -50,7 +55,12 @@ func (c *Client) KeepRegistered(ctx context.Context, node *seguepb.NodeRegistrat
 			}
 			granted.revoke()
 		}
-		if !syncutil.Sleep(ctx, retryDelay) {
+		delay := retryDelay
+		if errors.Is(err, ErrOtherEtcd) {
+			c.connections.closeAll()
+			delay = otherEtcdRetryDelay
+		}
+		if !syncutil.Sleep(ctx, delay) {
 			return nil
 		}
 		if time.Since(lastWarning) > 10*time.Second {
@@ -95,12 +105,12 @@ func (c *Client) ListNodesInRegistrationOrder(ctx context.Context) ([]*seguepb.N
 }
 
 func (c *Client) listNodes(ctx context.Context, order clientv3.SortTarget) ([]*seguepb.NodeRegistration, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	response, err := c.etcd.Get(ctx, nodesPrefix, clientv3.WithPrefix(), clientv3.WithSort(order, clientv3.SortAscend))
+	listing := clientv3.OpGet(nodesPrefix, clientv3.WithPrefix(), clientv3.WithSort(order, clientv3.SortAscend))
+	result, err := c.runOperation(ctx, c.getExpectedID(), listing)
 	if err != nil {
 		return nil, fmt.Errorf("list the nodes in etcd: %w", err)
 	}
+	response := result.GetResponseRange()
 	nodes := make([]*seguepb.NodeRegistration, len(response.Kvs))
 	for index, pair := range response.Kvs {
 		nodes[index] = &seguepb.NodeRegistration{}

@@ -9,20 +9,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/membership"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/transport/clusterid"
 )
 
 const (
 	clusterIDValue = "cluster-id"
-	etcdIDValue    = "etcd-id"
-	// claimTimeout is how long the running nodes have to reject a claim. It spans several of a
-	// coordinator's polls of the cluster record.
+	// claimTimeout is how long the running nodes have to reject a claim. It exceeds the longest interval
+	// between two polls of the cluster record by any role.
 	claimTimeout      = 4 * time.Second
 	claimPollInterval = 200 * time.Millisecond
+	// claimReviewTimeout bounds the read of etcd that precedes a rejection.
+	claimReviewTimeout = 300 * time.Millisecond
 )
 
 // ErrClusterMismatch reports that etcd and the bucket belong to different clusters.
@@ -35,7 +39,7 @@ func IsWrongCluster(err error) bool {
 
 // valueStore is the part of membership.Client that a binding uses.
 type valueStore interface {
-	GetValue(ctx context.Context, name string) ([]byte, error)
+	GetUnboundValue(ctx context.Context, name string) ([]byte, error)
 	PutValueIfAbsent(ctx context.Context, name string, value []byte) ([]byte, error)
 }
 
@@ -51,9 +55,18 @@ type binding struct {
 	identity clusterid.Identity
 }
 
-// bind returns nil when etcd and the bucket name each other, and ErrClusterMismatch if either is in use
-// by another cluster. It makes one attempt at each etcd request.
+// bind returns nil when etcd and the bucket name each other. If either is in use by another cluster, it returns
+// ErrClusterMismatch, or membership.ErrOtherEtcd once the process has been bound: its flags are then known to be
+// correct, and it works as during an outage of etcd. It makes one attempt at each etcd request.
 func (b *binding) bind(ctx context.Context) error {
+	err := b.exchangeIDs(ctx)
+	if errors.Is(err, ErrClusterMismatch) && b.boundID.Load() != nil {
+		return fmt.Errorf("%w: %s", membership.ErrOtherEtcd, err.Error())
+	}
+	return err
+}
+
+func (b *binding) exchangeIDs(ctx context.Context) error {
 	// The three IDs are read in this order, so that a concurrent replacement of etcd is never taken for a mismatch.
 	boundID := b.boundID.Load()
 	cluster, err := b.readCluster(ctx)
@@ -66,31 +79,33 @@ func (b *binding) bind(ctx context.Context) error {
 		}
 		return err
 	}
-	if err := checkClusterID(b.etcd.GetValue(ctx, clusterIDValue)); err != nil {
+	if err := checkClusterID(b.etcd.GetUnboundValue(ctx, clusterIDValue)); err != nil {
 		return err
 	}
-	storedID, err := b.etcd.PutValueIfAbsent(ctx, etcdIDValue, []byte(rand.Text()))
+	storedID, err := b.etcd.PutValueIfAbsent(ctx, membership.EtcdIDValue, []byte(rand.Text()))
 	if err != nil {
 		return err
 	}
 	etcdID, recordedID := string(storedID), cluster.GetEtcdId()
 	switch {
 	case recordedID == etcdID:
-	case recordedID == "" || recordedID == boundID:
-		// The cluster is new, or this node has seen its own etcd lose its data.
+	case recordedID == "":
 		err = b.replaceEtcdID(ctx, recordedID, etcdID, func(*seguepb.EtcdClaim) error { return nil })
 	case etcdID == boundID:
-		err = fmt.Errorf("%w: nodes of another etcd took over the bucket while this node was unresponsive", ErrClusterMismatch)
+		err = fmt.Errorf("%w: nodes of another etcd took over the bucket", ErrClusterMismatch)
 	default:
-		err = b.claimBucket(ctx, recordedID, etcdID)
+		err = b.claimBucket(ctx, recordedID, etcdID, recordedID == boundID)
 	}
 	if err != nil {
 		return err
 	}
+	// This comes last, so that a refused node leaves its etcd usable with the right bucket.
+	if err := checkClusterID(b.etcd.PutValueIfAbsent(ctx, clusterIDValue, []byte(cluster.GetClusterId()))); err != nil {
+		return err
+	}
 	b.boundID.Store(etcdID)
 	b.identity.AddEtcd(cluster.GetClusterId(), etcdID)
-	// This comes last, so that a refused node leaves its etcd usable with the right bucket.
-	return checkClusterID(b.etcd.PutValueIfAbsent(ctx, clusterIDValue, []byte(cluster.GetClusterId())))
+	return nil
 }
 
 func (b *binding) readCluster(ctx context.Context) (*seguepb.ClusterRecord, error) {
@@ -120,13 +135,14 @@ func (b *binding) replaceEtcdID(ctx context.Context, previousID, etcdID string, 
 
 // claimBucket takes the bucket over unless a node of previousID rejects the claim within claimTimeout.
 // A rejected claim also waits, because the running nodes may be about to see the same new etcd.
-func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string) error {
+func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string, isReplacement bool) error {
 	cluster, err := b.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
 		claim := cluster.GetEtcdClaim()
-		if cluster.GetEtcdId() != previousID || claim.GetEtcdId() == etcdID && claim.GetRejectedBy() == "" {
+		isOpen := claim.GetEtcdId() == etcdID && claim.GetRejectedBy() == ""
+		if cluster.GetEtcdId() != previousID || isOpen && (claim.GetIsReplacement() || !isReplacement) {
 			return catalog.ErrUnchanged
 		}
-		cluster.EtcdClaim = &seguepb.EtcdClaim{EtcdId: etcdID, Nonce: mathrand.Uint64()}
+		cluster.EtcdClaim = &seguepb.EtcdClaim{EtcdId: etcdID, Nonce: mathrand.Uint64(), IsReplacement: isReplacement}
 		return nil
 	})
 	nonce := cluster.GetEtcdClaim().GetNonce()
@@ -143,6 +159,9 @@ func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string) er
 		switch {
 		case claim.GetRejectedBy() != "":
 			return fmt.Errorf("%w: node %s uses this bucket with another etcd", ErrClusterMismatch, claim.GetRejectedBy())
+		case claim.GetNonce() != nonce && claim.GetIsReplacement() && claim.GetEtcdId() == etcdID:
+			// A running node has found the same etcd, and its claim decides.
+			return errBindingChanged
 		case claim.GetNonce() != nonce:
 			// The claim was rejected and then renewed by a later node, or another etcd has claimed the bucket.
 			return fmt.Errorf("%w: other nodes use this bucket with another etcd", ErrClusterMismatch)
@@ -151,24 +170,26 @@ func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string) er
 	})
 }
 
-// reviewClaim rejects a claim on this node's bucket, and binds again if the latest cluster record gives a
-// reason to. The rejection needs no etcd, so an etcd outage does not expose the bucket.
+// reviewClaim rejects a claim on this node's bucket, unless it is for the etcd that this node reaches too. The
+// rejection of a starting node's claim needs no etcd, so an etcd outage does not expose the bucket.
 func (b *binding) reviewClaim(ctx context.Context) error {
-	hasOpenClaim := func(cluster *seguepb.ClusterRecord) bool {
-		return cluster.GetEtcdClaim() != nil && cluster.GetEtcdClaim().GetRejectedBy() == ""
+	cluster := b.keeper.GetCluster()
+	claim := cluster.GetEtcdClaim()
+	if cluster.GetEtcdId() != b.boundID.Load() || claim == nil || claim.GetRejectedBy() != "" {
+		return nil
 	}
-	if cluster := b.keeper.GetCluster(); cluster.GetEtcdId() == b.boundID.Load() && !hasOpenClaim(cluster) {
+	etcdContext, cancel := context.WithTimeout(ctx, claimReviewTimeout)
+	defer cancel()
+	reachedID, _ := b.etcd.GetUnboundValue(etcdContext, membership.EtcdIDValue) // After an error it is nil.
+	if string(reachedID) == claim.GetEtcdId() || claim.GetIsReplacement() && string(reachedID) != cluster.GetEtcdId() {
 		return nil
 	}
 	_, err := b.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
-		if cluster.GetEtcdId() != b.boundID.Load() || !hasOpenClaim(cluster) {
+		if !proto.Equal(cluster.GetEtcdClaim(), claim) {
 			return catalog.ErrUnchanged
 		}
 		cluster.EtcdClaim.RejectedBy = b.nodeID
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return b.bind(ctx)
+	return err
 }

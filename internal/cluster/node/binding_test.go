@@ -12,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/membership"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -23,7 +24,7 @@ type memoryEtcd struct {
 	isDown bool
 }
 
-func (e *memoryEtcd) GetValue(_ context.Context, name string) ([]byte, error) {
+func (e *memoryEtcd) GetUnboundValue(_ context.Context, name string) ([]byte, error) {
 	if e.isDown {
 		return nil, errEtcdDown
 	}
@@ -118,16 +119,18 @@ func TestARejectedClaimDoesNotSucceedThroughALaterClaim(t *testing.T) {
 	})
 }
 
-func TestRunningNodesAdoptAnEmptyEtcdWithoutWaiting(t *testing.T) {
+func TestRunningNodesAdoptAnEmptyEtcdAfterOneClaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket, etcd, start := newBucket(t, "first"), &memoryEtcd{}, time.Now()
 		nodes := []*binding{newRunningNode(t, bucket, etcd), newRunningNode(t, bucket, etcd)}
 		for range 2 {
 			etcd.values.Clear()
-			require.NoError(t, nodes[0].bind(t.Context()))
+			result := startBind(t, nodes[0])
 			require.NoError(t, pollOnce(t, nodes[1]))
+			require.NoError(t, <-result)
+			require.NoError(t, nodes[1].bind(t.Context()))
 		}
-		require.Zero(t, time.Since(start))
+		require.Equal(t, 2*claimTimeout, time.Since(start))
 	})
 }
 
@@ -142,7 +145,7 @@ func TestANodeThatReachesTheNewEtcdBeforeTheRunningNodesJoins(t *testing.T) {
 	})
 }
 
-func TestRestartedNodesTakeOverAndAPausedNodeOfTheOldEtcdExits(t *testing.T) {
+func TestRestartedNodesTakeOverAndAPausedNodeStopsUsingTheOldEtcd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket, newEtcd, start := newBucket(t, "first"), &memoryEtcd{}, time.Now()
 		paused := newRunningNode(t, bucket, &memoryEtcd{})
@@ -152,7 +155,12 @@ func TestRestartedNodesTakeOverAndAPausedNodeOfTheOldEtcdExits(t *testing.T) {
 		require.NoError(t, <-first)
 		require.NoError(t, <-second)
 		require.InDelta(t, claimTimeout, time.Since(start), float64(claimPollInterval))
-		require.ErrorIs(t, pollOnce(t, paused), ErrClusterMismatch)
+		require.NoError(t, pollOnce(t, paused))
+		err := paused.bind(t.Context())
+		require.ErrorIs(t, err, membership.ErrOtherEtcd)
+		require.False(t, isPermanent(err))
+		paused.etcd = newEtcd
+		require.NoError(t, paused.bind(t.Context()))
 	})
 }
 
@@ -166,4 +174,26 @@ func TestOnlyOneOfTwoNewEtcdsGetsAnUnusedBucket(t *testing.T) {
 		require.ErrorIs(t, <-first, ErrClusterMismatch)
 		require.NoError(t, <-second)
 	})
+}
+
+func TestARunningNodeReplacesEtcdOnlyIfNoOtherNodeReachesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, etcd := newBucket(t, "first"), &memoryEtcd{}
+		moved, remaining := newRunningNode(t, bucket, etcd), newRunningNode(t, bucket, etcd)
+		moved.etcd = &memoryEtcd{}
+		result := startBind(t, moved)
+		require.NoError(t, pollOnce(t, remaining))
+		require.ErrorIs(t, <-result, membership.ErrOtherEtcd)
+		require.NoError(t, remaining.bind(t.Context()))
+
+		etcd.isDown = true
+		result = startBind(t, moved)
+		require.NoError(t, pollOnce(t, remaining))
+		require.NoError(t, <-result)
+	})
+}
+
+func TestEveryRoleReviewsAClaimBeforeItsTimeout(t *testing.T) {
+	// syncutil.GetTickDelay returns up to 1.25 periods. The remaining second is for the requests to the bucket.
+	require.Less(t, gatePollInterval*5/4+claimReviewTimeout+time.Second, claimTimeout)
 }

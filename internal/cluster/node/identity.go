@@ -63,8 +63,8 @@ func hasPeerService(node *seguepb.NodeRegistration) bool {
 
 // checkIdentity runs after each registration. Once the node serves, its bucket needs no further proof.
 func (p *process) checkIdentity(ctx context.Context) error {
-	isServing := p.components.Load() != nil
-	return retryWithWarning(ctx, p.env.Logger, "cannot confirm this node's ID and bucket; retrying", func() error {
+	isServing := p.isServing()
+	return p.retryWithWarning(ctx, "cannot confirm this node's ID and bucket; retrying", func() error {
 		if isServing {
 			return p.restoreBucketName(ctx)
 		}

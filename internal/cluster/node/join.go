@@ -5,20 +5,20 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/membership"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 const (
-	gatePollInterval = 5 * time.Second
-	// Coordinators poll more often, so that one of them rejects a claim within claimTimeout.
+	// Both intervals let a node reject a claim within claimTimeout.
+	gatePollInterval        = 2 * time.Second
 	coordinatorPollInterval = time.Second
 	joinRetryDelay          = 100 * time.Millisecond
 	warningInterval         = 10 * time.Second
@@ -30,18 +30,28 @@ func isPermanent(err error) bool {
 		errors.Is(err, ErrDuplicateID) || IsWrongCluster(err)
 }
 
+// canRetry reports whether a check that failed with err is repeated. A refusal by the store ends only a start,
+// where it shows wrong flags.
+func (p *process) canRetry(err error) bool {
+	if isPermanent(err) || errors.Is(err, objstore.ErrUnsafeStore) || errors.Is(err, membership.ErrOtherEtcd) {
+		return false
+	}
+	return p.isServing() || !errors.Is(err, objstore.ErrRejected) && !errors.Is(err, objstore.ErrPreconditionFailed)
+}
+
+func (p *process) isServing() bool { return p.components.Load() != nil }
+
 // retryWithWarning repeats attempt until it succeeds, ctx ends, or a retry cannot help.
-func retryWithWarning(ctx context.Context, logger *slog.Logger, warning string, attempt func() error) error {
+func (p *process) retryWithWarning(ctx context.Context, warning string, attempt func() error) error {
 	var lastWarning time.Time
 	for {
 		err := attempt()
-		if err == nil || ctx.Err() != nil || isPermanent(err) || errors.Is(err, objstore.ErrUnsafeStore) ||
-			errors.Is(err, objstore.ErrRejected) || errors.Is(err, objstore.ErrPreconditionFailed) {
+		if err == nil || ctx.Err() != nil || !p.canRetry(err) {
 			return err
 		}
 		if time.Since(lastWarning) > warningInterval {
 			lastWarning = time.Now()
-			logger.Warn(warning, "error", err)
+			p.env.Logger.Warn(warning, "error", err)
 		}
 		time.Sleep(joinRetryDelay)
 	}
@@ -53,7 +63,7 @@ func (p *process) openCluster(ctx context.Context) error {
 	cluster, err := env.Catalog.ReadCluster(ctx)
 	if errors.Is(err, objstore.ErrNotFound) {
 		var knownID []byte
-		if err := retryWithWarning(ctx, env.Logger, "etcd is unavailable; retrying", func() (err error) {
+		if err := p.retryWithWarning(ctx, "etcd is unavailable; retrying", func() (err error) {
 			knownID, err = env.Membership.GetValue(ctx, clusterIDValue)
 			return err
 		}); err != nil {
@@ -91,7 +101,7 @@ func (p *process) openCluster(ctx context.Context) error {
 }
 
 func (p *process) bindEtcd(ctx context.Context) error {
-	return retryWithWarning(ctx, p.env.Logger, "cannot bind etcd to the bucket; retrying", func() error { return p.binding.bind(ctx) })
+	return p.retryWithWarning(ctx, "cannot bind etcd to the bucket; retrying", func() error { return p.binding.bind(ctx) })
 }
 
 // checkRegistration runs after each registration. Reading the gate only then ensures that a
@@ -100,7 +110,8 @@ func (p *process) checkRegistration(ctx context.Context) error {
 	if err := p.bindEtcd(ctx); err != nil {
 		return err
 	}
-	return p.checkGate(ctx)
+	check := func() error { return p.checkGate(ctx) }
+	return p.retryWithWarning(ctx, "cannot check the cluster record; retrying", check)
 }
 
 // checkGate reads the cluster record, and returns gate.ErrRefused if this binary is too old or too new for it.

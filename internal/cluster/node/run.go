@@ -167,6 +167,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 	if p.env.Cache, err = filecache.New(config.CacheDirectory, p.store, logger); err != nil {
 		return err
 	}
+	config.Etcd.GetExpectedID = func() string { return p.env.Gate.GetCluster().GetEtcdId() }
 	if p.env.Membership, err = membership.New(config.Etcd, logger); err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ const probeCollectionInterval = 5 * time.Minute
 // checkStore waits for the bucket, and returns objstore.ErrUnsafeStore if the store cannot keep the data safe.
 func (p *process) checkStore(ctx context.Context) error {
 	check := func() error { return p.store.Check(ctx) }
-	return retryWithWarning(ctx, p.env.Logger, "the bucket is unavailable; retrying", check)
+	return p.retryWithWarning(ctx, "the bucket is unavailable; retrying", check)
 }
 
 // collectProbes deletes abandoned probes until ctx ends.

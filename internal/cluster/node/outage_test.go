@@ -1,0 +1,36 @@
+package node
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestARunningNodeRegistersAgainAfterTheStoreHasRejectedIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var isRejected atomic.Bool
+	var rejectionCount atomic.Int32
+	f.interceptStore(func(request *http.Request) {
+		if isRejected.Load() {
+			request.Header.Del("Authorization")
+			rejectionCount.Add(1)
+		}
+	})
+	f.startNode()
+	f.waitForStart()
+	isRejected.Store(true)
+	f.etcd.RestartEmpty(t)
+	require.Eventually(t, func() bool {
+		return len(f.result) > 0 || rejectionCount.Load() > 20
+	}, waitTimeout, 10*time.Millisecond)
+	require.Empty(t, f.result)
+	isRejected.Store(false)
+	require.Eventually(t, func() bool {
+		nodes, _ := f.registry.ListNodes(t.Context())
+		return len(nodes) == 1 && nodes[0].GetGateChecked()
+	}, waitTimeout, 10*time.Millisecond)
+}
