@@ -320,11 +320,15 @@ func (x *ReadRequest) GetIteration() *Iteration {
 }
 
 // A node answers the requests of one iteration from the views that answered its first one, if it still has them.
+// The first request is the one that does not require the feature iteration_views.
 type Iteration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Matches every row that any page can return.
-	Filter        *Expression `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	Filter *Expression `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The views of the first page, by ascending hash_start. A node that lacks one restores it as far as it still has
+	// its rows. Only for a node with the feature iteration_restore.
+	Views         []*IterationView `protobuf:"bytes,3,rep,name=views,proto3" json:"views,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +377,77 @@ func (x *Iteration) GetFilter() *Expression {
 	return nil
 }
 
+func (x *Iteration) GetViews() []*IterationView {
+	if x != nil {
+		return x.Views
+	}
+	return nil
+}
+
+// The state of one shard that a page of an iteration has read.
+type IterationView struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of the shard's hash range.
+	HashStart uint64 `protobuf:"varint,1,opt,name=hash_start,json=hashStart,proto3" json:"hash_start,omitempty"`
+	// The first log sequence that the view does not reflect.
+	EndSequence uint64 `protobuf:"varint,2,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	// In a response: like ReadResponse.fingerprint, but of the output fields and the node's distance kernels.
+	OutputFingerprint uint32 `protobuf:"varint,3,opt,name=output_fingerprint,json=outputFingerprint,proto3" json:"output_fingerprint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *IterationView) Reset() {
+	*x = IterationView{}
+	mi := &file_seguepb_query_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IterationView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IterationView) ProtoMessage() {}
+
+func (x *IterationView) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_query_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IterationView.ProtoReflect.Descriptor instead.
+func (*IterationView) Descriptor() ([]byte, []int) {
+	return file_seguepb_query_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IterationView) GetHashStart() uint64 {
+	if x != nil {
+		return x.HashStart
+	}
+	return 0
+}
+
+func (x *IterationView) GetEndSequence() uint64 {
+	if x != nil {
+		return x.EndSequence
+	}
+	return 0
+}
+
+func (x *IterationView) GetOutputFingerprint() uint32 {
+	if x != nil {
+		return x.OutputFingerprint
+	}
+	return 0
+}
+
 type Search struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	FieldId uint32                 `protobuf:"varint,1,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
@@ -404,7 +479,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_seguepb_query_proto_msgTypes[3]
+	mi := &file_seguepb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +491,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[3]
+	mi := &file_seguepb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +504,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Search) GetFieldId() uint32 {
@@ -540,14 +615,16 @@ type ReadResponse struct {
 	// The time spent executing the request and waiting for its read index, without any time in a queue.
 	ExecutionUs uint32 `protobuf:"varint,9,opt,name=execution_us,json=executionUs,proto3" json:"execution_us,omitempty"`
 	// For an iteration: the sum of the hashes of the keys and vectors that match Iteration.filter.
-	Fingerprint   *uint32 `protobuf:"varint,16,opt,name=fingerprint,proto3,oneof" json:"fingerprint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fingerprint *uint32 `protobuf:"varint,16,opt,name=fingerprint,proto3,oneof" json:"fingerprint,omitempty"`
+	// For an iteration: one entry per shard, unless the node lacks the feature iteration_restore.
+	IterationViews []*IterationView `protobuf:"bytes,17,rep,name=iteration_views,json=iterationViews,proto3" json:"iteration_views,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_seguepb_query_proto_msgTypes[4]
+	mi := &file_seguepb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +636,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[4]
+	mi := &file_seguepb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +649,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadResponse) GetRequestId() uint64 {
@@ -645,6 +722,13 @@ func (x *ReadResponse) GetFingerprint() uint32 {
 	return 0
 }
 
+func (x *ReadResponse) GetIterationViews() []*IterationView {
+	if x != nil {
+		return x.IterationViews
+	}
+	return nil
+}
+
 type PrefetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []*FileReference       `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
@@ -655,7 +739,7 @@ type PrefetchRequest struct {
 
 func (x *PrefetchRequest) Reset() {
 	*x = PrefetchRequest{}
-	mi := &file_seguepb_query_proto_msgTypes[5]
+	mi := &file_seguepb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +751,7 @@ func (x *PrefetchRequest) String() string {
 func (*PrefetchRequest) ProtoMessage() {}
 
 func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[5]
+	mi := &file_seguepb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +764,7 @@ func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PrefetchRequest) GetFiles() []*FileReference {
@@ -705,7 +789,7 @@ type PrefetchResponse struct {
 
 func (x *PrefetchResponse) Reset() {
 	*x = PrefetchResponse{}
-	mi := &file_seguepb_query_proto_msgTypes[6]
+	mi := &file_seguepb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +801,7 @@ func (x *PrefetchResponse) String() string {
 func (*PrefetchResponse) ProtoMessage() {}
 
 func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[6]
+	mi := &file_seguepb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +814,7 @@ func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{7}
 }
 
 var File_seguepb_query_proto protoreflect.FileDescriptor
@@ -762,10 +846,16 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x04rank\x18\f \x01(\rR\x04rank\x12\x16\n" +
 	"\x06cancel\x18\r \x01(\bR\x06cancel\x12+\n" +
 	"\x11required_features\x18\x0f \x01(\x04R\x10requiredFeatures\x12.\n" +
-	"\titeration\x18\x10 \x01(\v2\x10.segue.IterationR\titeration\"F\n" +
+	"\titeration\x18\x10 \x01(\v2\x10.segue.IterationR\titeration\"r\n" +
 	"\tIteration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
-	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\"\xe9\x03\n" +
+	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\x12*\n" +
+	"\x05views\x18\x03 \x03(\v2\x14.segue.IterationViewR\x05views\"\x80\x01\n" +
+	"\rIterationView\x12\x1d\n" +
+	"\n" +
+	"hash_start\x18\x01 \x01(\x04R\thashStart\x12!\n" +
+	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12-\n" +
+	"\x12output_fingerprint\x18\x03 \x01(\rR\x11outputFingerprint\"\xe9\x03\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +
@@ -784,7 +874,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x0fmin_probe_count\x18\f \x01(\rR\rminProbeCount\x12#\n" +
 	"\rreturns_share\x18\r \x01(\bR\freturnsShareB\x0f\n" +
 	"\r_min_distanceB\x0f\n" +
-	"\r_max_distance\"\xfe\x02\n" +
+	"\r_max_distance\"\xbd\x03\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -797,7 +887,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"hit_counts\x18\a \x03(\rR\thitCounts\x12\x14\n" +
 	"\x05count\x18\b \x01(\x04R\x05count\x12!\n" +
 	"\fexecution_us\x18\t \x01(\rR\vexecutionUs\x12%\n" +
-	"\vfingerprint\x18\x10 \x01(\rH\x00R\vfingerprint\x88\x01\x01B\x0e\n" +
+	"\vfingerprint\x18\x10 \x01(\rH\x00R\vfingerprint\x88\x01\x01\x12=\n" +
+	"\x0fiteration_views\x18\x11 \x03(\v2\x14.segue.IterationViewR\x0eiterationViewsB\x0e\n" +
 	"\f_fingerprint\"]\n" +
 	"\x0fPrefetchRequest\x12*\n" +
 	"\x05files\x18\x01 \x03(\v2\x14.segue.FileReferenceR\x05files\x12\x1e\n" +
@@ -827,39 +918,42 @@ func file_seguepb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_seguepb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_seguepb_query_proto_goTypes = []any{
 	(ReadError)(0),           // 0: segue.ReadError
 	(*ReadHandshake)(nil),    // 1: segue.ReadHandshake
 	(*ReadRequest)(nil),      // 2: segue.ReadRequest
 	(*Iteration)(nil),        // 3: segue.Iteration
-	(*Search)(nil),           // 4: segue.Search
-	(*ReadResponse)(nil),     // 5: segue.ReadResponse
-	(*PrefetchRequest)(nil),  // 6: segue.PrefetchRequest
-	(*PrefetchResponse)(nil), // 7: segue.PrefetchResponse
-	(*Expression)(nil),       // 8: segue.Expression
-	(Metric)(0),              // 9: segue.Metric
-	(*HashRange)(nil),        // 10: segue.HashRange
-	(*ColumnData)(nil),       // 11: segue.ColumnData
-	(*FileReference)(nil),    // 12: segue.FileReference
+	(*IterationView)(nil),    // 4: segue.IterationView
+	(*Search)(nil),           // 5: segue.Search
+	(*ReadResponse)(nil),     // 6: segue.ReadResponse
+	(*PrefetchRequest)(nil),  // 7: segue.PrefetchRequest
+	(*PrefetchResponse)(nil), // 8: segue.PrefetchResponse
+	(*Expression)(nil),       // 9: segue.Expression
+	(Metric)(0),              // 10: segue.Metric
+	(*HashRange)(nil),        // 11: segue.HashRange
+	(*ColumnData)(nil),       // 12: segue.ColumnData
+	(*FileReference)(nil),    // 13: segue.FileReference
 }
 var file_seguepb_query_proto_depIdxs = []int32{
-	8,  // 0: segue.ReadRequest.filter:type_name -> segue.Expression
-	4,  // 1: segue.ReadRequest.search:type_name -> segue.Search
+	9,  // 0: segue.ReadRequest.filter:type_name -> segue.Expression
+	5,  // 1: segue.ReadRequest.search:type_name -> segue.Search
 	3,  // 2: segue.ReadRequest.iteration:type_name -> segue.Iteration
-	8,  // 3: segue.Iteration.filter:type_name -> segue.Expression
-	9,  // 4: segue.Search.metric:type_name -> segue.Metric
-	0,  // 5: segue.ReadResponse.error:type_name -> segue.ReadError
-	10, // 6: segue.ReadResponse.ranges:type_name -> segue.HashRange
-	11, // 7: segue.ReadResponse.columns:type_name -> segue.ColumnData
-	12, // 8: segue.PrefetchRequest.files:type_name -> segue.FileReference
-	6,  // 9: segue.Query.Prefetch:input_type -> segue.PrefetchRequest
-	7,  // 10: segue.Query.Prefetch:output_type -> segue.PrefetchResponse
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 3: segue.Iteration.filter:type_name -> segue.Expression
+	4,  // 4: segue.Iteration.views:type_name -> segue.IterationView
+	10, // 5: segue.Search.metric:type_name -> segue.Metric
+	0,  // 6: segue.ReadResponse.error:type_name -> segue.ReadError
+	11, // 7: segue.ReadResponse.ranges:type_name -> segue.HashRange
+	12, // 8: segue.ReadResponse.columns:type_name -> segue.ColumnData
+	4,  // 9: segue.ReadResponse.iteration_views:type_name -> segue.IterationView
+	13, // 10: segue.PrefetchRequest.files:type_name -> segue.FileReference
+	7,  // 11: segue.Query.Prefetch:input_type -> segue.PrefetchRequest
+	8,  // 12: segue.Query.Prefetch:output_type -> segue.PrefetchResponse
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_query_proto_init() }
@@ -870,15 +964,15 @@ func file_seguepb_query_proto_init() {
 	file_seguepb_schema_proto_init()
 	file_seguepb_catalog_proto_init()
 	file_seguepb_filter_proto_init()
-	file_seguepb_query_proto_msgTypes[3].OneofWrappers = []any{}
 	file_seguepb_query_proto_msgTypes[4].OneofWrappers = []any{}
+	file_seguepb_query_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_query_proto_rawDesc), len(file_seguepb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

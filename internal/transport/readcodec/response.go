@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
@@ -13,7 +14,7 @@ import (
 // Response is a seguepb.ReadResponse that encodes itself.
 type Response seguepb.ReadResponse
 
-// AppendBinary implements encoding.BinaryAppender. It never fails.
+// AppendBinary implements encoding.BinaryAppender.
 func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 	buffer = appendVarintField(buffer, 1, r.RequestId)
 	buffer = appendVarintField(buffer, 2, uint64(r.Error))
@@ -34,7 +35,10 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 	if r.Fingerprint != nil {
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 16, protowire.VarintType), uint64(*r.Fingerprint))
 	}
-	return buffer, nil
+	if len(r.IterationViews) == 0 {
+		return buffer, nil
+	}
+	return proto.MarshalOptions{}.MarshalAppend(buffer, &seguepb.ReadResponse{IterationViews: r.IterationViews})
 }
 
 func appendColumn(buffer []byte, data *seguepb.ColumnData) []byte {

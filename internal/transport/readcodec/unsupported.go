@@ -16,6 +16,11 @@ func CheckSupport(request *seguepb.ReadRequest) error {
 	if missing := feature.Set(request.GetRequiredFeatures()) &^ feature.GetSupported(); missing != 0 {
 		return fmt.Errorf("the features %s are %w", missing, feature.ErrUnsupported)
 	}
+	for _, view := range request.GetIteration().GetViews() {
+		if err := checkFields(view); err != nil {
+			return err
+		}
+	}
 	return errors.Join(
 		checkFields(request), checkFields(request.GetSearch()), checkExpression(request.GetFilter()),
 		checkFields(request.GetIteration()), checkExpression(request.GetIteration().GetFilter()))
