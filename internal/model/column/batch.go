@@ -33,6 +33,23 @@ func (b Batch) Select(rows []uint32) Batch {
 	return selected
 }
 
+// CountLargestColumnBytes returns the size of the largest column of variable width in the concatenation of batches.
+// The columns of each batch are a prefix of one layout.
+func CountLargestColumnBytes(batches []Batch) (largestBytes int) {
+	for index, hasColumn := 0, true; hasColumn; index++ {
+		columnBytes := 0
+		hasColumn = false
+		for _, batch := range batches {
+			hasColumn = hasColumn || index < len(batch)
+			if index < len(batch) && batch[index].Width == 0 {
+				columnBytes += len(batch[index].Data)
+			}
+		}
+		largestBytes = max(largestBytes, columnBytes)
+	}
+	return largestBytes
+}
+
 // Vectors gives random access to a vector column whose rows are stored in pages.
 type Vectors struct {
 	Dimension int

@@ -20,6 +20,9 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
+// MaxDataBytes is the most data that the offsets of a column of variable width can address.
+const MaxDataBytes = math.MaxUint32
+
 // Column holds one field's values. Its slices may alias a mapped file or a network buffer.
 type Column struct {
 	FieldID uint32
@@ -76,7 +79,8 @@ func (c *Column) Int64(row int) int64 { return int64(binary.LittleEndian.Uint64(
 // Float64 returns row of a float or double column.
 func (c *Column) Float64(row int) float64 { return math.Float64frombits(uint64(c.Int64(row))) }
 
-// Append adds a non-null row. At fixed width, len(value) must equal Width.
+// Append adds a non-null row. At fixed width, len(value) must equal Width. At variable width, the caller must keep
+// len(Data) within MaxDataBytes.
 func (c *Column) Append(value []byte) {
 	c.Data = append(c.Data, value...)
 	if c.Width == 0 {

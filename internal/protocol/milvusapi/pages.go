@@ -50,7 +50,23 @@ func searchAtOffset(
 	if err := group.Wait(); err != nil {
 		return SearchResult{}, err
 	}
+	var batches []column.Batch
+	for _, tier := range tiers {
+		batches = append(batches, tier.Rows)
+	}
+	if err := CheckMergedSize(batches); err != nil {
+		return SearchResult{}, err
+	}
 	return cutPage(tiers, tierEnds, search.Offset, search.Limit), nil
+}
+
+// CheckMergedSize refuses the parts of a result if one column cannot hold the values of them all.
+func CheckMergedSize(parts []column.Batch) error {
+	if byteCount := column.CountLargestColumnBytes(parts); byteCount > column.MaxDataBytes {
+		return newInvalidError("the candidates for the result have %d bytes in one field, and the limit is %d; "+
+			"lower limit or name fewer output_fields", byteCount, column.MaxDataBytes)
+	}
+	return nil
 }
 
 // tierHit is a row of the result of one tier's search.

@@ -18,6 +18,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/tombstone"
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -361,7 +362,7 @@ func (l *loader) mergeTombstones(appliedSequence uint64) (*keyindex.Tombstones, 
 		}
 		streams = append(streams, stream)
 	}
-	return keyindex.MergeStreams(streams), nil
+	return keyindex.MergeStreams(streams, column.MaxDataBytes), nil
 }
 
 // prepareTail shares the current tail if the load changes nothing in it, and otherwise starts a new one.

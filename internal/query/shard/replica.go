@@ -120,6 +120,9 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 	if batch.EndSequence <= current.endSequence {
 		return nil
 	}
+	if err := current.tail.checkRoom(mutations); err != nil {
+		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
+	}
 	target := mutationTarget{r.config.Shard.GetRange(), current.segments, &current.segmentKeys, current.tail}
 	for index, entry := range batch.Entries {
 		if sequence := entry.Position.Sequence(); sequence >= current.endSequence {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -17,6 +18,8 @@ const (
 	// vectorPageBytes bounds a page of unflushed vectors, unless one vector is larger.
 	vectorPageBytes = 128 << 10
 	minTailCapacity = 64
+	// maxTailColumnBytes bounds an unflushed column of variable width. It must not exceed column.MaxDataBytes.
+	maxTailColumnBytes = 2 << 30
 )
 
 // tail holds the unflushed rows. Everything in it is append-only, so a copy of the slice headers is
@@ -62,6 +65,19 @@ func newTail(collection *seguepb.Schema, codebooks []*ivf.Codebook) *tail {
 		}
 	}
 	return t
+}
+
+// checkRoom fails if mutations could take a column beyond maxTailColumnBytes. The next manifest makes room.
+func (t *tail) checkRoom(mutations []record.Mutation) error {
+	batches := []column.Batch{t.Table.Columns, {t.history.deletedKeys}}
+	for _, mutation := range mutations {
+		batches = append(batches, mutation.Rows)
+	}
+	if byteCount := column.CountLargestColumnBytes(batches); byteCount > maxTailColumnBytes {
+		return fmt.Errorf("the unflushed values of a field would have %d bytes, and the limit until the next flush is %d",
+			byteCount, maxTailColumnBytes)
+	}
+	return nil
 }
 
 func (t *tail) deleteKey(sequence uint64, key []byte, hash keyindex.Hash) {

@@ -27,6 +27,17 @@ func (c *cursor) isBefore(other *cursor) bool {
 	return column.CompareKeys(c.rows.Keys(), c.row, other.rows.Keys(), other.row) < 0
 }
 
+// checkAnswerSize must succeed before the accepted calls are merged.
+func checkAnswerSize(calls []*call) error {
+	batches := make([]column.Batch, 0, 16)
+	for _, c := range calls {
+		if c.state == callAccepted {
+			batches = append(batches, c.rows)
+		}
+	}
+	return milvusapi.CheckMergedSize(batches)
+}
+
 // mergeAnswers merges sorted answers and applies the offset and the limit to each query vector. A query
 // is merged like a search for one vector without distances.
 func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {

@@ -21,9 +21,9 @@ func (a *attempt) deriveTombstones(ctx context.Context) (*seguepb.TaskResult, er
 	if err != nil {
 		return nil, err
 	}
-	var latest tombstone.Set
+	var latest *keyindex.Tombstones
 	err = a.threads.runJob(ctx, func() error {
-		latest = keyindex.MergeTombstones(sets...).GetSet()
+		latest = keyindex.MergeTombstones(sets, a.maxColumnBytes)
 		return nil
 	})
 	if err != nil {

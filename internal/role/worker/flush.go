@@ -55,7 +55,7 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 	var tombstones *keyindex.Tombstones
 	sources := make([]*rowSource, len(parts))
 	err = a.threads.runJob(ctx, func() error {
-		tombstones = keyindex.MergeTombstones(sets...)
+		tombstones = keyindex.MergeTombstones(sets, a.maxColumnBytes)
 		for index := range parts {
 			sources[index] = a.newLogSource(parts[index].rows, len(fields), tombstones)
 		}
@@ -69,7 +69,7 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 	var tombstoneFiles []*seguepb.TombstoneFile
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		tombstoneFiles, err = a.writeTombstones(ctx, tombstones.GetSet(), endSequence)
+		tombstoneFiles, err = a.writeTombstones(ctx, tombstones.ListSets(), endSequence)
 		return err
 	})
 	group.Go(func() (err error) {

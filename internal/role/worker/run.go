@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -171,8 +170,9 @@ func (w *runWriter) gatherColumn(values *column.Column, columnIndex int, part []
 			values.AppendRow(&w.scalars[address.source][columnIndex], int(address.row))
 		}
 	}
-	if values.Width == 0 && len(values.Data) > math.MaxUint32 {
-		return fmt.Errorf("field %d has %d bytes in one segment, which exceeds the limit %d", values.FieldID, len(values.Data), math.MaxUint32)
+	if values.Width == 0 && len(values.Data) > column.MaxDataBytes {
+		return fmt.Errorf("field %d has %d bytes in one segment, which exceeds the limit %d",
+			values.FieldID, len(values.Data), column.MaxDataBytes)
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func (a *attempt) loadTombstones(ctx context.Context) (merged *keyindex.Tombston
 		return nil, err
 	}
 	err = a.threads.runJob(ctx, func() error {
-		merged = keyindex.MergeStreams(streams)
+		merged = keyindex.MergeStreams(streams, a.maxColumnBytes)
 		return nil
 	})
 	return merged, err
@@ -64,23 +64,31 @@ func (a *attempt) openTombstones(file *seguepb.TombstoneFile, data []byte) (tomb
 	return stream, nil
 }
 
-// writeTombstones stores set as one file, or as none if it is empty.
-func (a *attempt) writeTombstones(ctx context.Context, set tombstone.Set, endSequence uint64) ([]*seguepb.TombstoneFile, error) {
-	if len(set.Positions) == 0 {
-		return nil, nil
+// writeTombstones stores each set as one file.
+func (a *attempt) writeTombstones(
+	ctx context.Context, sets []tombstone.Set, endSequence uint64,
+) (files []*seguepb.TombstoneFile, err error) {
+	for index, set := range sets {
+		suffix := "keys.tombstones"
+		if index > 0 {
+			suffix = fmt.Sprintf("keys-%d.tombstones", index)
+		}
+		var file output
+		err := a.threads.runJob(ctx, func() error {
+			file = a.newOutput(suffix, format.KindTombstone, a.tombstoneCodec.Version(), a.tombstoneCodec.Encode(set))
+			return nil
+		})
+		if err == nil {
+			err = a.uploadOutputs(ctx, file)
+		}
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, &seguepb.TombstoneFile{
+			File: file.reference, EndSequence: endSequence, TombstoneCount: uint64(len(set.Positions)),
+		})
 	}
-	var file output
-	err := a.threads.runJob(ctx, func() error {
-		file = a.newOutput("keys.tombstones", format.KindTombstone, a.tombstoneCodec.Version(), a.tombstoneCodec.Encode(set))
-		return nil
-	})
-	if err == nil {
-		err = a.uploadOutputs(ctx, file)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return []*seguepb.TombstoneFile{{File: file.reference, EndSequence: endSequence, TombstoneCount: uint64(len(set.Positions))}}, nil
+	return files, nil
 }
 
 // mergeTombstones runs a MergeTombstonesTask.
@@ -89,33 +97,29 @@ func (a *attempt) mergeTombstones(ctx context.Context) (*seguepb.TaskResult, err
 	if err != nil {
 		return nil, err
 	}
-	set, endSequence := tombstones.GetSet(), uint64(0)
+	sets, endSequence := tombstones.ListSets(), uint64(0)
 	for _, file := range a.task.GetInputs().GetTombstoneFiles() {
 		endSequence = max(endSequence, file.GetEndSequence())
 	}
 	if !a.task.GetMergeTombstones().GetKeepAll() {
-		if set, err = a.selectCoveringTombstones(ctx, set, endSequence); err != nil {
+		if sets, err = a.selectCoveringTombstones(ctx, tombstones, endSequence); err != nil {
 			return nil, err
 		}
 	}
-	files, err := a.writeTombstones(ctx, set, endSequence)
+	// A coordinator accepts only one output. The inputs stay valid until the rewrites of their segments retire them.
+	if len(sets) > 1 {
+		return nil, fmt.Errorf("the keys of the merged tombstones exceed the limit of %d bytes per file", a.maxColumnBytes)
+	}
+	files, err := a.writeTombstones(ctx, sets, endSequence)
 	return &seguepb.TaskResult{TombstoneFiles: files}, err
 }
 
-// selectCoveringTombstones returns the tombstones of merged, which has distinct keys, that cover a row
-// of an input segment. Of a segment it reads only the keys and positions.
-func (a *attempt) selectCoveringTombstones(ctx context.Context, merged tombstone.Set, endSequence uint64) (tombstone.Set, error) {
-	selected := tombstone.Set{Keys: schema.NewColumn(schema.FindPrimaryKey(a.schema))}
-	index, isCovering := keyindex.New(len(merged.Positions)), make([]atomic.Bool, len(merged.Positions))
-	err := a.threads.runJob(ctx, func() error {
-		for row := range merged.Positions {
-			index.Insert(&merged.Keys, row, keyindex.HashKey(merged.Keys.Bytes(row)))
-		}
-		return nil
-	})
-	if err != nil {
-		return selected, err
-	}
+// selectCoveringTombstones returns the tombstones of merged that cover a row of an input segment, in as few sets as
+// their keys need. Of a segment it reads only the keys and positions.
+func (a *attempt) selectCoveringTombstones(
+	ctx context.Context, merged *keyindex.Tombstones, endSequence uint64,
+) (selected []tombstone.Set, err error) {
+	isCovering := make([]atomic.Bool, merged.CountKeys())
 	err = a.visitSegments(ctx, func(ctx context.Context, _ int, input *seguepb.Segment) error {
 		if !needsTombstones(input, endSequence) {
 			return nil
@@ -131,7 +135,7 @@ func (a *attempt) selectCoveringTombstones(ctx context.Context, merged tombstone
 		return a.threads.runJob(ctx, func() error {
 			for row, position := range positions {
 				key := keys.Bytes(row)
-				if match := index.Find(&merged.Keys, key, keyindex.HashKey(key)); match >= 0 && position < merged.Positions[match] && a.isInShard(key) {
+				if match := merged.FindCovering(key, position); match >= 0 && a.isInShard(key) {
 					isCovering[match].Store(true)
 				}
 			}
@@ -142,13 +146,26 @@ func (a *attempt) selectCoveringTombstones(ctx context.Context, merged tombstone
 		return selected, err
 	}
 	err = a.threads.runJob(ctx, func() error {
-		for row, position := range merged.Positions {
-			if isCovering[row].Load() {
-				selected.Keys.Append(merged.Keys.Bytes(row))
-				selected.Positions = append(selected.Positions, position)
+		for _, set := range merged.ListSets() {
+			for row, position := range set.Positions {
+				if isCovering[row].Load() {
+					selected = a.appendTombstone(selected, set.Keys.Bytes(row), position)
+				}
 			}
+			isCovering = isCovering[len(set.Positions):]
 		}
 		return nil
 	})
 	return selected, err
+}
+
+// appendTombstone adds to the last of sets, or to a new one if its keys would exceed maxColumnBytes.
+func (a *attempt) appendTombstone(sets []tombstone.Set, key []byte, position schema.Position) []tombstone.Set {
+	if len(sets) == 0 || len(sets[len(sets)-1].Keys.Data)+len(key) > a.maxColumnBytes {
+		sets = append(sets, tombstone.Set{Keys: schema.NewColumn(schema.FindPrimaryKey(a.schema))})
+	}
+	last := &sets[len(sets)-1]
+	last.Keys.Append(key)
+	last.Positions = append(last.Positions, position)
+	return sets
 }

@@ -44,11 +44,11 @@ func TestTombstoneCoversOnlyLowerPositionsOfItsKey(t *testing.T) {
 		}
 		return set
 	}
-	tombstones := MergeTombstones(tombstone.Set{}, makeSet(10, 5), makeSet(7, 20, 3))
-	require.Equal(t, makeSet(10, 20, 3), tombstones.GetSet())
+	tombstones := MergeTombstones([]tombstone.Set{{}, makeSet(10, 5), makeSet(7, 20, 3)}, column.MaxDataBytes)
+	require.Equal(t, []tombstone.Set{makeSet(10, 20, 3)}, tombstones.ListSets())
 	require.True(t, tombstones.CoversRow([]byte("a"), 9))
 	require.False(t, tombstones.CoversRow([]byte("a"), 10))
 	require.True(t, tombstones.CoversRow([]byte("b"), 19))
 	require.False(t, tombstones.CoversRow([]byte("d"), 0))
-	require.False(t, MergeTombstones().CoversRow([]byte("a"), 0))
+	require.False(t, MergeTombstones(nil, column.MaxDataBytes).CoversRow([]byte("a"), 0))
 }

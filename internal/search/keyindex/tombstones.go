@@ -2,59 +2,106 @@ package keyindex
 
 import (
 	"github.com/segue-db/segue/internal/format/tombstone"
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // Tombstones holds the highest tombstone position of each key. It is immutable.
 type Tombstones struct {
-	merged tombstone.Set
-	index  Index
+	// Each key is in one part. There are several if the keys exceed the size limit of a column.
+	parts []tombstonePart
+}
+
+type tombstonePart struct {
+	tombstone.Set
+	index Index
+	// firstNumber is the count of the tombstones in the earlier parts.
+	firstNumber int
 }
 
 // MergeTombstones indexes sets, whose key columns must have one layout. The result aliases none of
-// them, and does not depend on their order.
-func MergeTombstones(sets ...tombstone.Set) *Tombstones {
+// them, and does not depend on their order. maxKeyBytes, at most column.MaxDataBytes, bounds each of its key columns.
+func MergeTombstones(sets []tombstone.Set, maxKeyBytes int) *Tombstones {
 	streams := make([]tombstone.Stream, len(sets))
 	for index, set := range sets {
 		streams[index] = tombstone.NewStream(set)
 	}
-	return MergeStreams(streams)
+	return MergeStreams(streams, maxKeyBytes)
 }
 
 // MergeStreams is MergeTombstones for sets that are not in memory.
-func MergeStreams(streams []tombstone.Stream) *Tombstones {
+func MergeStreams(streams []tombstone.Stream, maxKeyBytes int) *Tombstones {
 	t := &Tombstones{}
-	count, size := 0, 0
+	remainingCount, remainingBytes := 0, 0
 	for _, stream := range streams {
-		if count == 0 {
-			t.merged.Keys = stream.Layout
-		}
-		count += stream.Count
-		size += stream.KeyBytes
+		remainingCount += stream.Count
+		remainingBytes += stream.KeyBytes
 	}
-	t.index = New(count)
-	t.merged.Keys.Data = make([]byte, 0, size)
-	t.merged.Positions = make([]schema.Position, 0, count)
+	var last *tombstonePart
 	for _, stream := range streams {
 		stream.Visit(func(key []byte, position schema.Position) {
 			hash := HashKey(key)
-			if existing := t.index.Find(&t.merged.Keys, key, hash); existing >= 0 {
-				t.merged.Positions[existing] = max(t.merged.Positions[existing], position)
-				return
+			if part, row := t.findKey(key, hash); part != nil {
+				part.Positions[row] = max(part.Positions[row], position)
+			} else {
+				if last == nil || len(last.Keys.Data)+len(key) > maxKeyBytes {
+					last = t.addPart(stream.Layout, remainingCount, min(remainingBytes, maxKeyBytes))
+				}
+				last.Keys.Append(key)
+				last.index.Insert(&last.Keys, len(last.Positions), hash)
+				last.Positions = append(last.Positions, position)
 			}
-			t.merged.Keys.Append(key)
-			t.index.Insert(&t.merged.Keys, len(t.merged.Positions), hash)
-			t.merged.Positions = append(t.merged.Positions, position)
+			remainingCount--
+			remainingBytes -= len(key)
 		})
 	}
 	return t
 }
 
-// CoversRow reports whether a tombstone covers the row that has key and position.
-func (t *Tombstones) CoversRow(key []byte, position schema.Position) bool {
-	row := t.index.Find(&t.merged.Keys, key, HashKey(key))
-	return row >= 0 && position < t.merged.Positions[row]
+func (t *Tombstones) addPart(layout column.Column, capacity, capacityBytes int) *tombstonePart {
+	layout.Data = make([]byte, 0, capacityBytes)
+	set := tombstone.Set{Keys: layout, Positions: make([]schema.Position, 0, capacity)}
+	t.parts = append(t.parts, tombstonePart{Set: set, index: New(capacity), firstNumber: t.CountKeys()})
+	return &t.parts[len(t.parts)-1]
 }
 
-// GetSet returns one tombstone per key, with its highest position. The caller must not modify it.
-func (t *Tombstones) GetSet() tombstone.Set { return t.merged }
+// findKey returns a nil part for an absent key.
+func (t *Tombstones) findKey(key []byte, hash Hash) (part *tombstonePart, row int) {
+	for index := range t.parts {
+		part := &t.parts[index]
+		if row := part.index.Find(&part.Keys, key, hash); row >= 0 {
+			return part, row
+		}
+	}
+	return nil, 0
+}
+
+// CountKeys returns the number of distinct keys.
+func (t *Tombstones) CountKeys() (count int) {
+	for index := range t.parts {
+		count += len(t.parts[index].Positions)
+	}
+	return count
+}
+
+// FindCovering returns the number of the tombstone that covers the row that has key and position, or -1. The numbers
+// count through ListSets.
+func (t *Tombstones) FindCovering(key []byte, position schema.Position) int {
+	if part, row := t.findKey(key, HashKey(key)); part != nil && position < part.Positions[row] {
+		return part.firstNumber + row
+	}
+	return -1
+}
+
+// CoversRow reports whether a tombstone covers the row that has key and position.
+func (t *Tombstones) CoversRow(key []byte, position schema.Position) bool {
+	return t.FindCovering(key, position) >= 0
+}
+
+// ListSets returns one tombstone per key, with its highest position. No set is empty. The caller must not modify them.
+func (t *Tombstones) ListSets() (sets []tombstone.Set) {
+	for index := range t.parts {
+		sets = append(sets, t.parts[index].Set)
+	}
+	return sets
+}

@@ -100,6 +100,10 @@ func (c Codec) Decode(data []byte) (tombstone.Set, error) {
 	if err != nil {
 		return tombstone.Set{}, err
 	}
+	if stream.KeyBytes > column.MaxDataBytes {
+		return tombstone.Set{}, format.NewCorruptError(format.KindTombstone, "the keys have %d bytes, and the limit is %d",
+			stream.KeyBytes, column.MaxDataBytes)
+	}
 	set := tombstone.Set{Keys: stream.Layout, Positions: make([]schema.Position, 0, stream.Count)}
 	set.Keys.Data = make([]byte, 0, stream.KeyBytes)
 	stream.Visit(func(key []byte, position schema.Position) {
