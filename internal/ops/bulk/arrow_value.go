@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -155,6 +156,10 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 		return formatFiniteFloat(output, values.Value(row))
 	case *array.Boolean:
 		return strconv.AppendBool(output, values.Value(row)), nil
+	case *array.Date32:
+		err = checkYear(values.Value(row).ToTime())
+	case *array.Timestamp:
+		err = checkYear(values.Value(row).ToTime(values.DataType().(*arrow.TimestampType).Unit))
 	case *array.Decimal128:
 		return formatDecimal(output, values.Value(row).BigInt(), values.DataType()), nil
 	case *array.Decimal256:
@@ -186,7 +191,15 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 	if isArrowNumber(values.DataType()) {
 		return append(output, values.ValueStr(row)...), nil
 	}
-	return jsonvalue.AppendString(output, values.ValueStr(row)), nil
+	return jsonvalue.AppendString(output, values.ValueStr(row)), err
+}
+
+// checkYear refuses a time that has no RFC 3339 text, such as DuckDB's infinity.
+func checkYear(value time.Time) error {
+	if year := value.Year(); year < 0 || year > 9999 {
+		return fmt.Errorf("the time is in the year %d, outside the years 0 to 9999", year)
+	}
+	return nil
 }
 
 // formatDecimal writes every digit, and a whole number as an integer.

@@ -73,7 +73,7 @@ func Export(ctx context.Context, service milvuspb.MilvusServiceClient, options E
 		var output sink
 		switch format {
 		case Parquet:
-			output, err = newParquetSink(file, source.schema, definitionText)
+			output = newParquetSink(file, source.schema, definitionText)
 		case JSONLines:
 			output = &jsonSink{file, source.schema}
 		default:

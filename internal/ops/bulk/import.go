@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -38,7 +37,7 @@ type ImportOptions struct {
 	Paths []string
 	// Format defaults to that of each file's extension.
 	Format Format
-	// Create creates the collection, if it is absent, from the first file.
+	// Create creates the collection, if it is absent, from the first file with a row or a stored schema.
 	Create bool
 	// KeyField, Metric, ShardCount and VectorFields define a created collection, and must agree with any other.
 	KeyField, Metric string
@@ -118,6 +117,9 @@ func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options I
 	if err := i.prepareCollection(ctx); err != nil {
 		return 0, err
 	}
+	if err := i.checkFilesNotMoved(ctx); err != nil {
+		return 0, err
+	}
 	i.writers, ctx = errgroup.WithContext(ctx)
 	i.writers.SetLimit(options.Parallelism)
 	err = i.visitInputs(options.Paths, func(file *input) error { return i.importFile(ctx, file) })
@@ -149,10 +151,16 @@ type decodedChunk struct {
 	fraction   float64
 }
 
+func (i *importer) hasKeys(file *input) bool {
+	return len(file.listColumns()) == 0 || file.hasColumn(i.collection.key.GetName())
+}
+
 func (i *importer) importFile(ctx context.Context, file *input) error {
-	key := i.collection.key
-	hasKeys := len(file.listColumns()) == 0 || file.hasColumn(key.GetName())
-	hashesKeys := !hasKeys && key.GetAutoId() && i.options.FirstKey == nil
+	hasher, err := i.newKeyHasher(file)
+	if err != nil {
+		return err
+	}
+	key, hasKeys, hashesKeys := i.collection.key, i.hasKeys(file), hasher != nil
 	if !hasKeys && !hashesKeys && !file.hasOnlyVectors && i.options.FirstKey == nil {
 		return fmt.Errorf("the first row has no column %q, the primary key; name it with --rename, or number the rows with --first-key", key.GetName())
 	}
@@ -163,7 +171,9 @@ func (i *importer) importFile(ctx context.Context, file *input) error {
 			builder.partitions = file.partitions
 			err := next.decodeRows(builder)
 			if err == nil && hashesKeys {
-				appendHashedKeys(builder.rows, filepath.Base(file.file.Name()), builder.rowNumbers)
+				for row, rowNumber := range builder.rowNumbers {
+					appendKey(builder.rows.Keys(), hasher.hashRow(builder.rows, row, rowNumber))
+				}
 			}
 			return decodedChunk{builder.rows, builder.rowNumbers, next.fraction * float64(file.size) / float64(i.totalBytes)}, err
 		}, err

@@ -90,6 +90,8 @@ func (s *jsonSource) listColumns() []inputColumn { return s.columns }
 
 func (s *jsonSource) getDefinition() *definition { return s.definition }
 
+func (s *jsonSource) hasNextRow() bool { return s.next.text != "" }
+
 func (s *jsonSource) readLine() error {
 	for s.next.text = ""; s.next.text == "" && s.scanner.Scan(); {
 		s.next = line{s.next.number + 1, strings.TrimSpace(s.scanner.Text())}

@@ -3,7 +3,6 @@ package bulk
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -15,35 +14,11 @@ import (
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
-// hashedKeyBit is set in every hashed key, and in no ID that a cluster allocates.
-const hashedKeyBit = 1 << 62
-
 func appendKey(keys *column.Column, key int64) {
 	if keys.Width > 0 {
 		keys.AppendInt64(key)
 	} else {
 		keys.Append(strconv.AppendInt(nil, key, 10))
-	}
-}
-
-// appendHashedKeys derives the keys of an auto-ID collection from the file name, the row number and the
-// row, so that a repeated import writes the same keys. journal/bulk-import.md has the alternatives.
-func appendHashedKeys(rows column.Batch, fileName string, rowNumbers []int64) {
-	var digest xxhash.Digest
-	var encoded [8]byte
-	seed := xxhash.Sum64String(fileName)
-	writeInteger := func(value int64) {
-		binary.LittleEndian.PutUint64(encoded[:], uint64(value))
-		_, _ = digest.Write(encoded[:])
-	}
-	for row, rowNumber := range rowNumbers {
-		digest.ResetWithSeed(seed)
-		writeInteger(rowNumber)
-		for index := 1; index < len(rows); index++ {
-			writeInteger(int64(len(rows[index].Bytes(row))))
-			_, _ = digest.Write(rows[index].Bytes(row))
-		}
-		appendKey(rows.Keys(), int64(digest.Sum64()>>2|hashedKeyBit))
 	}
 }
 
@@ -57,13 +32,19 @@ func appendSequentialKeys(keys *column.Column, firstKey int64, rowCount int) err
 	return nil
 }
 
+// readStoredRows is readPage for the checks of files without keys.
+func (i *importer) readStoredRows(ctx context.Context, keys keyRange, limit int) (column.Batch, bool, error) {
+	stored, hasMore, err := i.client.readPage(ctx, i.collection, keys, limit)
+	if isRefusal(err, milvusapi.ErrCollectionNotLoaded) {
+		err = fmt.Errorf("%w, so its keys cannot be read; load it, or pass --first-key", err)
+	}
+	return stored, hasMore, err
+}
+
 // checkFirstKeyUnused refuses to number rows from 0 if the collection has rows of another file. The row
 // with key 0 is written first, so it tells a repeated import from another one.
 func (i *importer) checkFirstKeyUnused(ctx context.Context, rows column.Batch) error {
-	stored, _, err := i.client.readPage(ctx, i.collection, keyRange{atLeast: getKey(rows.Keys(), 0)}, 1)
-	if isRefusal(err, milvusapi.ErrCollectionNotLoaded) {
-		return fmt.Errorf("%w, so its keys cannot be read; pass --first-key", err)
-	}
+	stored, _, err := i.readStoredRows(ctx, keyRange{atLeast: getKey(rows.Keys(), 0)}, 1)
 	if err != nil || stored.Len() == 0 {
 		return err
 	}

@@ -1,15 +1,9 @@
 package bulk
 
 import (
-	"bufio"
-	"cmp"
-	"fmt"
 	"io"
 
-	"github.com/apache/arrow-go/v18/parquet"
-	"github.com/apache/arrow-go/v18/parquet/compress"
-	"github.com/apache/arrow-go/v18/parquet/file"
-	parquetschema "github.com/apache/arrow-go/v18/parquet/schema"
+	"github.com/parquet-go/parquet-go"
 	"github.com/tidwall/gjson"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -17,34 +11,39 @@ import (
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
-// parquetSink writes each page as a row group. Vectors and arrays are lists, and JSON is text.
+// parquetSink writes each page of rows as a row group, with page checksums. Vectors and arrays are lists, and JSON
+// is text.
 type parquetSink struct {
-	schema   *seguepb.Schema
-	buffered *bufio.Writer
-	writer   *file.Writer
+	schema *seguepb.Schema
+	writer *parquet.GenericWriter[any]
 }
 
-func newParquetSink(output io.Writer, collectionSchema *seguepb.Schema, definitionText []byte) (*parquetSink, error) {
-	properties := []parquet.WriterProperty{parquet.WithCompression(compress.Codecs.Snappy), parquet.WithDictionaryDefault(false), parquet.WithBatchSize(64 << 10)}
-	var nodes parquetschema.FieldList
+// orderedGroup keeps the order of its fields, which a parquet.Group sorts by name.
+type orderedGroup struct {
+	parquet.Group
+	fields []parquet.Field
+}
+
+func (g orderedGroup) Fields() []parquet.Field { return g.fields }
+
+func newParquetSink(output io.Writer, collectionSchema *seguepb.Schema, definitionText []byte) *parquetSink {
+	options := []parquet.WriterOption{
+		parquet.KeyValueMetadata(definitionKey, string(definitionText)),
+		parquet.DataPageVersion(1), parquet.DefaultEncoding(&parquet.Plain),
+	}
+	var root orderedGroup
 	for _, field := range collectionSchema.GetFields() {
-		node, err := newParquetNode(field)
-		if err != nil {
-			return nil, newFieldError(field, err)
-		}
-		if nodes = append(nodes, node); schema.IsVector(field) {
-			// Embeddings do not compress, and nobody filters on their components.
-			path := field.GetName() + ".list.element"
-			properties = append(properties, parquet.WithCompressionFor(path, compress.Codecs.Uncompressed), parquet.WithStatsFor(path, false))
+		root.fields = append(root.fields, parquet.Group{field.GetName(): newParquetNode(field)}.Fields()...)
+		// Nobody filters on these values, and the bounds of each row group are stored whole in the footer.
+		switch field.GetType() {
+		case schema.TypeVector, schema.TypeArray:
+			options = append(options, parquet.SkipPageBounds(field.GetName(), "list", "element"))
+		case schema.TypeJSON:
+			options = append(options, parquet.SkipPageBounds(field.GetName()))
 		}
 	}
-	root, err := parquetschema.NewGroupNode("schema", parquet.Repetitions.Required, nodes, -1)
-	if err != nil {
-		return nil, err
-	}
-	s := &parquetSink{schema: collectionSchema, buffered: bufio.NewWriter(output)}
-	s.writer = file.NewParquetWriter(s.buffered, root, file.WithWriterProps(parquet.NewWriterProperties(properties...)))
-	return s, s.writer.AppendKeyValueMetadata(definitionKey, string(definitionText))
+	options = append(options, parquet.NewSchema("schema", root))
+	return &parquetSink{collectionSchema, parquet.NewGenericWriter[any](output, options...)}
 }
 
 // getLeafType returns the type of a field's values, or of the elements of its lists.
@@ -58,149 +57,109 @@ func getLeafType(field *seguepb.Field) seguepb.DataType {
 	return field.GetType()
 }
 
-func newParquetNode(field *seguepb.Field) (parquetschema.Node, error) {
-	var logicalType parquetschema.LogicalType = parquetschema.NoLogicalType{}
-	physicalType := parquet.Types.Int64
+func newParquetNode(field *seguepb.Field) parquet.Node {
+	var node parquet.Node
 	switch leafType := getLeafType(field); leafType {
 	case schema.TypeBool:
-		physicalType = parquet.Types.Boolean
-	case schema.TypeInt8, schema.TypeInt16, schema.TypeInt32:
-		physicalType, logicalType = parquet.Types.Int32, parquetschema.NewIntLogicalType(int8(schema.GetTypeProperties(leafType).IntegerBits), true)
+		node = parquet.Leaf(parquet.BooleanType)
 	case schema.TypeFloat:
-		physicalType = parquet.Types.Float
+		node = parquet.Leaf(parquet.FloatType)
 	case schema.TypeDouble:
-		physicalType = parquet.Types.Double
+		node = parquet.Leaf(parquet.DoubleType)
 	case schema.TypeString:
-		physicalType, logicalType = parquet.Types.ByteArray, parquetschema.StringLogicalType{}
+		node = parquet.String()
 	case schema.TypeJSON:
-		physicalType, logicalType = parquet.Types.ByteArray, parquetschema.JSONLogicalType{}
+		node = parquet.JSON()
+	default:
+		node = parquet.Int(schema.GetTypeProperties(leafType).IntegerBits)
 	}
-	repetition := parquet.Repetitions.Required
+	// Embeddings do not compress.
+	if !schema.IsVector(field) {
+		node = parquet.Compressed(node, &parquet.Snappy)
+	}
+	if getLeafType(field) != field.GetType() {
+		node = parquet.List(node)
+	}
 	if field.GetNullable() {
-		repetition = parquet.Repetitions.Optional
+		node = parquet.Optional(node)
 	}
-	if getLeafType(field) == field.GetType() {
-		return parquetschema.NewPrimitiveNodeLogical(field.GetName(), repetition, logicalType, physicalType, -1, -1)
-	}
-	element, err := parquetschema.NewPrimitiveNodeLogical("element", parquet.Repetitions.Required, logicalType, physicalType, -1, -1)
-	if err != nil {
-		return nil, err
-	}
-	return parquetschema.ListOfWithName(field.GetName(), element, repetition, -1)
+	return node
 }
 
-// leafColumn is a Parquet column chunk. values has no nulls.
-type leafColumn struct {
-	values                             column.Column
-	definitionLevels, repetitionLevels []int16
+func getParquetValue(dataType seguepb.DataType, values *column.Column, row int) parquet.Value {
+	switch dataType {
+	case schema.TypeBool:
+		return parquet.BooleanValue(values.Data[row] != 0)
+	case schema.TypeInt8, schema.TypeInt16, schema.TypeInt32:
+		return parquet.Int32Value(int32(values.Int64(row)))
+	case schema.TypeInt64:
+		return parquet.Int64Value(values.Int64(row))
+	case schema.TypeFloat:
+		return parquet.FloatValue(float32(values.Float64(row)))
+	case schema.TypeDouble:
+		return parquet.DoubleValue(values.Float64(row))
+	}
+	return parquet.ByteArrayValue(values.Bytes(row))
 }
 
-func flattenColumn(field *seguepb.Field, values *column.Column) (leaf leafColumn, err error) {
-	if schema.IsVector(field) {
-		count, dimension := len(values.Data)/4, int(field.GetDimension())
-		leaf = leafColumn{column.Column{Width: 4, Data: values.Data}, make([]int16, count), make([]int16, count)}
-		for index := range count {
-			leaf.definitionLevels[index], leaf.repetitionLevels[index] = 1, 1
+// appendLeafValues appends the scalar, or the elements of the list, of a row that is not null.
+func appendLeafValues(
+	output []parquet.Value, field *seguepb.Field, values *column.Column, row int,
+) ([]parquet.Value, error) {
+	switch field.GetType() {
+	case schema.TypeVector:
+		for _, component := range column.Cast[float32](values.Bytes(row)) {
+			output = append(output, parquet.FloatValue(component))
 		}
-		for index := 0; index < count; index += dimension {
-			leaf.repetitionLevels[index] = 0
+	case schema.TypeArray:
+		elements := schema.NewColumn(&seguepb.Field{Type: field.GetElementType()})
+		for index, element := range gjson.ParseBytes(values.Bytes(row)).Array() {
+			if err := appendJSONScalar(&elements, field.GetElementType(), element.Raw); err != nil {
+				return nil, err
+			}
+			output = append(output, getParquetValue(field.GetElementType(), &elements, index))
 		}
-		return leaf, nil
+	default:
+		output = append(output, getParquetValue(field.GetType(), values, row))
 	}
-	leaf.values = schema.NewColumn(&seguepb.Field{Type: getLeafType(field)})
-	addLevels := func(definition, repetition int16) {
-		leaf.definitionLevels, leaf.repetitionLevels = append(leaf.definitionLevels, definition), append(leaf.repetitionLevels, repetition)
-	}
-	var presentLevel int16
-	if field.GetNullable() {
-		presentLevel = 1
-	}
+	return output, nil
+}
+
+func (s *parquetSink) writeColumn(columnIndex int, field *seguepb.Field, values *column.Column) (err error) {
+	leaf, _ := s.writer.Schema().Lookup(s.writer.Schema().Columns()[columnIndex]...)
+	var leafValues []parquet.Value
 	for row := range values.Len() {
-		switch {
-		case values.IsNull(row):
-			addLevels(0, 0)
-		case field.GetType() != schema.TypeArray:
-			addLevels(presentLevel, 0)
-			leaf.values.AppendRow(values, row)
-		default:
-			elements := gjson.ParseBytes(values.Bytes(row)).Array()
-			if len(elements) == 0 {
-				addLevels(presentLevel, 0)
-			}
-			for index, element := range elements {
-				addLevels(presentLevel+1, int16(min(index, 1)))
-				err = cmp.Or(err, appendJSONScalar(&leaf.values, field.GetElementType(), element.Raw))
+		leafValues = leafValues[:0]
+		// The definition level of an empty list is one below that of an element.
+		emptyLevel := 0
+		if !values.IsNull(row) {
+			emptyLevel = leaf.MaxDefinitionLevel - 1
+			if leafValues, err = appendLeafValues(leafValues, field, values, row); err != nil {
+				return err
 			}
 		}
-	}
-	return leaf, err
-}
-
-func (s *parquetSink) encodeRows(rows column.Batch) (_ func() error, err error) {
-	leaves := make([]leafColumn, len(rows))
-	for index, field := range s.schema.GetFields() {
-		if leaves[index], err = flattenColumn(field, rows.Find(field.GetId())); err != nil {
-			return nil, newFieldError(field, err)
+		for index, value := range leafValues {
+			leafValues[index] = value.Level(min(index, 1), leaf.MaxDefinitionLevel, columnIndex)
 		}
-	}
-	return func() (err error) {
-		// The library reports some write errors by a panic.
-		defer func() {
-			if cause := recover(); cause != nil {
-				err = fmt.Errorf("write a row group: %v", cause)
-			}
-		}()
-		group, err := s.writer.AppendRowGroupChecked()
-		if err != nil {
+		if len(leafValues) == 0 {
+			leafValues = append(leafValues, parquet.NullValue().Level(0, emptyLevel, columnIndex))
+		}
+		if _, err := s.writer.ColumnWriters()[columnIndex].WriteRowValues(leafValues); err != nil {
 			return err
 		}
-		for index := range leaves {
-			writer, err := group.NextColumn()
-			if err != nil {
-				return err
-			}
-			if err := writeLeaf(writer, &leaves[index]); err != nil {
-				return err
+	}
+	return nil
+}
+
+func (s *parquetSink) encodeRows(rows column.Batch) (func() error, error) {
+	return func() error {
+		for index, field := range s.schema.GetFields() {
+			if err := s.writeColumn(index, field, rows.Find(field.GetId())); err != nil {
+				return newFieldError(field, err)
 			}
 		}
-		return group.Close()
+		return s.writer.Flush()
 	}, nil
 }
 
-func mapValues[Value any](values *column.Column, getValue func(row int) Value) []Value {
-	mapped := make([]Value, values.Len())
-	for row := range mapped {
-		mapped[row] = getValue(row)
-	}
-	return mapped
-}
-
-func writeLeaf(writer file.ColumnChunkWriter, leaf *leafColumn) (err error) {
-	values, definitions, repetitions := &leaf.values, leaf.definitionLevels, leaf.repetitionLevels
-	switch writer := writer.(type) {
-	case *file.BooleanColumnChunkWriter:
-		_, err = writer.WriteBatch(mapValues(values, func(row int) bool { return values.Data[row] != 0 }), definitions, repetitions)
-	case *file.Int32ColumnChunkWriter:
-		_, err = writer.WriteBatch(mapValues(values, func(row int) int32 { return int32(values.Int64(row)) }), definitions, repetitions)
-	case *file.Int64ColumnChunkWriter:
-		_, err = writer.WriteBatch(column.Cast[int64](values.Data), definitions, repetitions)
-	case *file.Float32ColumnChunkWriter:
-		floats := column.Cast[float32](values.Data)
-		if values.Width == 8 {
-			floats = mapValues(values, func(row int) float32 { return float32(values.Float64(row)) })
-		}
-		_, err = writer.WriteBatch(floats, definitions, repetitions)
-	case *file.Float64ColumnChunkWriter:
-		_, err = writer.WriteBatch(column.Cast[float64](values.Data), definitions, repetitions)
-	case *file.ByteArrayColumnChunkWriter:
-		_, err = writer.WriteBatch(mapValues(values, func(row int) parquet.ByteArray { return values.Bytes(row) }), definitions, repetitions)
-	}
-	return err
-}
-
-func (s *parquetSink) finishFile() error {
-	if err := s.writer.Close(); err != nil {
-		return err
-	}
-	return s.buffered.Flush()
-}
+func (s *parquetSink) finishFile() error { return s.writer.Close() }

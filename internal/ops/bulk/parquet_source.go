@@ -24,6 +24,8 @@ import (
 const (
 	readBufferBytes    = 256 << 10
 	maxAllocationBytes = 1 << 30
+	// maxBatchRows bounds the rows that are decoded before their size is known. A dictionary can expand without bound.
+	maxBatchRows = 256
 )
 
 // boundedAllocator panics instead of exhausting the memory on a size in a damaged file.
@@ -81,6 +83,7 @@ func newParquetSource(input inputFile, options *ImportOptions) (_ *parquetSource
 		return nil, fmt.Errorf("the file is truncated or is not Parquet: %w", err)
 	}
 	s := &parquetSource{rowCount: reader.NumRows()}
+	var encodedArrowSchema string
 	for _, pair := range reader.MetaData().KeyValueMetadata() {
 		switch pair.GetKey() {
 		case definitionKey:
@@ -89,7 +92,7 @@ func newParquetSource(input inputFile, options *ImportOptions) (_ *parquetSource
 			}
 		case "ARROW:schema":
 			// Without it, the large, fixed-size, view and dictionary types are read as plain lists and strings.
-			pair.Key = "ignored"
+			pair.Key, encodedArrowSchema = "ignored", pair.GetValue()
 		case "pandas":
 			s.addRangeIndexes(pair.GetValue(), options)
 		}
@@ -98,6 +101,9 @@ func newParquetSource(input inputFile, options *ImportOptions) (_ *parquetSource
 		return nil, err
 	}
 	if err := s.openColumns(options); err != nil {
+		return nil, err
+	}
+	if err := checkArrowSchema(encodedArrowSchema, options); err != nil {
 		return nil, err
 	}
 	return s, s.estimateRowBytes()
@@ -113,6 +119,12 @@ func (s *parquetSource) addRangeIndexes(pandasMetadata string, options *ImportOp
 	}
 }
 
+// mapColumnName is ImportOptions.mapName, and also omits an unnamed pandas index.
+func mapColumnName(name string, options *ImportOptions) (string, bool) {
+	name, isUsed := options.mapName(name)
+	return name, isUsed && (!strings.HasPrefix(name, "__index_level_") || name == options.KeyField)
+}
+
 func (s *parquetSource) openColumns(options *ImportOptions) error {
 	leaves, rowGroups := map[int]bool{}, make([]int, s.reader.ParquetReader().NumRowGroups())
 	for leaf := range s.reader.ParquetReader().MetaData().Schema.NumColumns() {
@@ -122,8 +134,11 @@ func (s *parquetSource) openColumns(options *ImportOptions) error {
 		rowGroups[index] = index
 	}
 	for index, field := range s.reader.Manifest.Fields {
-		name, isUsed := options.mapName(field.Field.Name)
-		if !isUsed || strings.HasPrefix(name, "__index_level_") && name != options.KeyField {
+		if err := checkColumnTypes([]arrow.Field{*field.Field}, options); err != nil {
+			return err
+		}
+		name, isUsed := mapColumnName(field.Field.Name, options)
+		if !isUsed {
 			continue
 		}
 		described := inputColumn{name: name, dataType: inferArrowType(field.Field.Type)}
@@ -196,32 +211,50 @@ func (s *parquetSource) listColumns() []inputColumn { return s.columns }
 
 func (s *parquetSource) getDefinition() *definition { return s.definition }
 
+func (s *parquetSource) hasNextRow() bool { return s.nextRow < s.rowCount }
+
+// readBatch returns the next rowCount rows of each stored column, and their decoded size.
+func (s *parquetSource) readBatch(rowCount int) (arrays []arrow.Array, byteCount int, err error) {
+	firstRow := s.nextRow
+	s.nextRow += int64(rowCount)
+	arrays = make([]arrow.Array, len(s.columnReaders))
+	for index, reader := range s.columnReaders {
+		if arrays[index], err = readArray(reader, rowCount); err != nil {
+			return nil, 0, fmt.Errorf("rows %d to %d: column %q: %w", firstRow+1, s.nextRow, s.columns[index].name, err)
+		}
+		byteCount += int(arrays[index].Data().SizeInBytes())
+		if s.columns[index].dataType == schemapb.DataType_JSON && arrow.IsBaseBinary(arrays[index].DataType().ID()) {
+			arrays[index] = jsonArray{arrays[index]}
+		}
+	}
+	return arrays, byteCount, nil
+}
+
 func (s *parquetSource) readChunk(byteCount int) (_ chunk, err error) {
 	defer recoverDecoderPanic(&err)
-	firstRow := s.nextRow
-	if firstRow == s.rowCount {
+	if !s.hasNextRow() {
 		return chunk{}, errNoMoreTasks
 	}
 	if len(s.columnReaders) == 0 {
 		return chunk{}, errors.New("the file has no column to import")
 	}
-	rowCount := int(min(int64(getChunkRowCount(byteCount, s.rowBytes)), s.rowCount-firstRow))
-	s.nextRow += int64(rowCount)
-	arrays := make([]arrow.Array, len(s.columnReaders))
-	for index, reader := range s.columnReaders {
-		if arrays[index], err = readArray(reader, rowCount); err != nil {
-			return chunk{}, fmt.Errorf("rows %d to %d: column %q: %w", firstRow+1, s.nextRow, s.columns[index].name, err)
+	firstRow := s.nextRow
+	endRow := min(firstRow+int64(getChunkRowCount(byteCount, s.rowBytes)), s.rowCount)
+	var batches [][]arrow.Array
+	for remainingBytes := byteCount; remainingBytes > 0 && s.nextRow < endRow; {
+		arrays, batchBytes, err := s.readBatch(int(min(endRow-s.nextRow, maxBatchRows)))
+		if err != nil {
+			return chunk{}, err
 		}
-		if s.columns[index].dataType == schemapb.DataType_JSON && arrow.IsBaseBinary(arrays[index].DataType().ID()) {
-			arrays[index] = jsonArray{arrays[index]}
-		}
+		batches, remainingBytes = append(batches, arrays), remainingBytes-batchBytes
 	}
+	rowCount := int(s.nextRow - firstRow)
 	return chunk{float64(rowCount) / float64(s.rowCount), func(builder *rowBuilder) (err error) {
 		defer recoverDecoderPanic(&err)
 		builder.reserveRows(rowCount)
 		for row := range rowCount {
 			rowNumber := firstRow + int64(row) + 1
-			if err := s.decodeRow(builder, arrays, row, rowNumber); err != nil {
+			if err := s.decodeRow(builder, batches[row/maxBatchRows], row%maxBatchRows, rowNumber); err != nil {
 				return &RowError{rowNumber, err}
 			}
 			if err := builder.finishRow(rowNumber); err != nil {

@@ -20,7 +20,8 @@ import (
 
 const metricKey = "metric_type"
 
-// surveyInputs opens each file, so that an absent one or a damaged header stops the import before its first change.
+// surveyInputs opens each file, so that an absent one, a damaged header or a wrong checksum stops the import
+// before its first change.
 func (i *importer) surveyInputs() (err error) {
 	if i.partitionsByPath, err = listPartitions(i.options); err != nil {
 		return err
@@ -30,6 +31,9 @@ func (i *importer) surveyInputs() (err error) {
 		i.totalBytes += file.size
 		i.layouts = append(i.layouts, file.layout)
 		hasJSONLines = hasJSONLines || file.format == JSONLines
+		if source, isParquet := file.source.(*parquetSource); isParquet {
+			return verifyPageChecksums(file.file, source.reader.ParquetReader().MetaData())
+		}
 		return nil
 	})
 	// Any row of JSON Lines can have a key that the first lacks.
@@ -74,7 +78,7 @@ func (i *importer) createCollection(ctx context.Context) error {
 	name := i.options.Collection
 	created, err := i.buildDefinition()
 	if err != nil {
-		return fmt.Errorf("%s: %w", i.options.Paths[0], err)
+		return fmt.Errorf("%s: %w", i.options.Paths[i.findSchemaFileIndex()], err)
 	}
 	if err := i.client.createCollection(ctx, name, created); err != nil {
 		return fmt.Errorf("create collection %q: %w", name, err)
@@ -107,9 +111,14 @@ func (i *importer) completeCreation(ctx context.Context) error {
 	return nil
 }
 
+// findSchemaFileIndex returns the index of the file that defines a created collection.
+func (i *importer) findSchemaFileIndex() int {
+	return max(slices.IndexFunc(i.layouts, func(file layout) bool { return file.hasRows || file.definition != nil }), 0)
+}
+
 // buildDefinition returns the collection that --create creates.
 func (i *importer) buildDefinition() (created *definition, err error) {
-	first := i.layouts[0]
+	first := i.layouts[i.findSchemaFileIndex()]
 	if created = first.definition; created == nil {
 		if created, err = inferDefinition(first.columns, first.hasOnlyVectors, i.options); err != nil {
 			return nil, err

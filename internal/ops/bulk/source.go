@@ -27,6 +27,8 @@ type source interface {
 	listColumns() []inputColumn
 	// getDefinition returns the definition that an export stored, or nil.
 	getDefinition() *definition
+	// hasNextRow reports whether readChunk would return a row.
+	hasNextRow() bool
 	// readChunk returns about byteCount bytes of rows, or errNoMoreTasks.
 	readChunk(byteCount int) (chunk, error)
 }
@@ -44,6 +46,7 @@ type layout struct {
 	partitions []partition
 	definition *definition
 	format     Format
+	hasRows    bool
 	// hasOnlyVectors is set for a format without keys and column names.
 	hasOnlyVectors bool
 }
@@ -107,6 +110,7 @@ func openInput(path string, partitions []partition, options *ImportOptions) (*in
 	}
 	if err == nil {
 		opened.columns, opened.definition = slices.Clone(opened.listColumns()), opened.getDefinition()
+		opened.hasRows = opened.hasNextRow()
 		err = opened.addPartitions(partitions)
 	}
 	if err != nil {
@@ -166,6 +170,8 @@ func (s *vectorSource) listColumns() []inputColumn {
 }
 
 func (s *vectorSource) getDefinition() *definition { return nil }
+
+func (s *vectorSource) hasNextRow() bool { return s.nextRow < s.reader.RowCount }
 
 func (s *vectorSource) readChunk(byteCount int) (chunk, error) {
 	firstRow := s.nextRow

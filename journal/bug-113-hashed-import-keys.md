@@ -1,0 +1,27 @@
+# BUG-113: hashed import keys merge rows
+
+**Finder.** An independent tester (a model) of open leads.
+
+**Symptom.** `monday/part-0.jsonl` and `tuesday/part-0.jsonl` had no keys, and two equal rows at equal row numbers. The import reported
+6 rows, and the collection had 4.
+
+**Cause.** The hash identified a file by its base name.
+
+**Fix.** The low 32 bits of a key also depend on the file's absolute directory, with symbolic links resolved. That alone would duplicate
+every row of a file that is imported again after a move, or after an upgrade of `seguectl`. The keys that one row gets in all
+directories form a range, so the import first reads that range for each file's first row. It refuses the file if the row is
+there only under the key of a directory outside this import.
+
+| Rejected option | Defect |
+| --- | --- |
+| Number the equally named files of one import | The keys depend on the other arguments, so a pattern that later matches more files duplicates rows. Separate imports still merge. |
+| Hash all preceding rows | Equal first rows still merge. |
+
+**Tests.** `TestEqualRowsOfEquallyNamedFilesAreDistinct` and `TestRepeatedImportByAnotherPathDuplicatesNoRow` failed without the fix.
+
+**Cost.** One strong query for each file without keys, which needs a collection that is not released. A new file is refused, with the
+remedy, if an earlier import had a file with its name and first row.
+
+**Open.** Two different rows can get one 62-bit key, with a probability of 10% at a billion rows. `TestKnownBugHashedKeyReplacesACollidingRow`
+shows the effect. A lookup of every key would find a collision, but cannot tell it from a row that an application has updated since an earlier
+run. That lookup has not been built.
