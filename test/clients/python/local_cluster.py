@@ -12,12 +12,14 @@ from typing import Any
 
 BIN_DIRECTORY = Path(os.environ.get("SEGUE_BIN_DIR", Path(__file__).parents[3] / "bin"))
 PORT_COUNT = 120
+# The Go tests and test/knownbugs use lower ports.
+BASE_PORTS = range(30000, 32500, PORT_COUNT)
 COMMAND_TIMEOUT_SECONDS = 300
 
 
 def find_base_port() -> int:
     """Returns the first of PORT_COUNT free loopback ports, below the ephemeral range."""
-    for base_port in random.sample(range(23000, 32000, PORT_COUNT), k=50):
+    for base_port in random.sample(BASE_PORTS, k=len(BASE_PORTS)):
         with ExitStack() as sockets:
             try:
                 for port in range(base_port, base_port + PORT_COUNT):
@@ -25,7 +27,7 @@ def find_base_port() -> int:
             except OSError:
                 continue
             return base_port
-    raise RuntimeError(f"no range of {PORT_COUNT} free ports in [23000, 32000)")
+    raise RuntimeError(f"no range of {PORT_COUNT} free ports starts in {BASE_PORTS}")
 
 
 class LocalCluster:
