@@ -36,7 +36,7 @@ const (
 	AppendOutcome_APPEND_OUTCOME_INVALID               AppendOutcome = 6
 	// AppendIf: a key may have been written since the token. The write needs a new token.
 	AppendOutcome_APPEND_OUTCOME_CONFLICT AppendOutcome = 7
-	// AppendIf: writes that depend on no read have replaced superseded_rows since the token.
+	// AppendIf: only an owner of an earlier release sends it. It must be treated as CONFLICT.
 	AppendOutcome_APPEND_OUTCOME_SUPERSEDED AppendOutcome = 8
 )
 
@@ -616,7 +616,7 @@ func (x *AppendToken) GetAdmittedCount() uint64 {
 
 type AppendIfRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It has no record if every row is superseded.
+	// Without a record, it only ends the reservation of its request's keys.
 	Append *AppendRequest `protobuf:"bytes,1,opt,name=append,proto3" json:"append,omitempty"`
 	Token  *AppendToken   `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// The collection of every record.
@@ -625,13 +625,13 @@ type AppendIfRequest struct {
 	CollectionName string `protobuf:"bytes,4,opt,name=collection_name,json=collectionName,proto3" json:"collection_name,omitempty"`
 	// 16 bytes for each row of the records, in order.
 	KeyHashes []byte `protobuf:"bytes,5,opt,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
-	// The records depend on a read, so they supersede no other write.
+	// The records depend on a read.
 	DependsOnRead bool `protobuf:"varint,6,opt,name=depends_on_read,json=dependsOnRead,proto3" json:"depends_on_read,omitempty"`
 	// A request whose ID has the same first 8 bytes is the same request.
 	MatchesIdPrefix bool `protobuf:"varint,7,opt,name=matches_id_prefix,json=matchesIdPrefix,proto3" json:"matches_id_prefix,omitempty"`
 	// An Append since the token is no conflict, although its keys are unknown.
 	IgnoresPlainAppends bool `protobuf:"varint,8,opt,name=ignores_plain_appends,json=ignoresPlainAppends,proto3" json:"ignores_plain_appends,omitempty"`
-	// The token is not older than the request, so the outcome may be SUPERSEDED instead of CONFLICT.
+	// The token is not older than the request, so the attempt queues for its keys, and reserves them after a CONFLICT.
 	CanOmitRows   bool `protobuf:"varint,9,opt,name=can_omit_rows,json=canOmitRows,proto3" json:"can_omit_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

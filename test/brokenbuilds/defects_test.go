@@ -150,8 +150,8 @@ var defects = []defect{
 	},
 	{
 		name: "delete-by-filter-has-no-condition", path: "internal/storage/wal/admission.go",
-		original:      "if request.Token.Term == t.nonce {",
-		replacement:   "if request.DependsOnRead {\n		conflict = nil\n	} else if request.Token.Term == t.nonce {",
+		original:      "isTokenValid := request.Token.Term == t.nonce",
+		replacement:   "isTokenValid := request.DependsOnRead || request.Token.Term == t.nonce",
 		expectedRules: []history.Rule{history.RuleCallOrder},
 	},
 }

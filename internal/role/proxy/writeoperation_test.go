@@ -180,15 +180,43 @@ func TestAbandonedAttemptDoesNotFollowTheLaterWriteOfItsClient(t *testing.T) {
 	}
 }
 
+func TestAbandonedAttemptThatArrivesDuringALaterDeleteDoesNotReplaceIt(t *testing.T) {
+	f := startLogFixture(t)
+	delayed, deleter := f.addWriter(), f.addWriter()
+	require.NoError(t, f.upsertRows(delayed, 1, 1))
+	confirmed, released, result := make(chan struct{}), make(chan struct{}), make(chan error)
+	delayed.confirmCaller = func(context.Context) error {
+		close(confirmed)
+		<-released
+		return nil
+	}
+	go func() { result <- f.upsertRows(delayed, 2, 1) }()
+	<-confirmed
+	deliverAttempt := sync.OnceFunc(func() {
+		close(released)
+		assert.NoError(t, <-result)
+	})
+	require.NoError(t, f.writeAfterRead(deleter, record.Delete, func() column.Batch {
+		deliverAttempt()
+		return makeRows(0, 1)[:1]
+	}))
+	assert.Zero(t, f.readValue(1))
+}
+
 func TestDeleteAfterAReadKeepsARowThatWasReplacedSince(t *testing.T) {
 	f := startLogFixture(t)
 	deleter, other := f.addWriter(), f.addWriter()
 	require.NoError(t, f.upsertRows(other, 1, 1, 2, 3, 4))
-	err := f.writeAfterRead(deleter, record.Delete, func() column.Batch {
-		assert.NoError(t, f.upsertRows(other, 2, 3))
-		return makeRows(0, 1, 2, 3, 4)[:1]
+	replaceRow := sync.OnceValue(func() error { return f.upsertRows(other, 2, 3) })
+	result, err := deleter.Write(t.Context(), &milvusapi.WriteRequest{
+		Collection: f.collection, Mutation: record.Mutation{Operation: record.Delete},
+		ReadRows: func(context.Context) (column.Batch, error) {
+			matches := slices.DeleteFunc([]int64{1, 2, 3, 4}, func(key int64) bool { return f.readValue(key) != 1 })
+			return makeRows(0, matches...)[:1], replaceRow()
+		},
 	})
 	require.NoError(t, err)
+	assert.Equal(t, 3, result.RowCount)
 	assert.Equal(t, []float32{0, 0, 2, 0}, []float32{f.readValue(1), f.readValue(2), f.readValue(3), f.readValue(4)})
 }
 

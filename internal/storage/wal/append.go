@@ -97,8 +97,8 @@ func (c *Client) Append(ctx context.Context, log uint32, records []Record) (sequ
 	return c.AppendIf(ctx, &Request{Log: log, ID: NewRequestID(), Records: records})
 }
 
-// AppendIf is Append under the condition of the request's token. It may be called again after ErrConflict or
-// a SupersededError, which match neither ErrNotLogged nor ErrOutcomeUnknown.
+// AppendIf is Append under the condition of the request's token. It may be called again after ErrConflict,
+// which matches neither ErrNotLogged nor ErrOutcomeUnknown.
 func (c *Client) AppendIf(ctx context.Context, request *Request) (sequence uint64, err error) {
 	if response := request.batchResponse; response != nil {
 		request.batchResponse = nil

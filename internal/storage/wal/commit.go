@@ -21,8 +21,6 @@ const (
 	smallChunkBytes = 1 << 20
 	// maxChunkRequestCount bounds the request IDs in a chunk's index.
 	maxChunkRequestCount = 1 << 13
-	// paddingCollectionID is the ID of no collection, so no reader selects a record with it.
-	paddingCollectionID = 0
 )
 
 func (t *term) isAdmittingLocked() bool {
@@ -150,17 +148,6 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	for i, pending := range appends {
 		requestIDs[i] = pending.id
 		records = append(records, pending.records...)
-	}
-	for _, record := range records {
-		t.maxRecordVersion = max(t.maxRecordVersion, record.GetVersion())
-	}
-	if len(records) == 0 {
-		// Every row was superseded. The request IDs must still be logged, and a data chunk needs a record.
-		// It takes the version of the superseding records, so that a converted log gains no old format.
-		records = append(records, &seguepb.LogRecord{
-			CollectionId: paddingCollectionID, Range: &seguepb.HashRange{End: 1}, RowCount: 1,
-			Version: max(t.maxRecordVersion, 1),
-		})
 	}
 	object, index := chunk.EncodeData(t.makeIdentity(sequence), requestIDs, records)
 	slices.SortFunc(records, func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) })

@@ -47,8 +47,6 @@ type term struct {
 	handover      *handoverState
 
 	keys keyTables
-	// maxRecordVersion belongs to commitChunk.
-	maxRecordVersion uint32
 
 	mutex sync.Mutex
 	// tail.getEnd() is the sequence of the next chunk. It is 0 before the term is established.

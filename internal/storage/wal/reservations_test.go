@@ -1,0 +1,90 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// reserveKeys logs x0, and returns a write of x1 and y1 that has conflicted with it.
+func (c *testCluster) reserveKeys(owner *testOwner) *Request {
+	request := c.acquireCurrentToken(owner, makeBlindWrite("1", "x", "y"))
+	c.requireLogged(makeBlindWrite("0", "x"))
+	require.ErrorIs(c, c.appendIf(request), ErrConflict)
+	return request
+}
+
+// appendUntilLogged returns the number of attempts. delay separates each token from its append.
+func (c *testCluster) appendUntilLogged(request *Request, delay time.Duration) (attemptCount int) {
+	err := ErrConflict
+	for ; errors.Is(err, ErrConflict) && attemptCount < 10; attemptCount++ {
+		assert.NoError(c, c.client.AcquireToken(c.ctx, request))
+		time.Sleep(delay)
+		err = c.appendIf(request)
+	}
+	assert.NoError(c, err)
+	return attemptCount
+}
+
+func TestWritesOfAReservedKeyAreLoggedInTheOrderOfTheirArrival(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		reserved := c.reserveKeys(c.startOwner("a", Limits{}))
+		var writers sync.WaitGroup
+		for version := 2; version <= 4; version++ {
+			// A later writer has a shorter round trip, and would win without the queue.
+			delay := time.Duration(5-version) * time.Millisecond
+			writers.Go(func() { c.appendUntilLogged(makeBlindWrite(fmt.Sprint(version), "y"), delay) })
+			time.Sleep(storeLatency)
+		}
+		c.requireLogged(makeBlindWrite("0", "z"))
+		time.Sleep(reservationTimeout / 2)
+		c.requireLogged(reserved)
+		writers.Wait()
+		assert.Equal(c, []string{"x0", "z0", "x1", "y1", "y2", "y3", "y4"}, c.readValues())
+	})
+}
+
+func TestReservationEndsAfterItsTimeout(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		reserved, startTime := c.reserveKeys(c.startOwner("a", Limits{})), time.Now()
+		c.appendUntilLogged(makeBlindWrite("2", "y"), 0)
+		assert.InDelta(c, reservationTimeout, time.Since(startTime), float64(2*storeLatency))
+		require.ErrorIs(c, c.appendIf(c.acquireToken(reserved)), ErrConflict)
+	})
+}
+
+func TestReleaseEndsAReservationAndDoesNotSuppressAResend(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		reserved := c.reserveKeys(c.startOwner("a", Limits{}))
+		c.client.ReleaseKeys(reserved)
+		time.Sleep(storeLatency)
+		c.requireLogged(makeBlindWrite("2", "y"))
+		resend := makeBlindWrite("1", "x", "y")
+		resend.ID, resend.IsResendable = reserved.ID, true
+		c.requireLogged(resend)
+		assert.Equal(c, []string{"x0", "y2", "x1", "y1"}, c.readValues())
+	})
+}
+
+func TestSmallWritesDoNotStarveASlowDependentWrite(t *testing.T) {
+	for _, makeWrite := range []func(string, ...string) *Request{makeBlindWrite, makeDependentWrite} {
+		runCluster(t, func(c *testCluster) {
+			c.startOwner("a", Limits{})
+			var writers sync.WaitGroup
+			for _, key := range []string{"x", "y"} {
+				writers.Go(func() {
+					for range 300 {
+						c.appendUntilLogged(makeWrite("0", key), time.Millisecond)
+					}
+				})
+			}
+			assert.Equal(c, 2, c.appendUntilLogged(makeDependentWrite("1", "x", "y", "z"), 300*time.Millisecond))
+			writers.Wait()
+		})
+	}
+}
