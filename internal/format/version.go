@@ -23,12 +23,15 @@ const (
 	KindDirectory  Kind = 9
 	KindCluster    Kind = 10
 	KindCounter    Kind = 11
+
+	// KindRequestArchive is outside the version gate: a node that lacks it never reads one.
+	KindRequestArchive Kind = 12
 )
 
 var kindNames = map[Kind]string{
 	KindSegment: "segment", KindRecord: "record", KindIndex: "index", KindTombstone: "tombstone",
 	KindCodebook: "codebook", KindChunk: "chunk", KindManifest: "manifest", KindCollection: "collection",
-	KindDirectory: "directory", KindCluster: "cluster", KindCounter: "counter",
+	KindDirectory: "directory", KindCluster: "cluster", KindCounter: "counter", KindRequestArchive: "request archive",
 }
 
 func (k Kind) String() string {

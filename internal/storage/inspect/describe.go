@@ -68,6 +68,14 @@ func describeContent(codecs codec.Set, header format.Header, data []byte) (any, 
 		return nil, codecs.Records.Range().Check(header.Kind, header.Version)
 	case format.KindTombstone:
 		return describeTombstones(codecs, header.Version, data)
+	case format.KindRequestArchive:
+		archive, err := chunk.DecodeRequestArchive(data)
+		if err != nil {
+			return nil, err
+		}
+		return map[string]any{
+			"log": archive.Log, "first_sequence": archive.FirstSequence, "chunk_count": len(archive.RequestIDs),
+		}, nil
 	case format.KindCodebook:
 		decoded, err := codebook.Decode(data)
 		if err != nil {

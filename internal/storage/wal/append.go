@@ -133,7 +133,7 @@ func (l *logClient) sendAttempts(
 		request.prepareAttempt(message, status)
 		route := l.route.Load()
 		var receiver peer.Peer
-		response, err := callOwner(ctx, l, route, timeout, sendAppend, message, grpc.Peer(&receiver))
+		response, err := callOwner(request.addSenderHeader(ctx), l, route, timeout, sendAppend, message, grpc.Peer(&receiver))
 		l.storeStatus(route, response.GetStatus())
 		switch response.GetOutcome() {
 		case seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE:

@@ -160,6 +160,7 @@ func TestDelayedFirstAttemptIsRefusedAfterEviction(t *testing.T) {
 		owner := c.startOwner("a", Limits{RequestCount: 2})
 		_, err := owner.Append(c.ctx, makeRequest(1, 2, true))
 		require.NoError(c, err)
+		time.Sleep(ResendWindow)
 		c.appendValues("x", "y", "z")
 		response, err := owner.Append(c.ctx, makeRequest(1, 2, false))
 		require.NoError(c, err)
@@ -172,10 +173,14 @@ func TestUnsentRequestWithAnExpiredSeenSequenceSucceeds(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{RequestCount: 1})
 		require.NoError(c, c.client.CheckAppend(c.ctx, testLog))
+		outdated := c.client.getLog(testLog).getCachedStatus()
 		for id := range byte(3) {
 			_, err := owner.Append(c.ctx, makeRequest(id, 2+uint64(id), false))
 			require.NoError(c, err)
 		}
+		// The client receives the status only after the eviction, as if it had been paused.
+		time.Sleep(ResendWindow + 2*housekeepingInterval)
+		c.client.storeStatus(c.client.getLog(testLog).route.Load(), outdated.AppendStatus)
 		c.appendValues("x")
 		assert.EqualValues(c, 2, owner.getCallCount("Append").Load())
 	})

@@ -2,12 +2,19 @@ package wal
 
 import (
 	"slices"
+	"time"
 
 	"github.com/segue-db/segue/internal/format/chunk"
 )
 
-// RequestIDPrefixBytes is the part of a request ID that Request.MatchesIDPrefix compares.
-const RequestIDPrefixBytes = 8
+const (
+	// RequestIDPrefixBytes is the part of a request ID that Request.MatchesIDPrefix compares.
+	RequestIDPrefixBytes = 8
+	// ResendWindow is the least time for which a log remembers a request ID. The SDKs retry for 210 s.
+	ResendWindow = 5 * time.Minute
+	// maxEvictionCount bounds the work of one eviction, which holds term.mutex.
+	maxEvictionCount = 4 * maxChunkRequestCount
+)
 
 type requestIDPrefix [RequestIDPrefixBytes]byte
 
@@ -19,55 +26,85 @@ type loggedRequest struct {
 type chunkRequests struct {
 	sequence uint64
 	ids      []chunk.RequestID
+	// addedAt is the clock value at which this term wrote or loaded the chunk.
+	addedAt time.Duration
 }
 
-// requestTable deduplicates appends. It has the ID of every request logged at or after start.
+// requestTable deduplicates appends. It has the ID of every request logged at or after start, and can have older ones.
 type requestTable struct {
-	start    uint64
-	byPrefix map[requestIDPrefix]loggedRequest
-	// chunks is in sequence order.
+	start uint64
+	// byPrefix has the latest request of each prefix, and displaced the sequences of the others.
+	byPrefix  map[requestIDPrefix]loggedRequest
+	displaced map[chunk.RequestID]uint64
+	// chunks is in the order of eviction.
 	chunks []chunkRequests
 }
 
-// findRequest returns the logged request with id, or with its prefix if matchesPrefix is set.
+// findRequest returns the logged request with id, or else the latest with its prefix if matchesPrefix is set.
 func (r *requestTable) findRequest(id chunk.RequestID, matchesPrefix bool) (loggedRequest, bool) {
+	if sequence, isDisplaced := r.displaced[id]; isDisplaced {
+		return loggedRequest{id, sequence}, true
+	}
 	logged, exists := r.byPrefix[requestIDPrefix(id[:])]
 	return logged, exists && (matchesPrefix || logged.id == id)
 }
 
-func (r *requestTable) indexRequests(index *chunk.Index) chunkRequests {
+// indexRequests accepts chunks in any order, and repeatedly. The caller adds them to r.chunks.
+func (r *requestTable) indexRequests(requests chunkRequests) {
 	if r.byPrefix == nil {
-		r.byPrefix = map[requestIDPrefix]loggedRequest{}
+		r.byPrefix, r.displaced = map[requestIDPrefix]loggedRequest{}, map[chunk.RequestID]uint64{}
 	}
-	for _, id := range index.RequestIDs {
-		r.byPrefix[requestIDPrefix(id[:])] = loggedRequest{id, index.Sequence}
+	for _, id := range requests.ids {
+		latest := loggedRequest{id, requests.sequence}
+		other, exists := r.byPrefix[requestIDPrefix(id[:])]
+		if other.sequence > latest.sequence {
+			latest, other = other, latest
+		}
+		r.byPrefix[requestIDPrefix(id[:])] = latest
+		if exists && other.id != latest.id {
+			r.displaced[other.id] = max(r.displaced[other.id], other.sequence)
+		}
 	}
-	return chunkRequests{index.Sequence, index.RequestIDs}
 }
 
-// addChunk adds the newest chunk, and evicts the oldest ones while the table exceeds limit.
-func (r *requestTable) addChunk(index *chunk.Index, limit int) {
-	r.chunks = append(r.chunks, r.indexRequests(index))
-	for len(r.byPrefix) > limit && len(r.chunks) > 1 {
-		for _, id := range r.chunks[0].ids {
-			delete(r.byPrefix, requestIDPrefix(id[:]))
+// addChunk adds the newest chunk.
+func (r *requestTable) addChunk(index *chunk.Index, now time.Duration) {
+	requests := chunkRequests{index.Sequence, index.RequestIDs, now}
+	r.indexRequests(requests)
+	r.chunks = append(r.chunks, requests)
+}
+
+// evictExpired removes chunks that are older than ResendWindow, while the table has more than requestCount IDs.
+func (r *requestTable) evictExpired(requestCount int, now time.Duration) {
+	for evictedCount := 0; evictedCount < maxEvictionCount && len(r.chunks) > 1; {
+		oldest := r.chunks[0]
+		if len(r.byPrefix)+len(r.displaced) <= requestCount || now-oldest.addedAt < ResendWindow {
+			return
 		}
-		r.start = r.chunks[0].sequence + 1
+		for _, id := range oldest.ids {
+			if r.byPrefix[requestIDPrefix(id[:])] == (loggedRequest{id, oldest.sequence}) {
+				delete(r.byPrefix, requestIDPrefix(id[:]))
+			}
+			if r.displaced[id] == oldest.sequence {
+				delete(r.displaced, id)
+			}
+		}
+		evictedCount += len(oldest.ids)
+		r.start = max(r.start, oldest.sequence+1)
 		r.chunks[0] = chunkRequests{}
 		r.chunks = r.chunks[1:]
 	}
 }
 
-// prependChunks lowers start with consecutive older chunks, as far as they adjoin it and fit.
-func (r *requestTable) prependChunks(indexes []*chunk.Index, limit int) {
-	var older []chunkRequests
-	for _, index := range slices.Backward(indexes) {
-		if index.Sequence+1 != r.start || len(r.byPrefix)+len(index.RequestIDs) > limit {
-			break
+// prependChunks adds consecutive older chunks, and lowers start if they adjoin it.
+func (r *requestTable) prependChunks(indexes []*chunk.Index, now time.Duration) {
+	older := make([]chunkRequests, len(indexes))
+	for i, index := range slices.Backward(indexes) {
+		older[i] = chunkRequests{index.Sequence, index.RequestIDs, now}
+		r.indexRequests(older[i])
+		if index.Sequence+1 == r.start {
+			r.start = index.Sequence
 		}
-		older = append(older, r.indexRequests(index))
-		r.start = index.Sequence
 	}
-	slices.Reverse(older)
 	r.chunks = append(older, r.chunks...)
 }

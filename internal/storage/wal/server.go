@@ -42,7 +42,7 @@ type Limits struct {
 	TailBytes int
 	// ChunkBytes bounds a chunk that has more than one request. Default: 64 MiB.
 	ChunkBytes int
-	// RequestCount bounds the deduplication table. Default: 65,536.
+	// RequestCount is the size above which the deduplication table evicts IDs older than ResendWindow. Default: 65,536.
 	RequestCount int
 	// CommitInterval is the least time between the starts of two small chunks. Default: 10 ms.
 	CommitInterval time.Duration

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/format/record/recordv1"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -313,7 +315,7 @@ func TestFencedOwnerAcquiresAgainOnlyWithAFreshAssignment(t *testing.T) {
 	})
 }
 
-func TestTakeoverOfALongLogReadsOnlyRecentChunks(t *testing.T) {
+func TestTakeoverOfALongLogWaitsOnlyForRecentChunks(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		const chunkCount = 9000
 		collection, random := columnartest.NewSmallSchema(3), columnartest.NewRandom(1)
@@ -328,9 +330,28 @@ func TestTakeoverOfALongLogReadsOnlyRecentChunks(t *testing.T) {
 				[]*seguepb.LogRecord{{CollectionId: testCollection, Range: fullRange, RowCount: 2, Version: 1, Data: encoded}})
 			c.putChunk(sequence, data)
 		}
-		owner := c.startOwner("a", Limits{})
+		owner := c.addOwner("a", Limits{})
+		// After the fence, no read of an older chunk returns.
+		var hasFence atomic.Bool
+		var stalledCount atomic.Int64
+		owner.setInterceptor(func(ctx context.Context, request objstore.Request, apply func() error) error {
+			if request.Method == "PUT" {
+				hasFence.Store(true)
+			}
+			isOlder := request.Key < catalog.FormatChunkKey(testLog, chunkCount+1-recoveryChunkCount)
+			isChunkRead := request.Method == "GET" && strings.HasPrefix(request.Key, catalog.LogsPrefix)
+			if hasFence.Load() && isChunkRead && isOlder {
+				stalledCount.Add(1)
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			time.Sleep(storeLatency)
+			return apply()
+		})
+		c.assignLog(owner, owner)
+		owner.waitUntilActive()
 		assert.EqualValues(c, chunkCount+2, c.appendValues("x"))
-		assert.Less(c, owner.requestCount.Load(), int64(recoveryChunkCount+40))
+		assert.Less(c, owner.requestCount.Load()-stalledCount.Load(), int64(recoveryChunkCount+40))
 		assert.EqualValues(c, chunkCount+1-recoveryChunkCount, owner.CollectReports()[0].FirstKnownSequence)
 
 		// A generation 2 reader decodes every record, also those that the owner has not read.

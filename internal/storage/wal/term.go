@@ -34,8 +34,10 @@ type term struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// Each of these is closed at a stage: the fence is validated, so the term may state the end;
-	// it acknowledges writes; it has loaded its predecessor's request IDs; it writes no more.
+	// it acknowledges writes; it has loaded its predecessor's last chunks; it writes no more.
 	established, active, recovered, ended chan struct{}
+	// resendWindowLoaded is closed after recovered, when requests has the IDs of the ResendWindow before the fence.
+	resendWindowLoaded chan struct{}
 	// queued signals a nonempty queue.
 	queued        chan struct{}
 	confirmations batcher[struct{}]
@@ -88,6 +90,7 @@ func newTerm(server *Server, log uint32, owned *ownership) *term {
 		established: make(chan struct{}), active: make(chan struct{}), recovered: make(chan struct{}), ended: make(chan struct{}),
 		backfilled: make(chan struct{}), queued: make(chan struct{}, 1), appended: make(chan struct{}), pending: map[chunk.RequestID]*pendingAppend{},
 	}
+	t.resendWindowLoaded = make(chan struct{})
 	t.audit, t.handover = newAuditState(), newHandoverState()
 	t.ctx, t.cancel = context.WithCancelCause(server.ctx)
 	t.confirmations.execute = func() (struct{}, error) { return struct{}{}, t.confirmOwnership() }
@@ -129,7 +132,7 @@ func (t *term) run() (err error) {
 	}
 	background.Go(t.renewLease)
 	background.Go(t.runAudits)
-	background.Go(func() { t.recoverRecentChunks(fence.sequence) })
+	background.Go(t.recoverRequestIDs)
 	skipsWait := t.finishHandover(previous) || fence.followsRelease
 	if !skipsWait {
 		if err := t.waitForPreviousLease(); err != nil {
@@ -214,7 +217,7 @@ func (t *term) runHousekeeping(mustWriteKey bool) {
 	}
 }
 
-// pruneMemory forgets the records that are flushed, or that belong to a dropped collection.
+// pruneMemory forgets expired request IDs, and the records that are flushed or belong to a dropped collection.
 func (t *term) pruneMemory() {
 	if !syncutil.IsClosed(t.established) {
 		return
@@ -227,6 +230,7 @@ func (t *term) pruneMemory() {
 		firstUnflushed = min(firstUnflushed, start)
 	}
 	t.tail.evictFlushed(firstUnflushed, t.config.Clock())
+	t.requests.evictExpired(t.config.Limits.RequestCount, t.config.Clock())
 }
 
 func (t *term) collectReport() *seguepb.LogReport {

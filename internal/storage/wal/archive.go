@@ -1,0 +1,135 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+const (
+	// maxArchiveChunkCount bounds the chunks of one request archive.
+	maxArchiveChunkCount = 1024
+	// Chunks state no time, so these counts bound what a log writes in ResendWindow. They cover 200 chunks
+	// and 27,000 requests per second.
+	resendWindowChunkCount   = 1 << 16
+	resendWindowRequestCount = 1 << 23
+)
+
+func formatArchivePrefix(log uint32) string { return fmt.Sprintf("trim/requests/%d/", log) }
+
+// formatArchiveKey names an archive by its end, so the trim point and each archive lead to the one before.
+func formatArchiveKey(log uint32, end uint64) string {
+	return fmt.Sprintf("%s%016d", formatArchivePrefix(log), end)
+}
+
+// RequestArchiver keeps the request IDs of one log's trimmed chunks in the bucket for at least ResendWindow, so that
+// a new owner recognizes their resends. It is not safe for concurrent use.
+type RequestArchiver struct {
+	bucket      bucketLog
+	archivedEnd uint64
+	// listedTimes has, by end, the time at which this process first listed each archive.
+	listedTimes map[uint64]time.Time
+}
+
+// NewRequestArchiver returns the archiver of a log.
+func NewRequestArchiver(store objstore.Store, log uint32) *RequestArchiver {
+	return &RequestArchiver{bucket: bucketLog{store, catalog.New(store), log}, listedTimes: map[uint64]time.Time{}}
+}
+
+// ArchiveRequests must succeed before the trim point rises from trimPoint to end. A repeated call resumes.
+func (a *RequestArchiver) ArchiveRequests(ctx context.Context, trimPoint, end uint64) error {
+	from := max(trimPoint, a.archivedEnd, end-min(end, resendWindowChunkCount))
+	if from >= end {
+		return nil
+	}
+	// No archive expires while the log stands still, as in an outage that prolongs the clients' retries.
+	if err := a.deleteExpiredArchives(ctx); err != nil {
+		return err
+	}
+	for from < end {
+		archiveEnd := min(end, from+maxArchiveChunkCount)
+		archive, err := a.bucket.readRequestIDs(ctx, from, archiveEnd)
+		if err != nil {
+			return err
+		}
+		key := formatArchiveKey(a.bucket.log, archiveEnd)
+		err = objstore.Create(ctx, a.bucket.store, key, chunk.EncodeRequestArchive(archive), nil)
+		// If the key exists, an earlier attempt or leader has archived every chunk below archiveEnd.
+		if err != nil && !errors.Is(err, objstore.ErrPreconditionFailed) {
+			return fmt.Errorf("create %s: %w", key, err)
+		}
+		from, a.archivedEnd = archiveEnd, archiveEnd
+	}
+	return nil
+}
+
+func (a *RequestArchiver) deleteExpiredArchives(ctx context.Context) error {
+	ends, err := a.bucket.listArchiveEnds(ctx)
+	if err != nil {
+		return err
+	}
+	for _, end := range ends {
+		if a.listedTimes[end].IsZero() {
+			a.listedTimes[end] = time.Now()
+		}
+	}
+	for end, listedTime := range a.listedTimes {
+		if time.Since(listedTime) < ResendWindow {
+			continue
+		}
+		if err := objstore.Delete(ctx, a.bucket.store, formatArchiveKey(a.bucket.log, end)); err != nil {
+			return err
+		}
+		delete(a.listedTimes, end)
+	}
+	return nil
+}
+
+func (b bucketLog) listArchiveEnds(ctx context.Context) (ends []uint64, err error) {
+	objects, err := objstore.List(ctx, b.store, formatArchivePrefix(b.log), "", listPageSize)
+	for _, object := range objects {
+		if end, err := catalog.ParseChunkKey(object.Key); err == nil {
+			ends = append(ends, end)
+		}
+	}
+	return ends, err
+}
+
+func (b bucketLog) readArchive(ctx context.Context, end uint64) (*chunk.RequestArchive, error) {
+	object, _, err := objstore.Read(ctx, b.store, formatArchiveKey(b.log, end))
+	if err != nil {
+		return nil, err
+	}
+	return chunk.DecodeRequestArchive(object)
+}
+
+// readRequestIDs reads the indexes of the chunks in [from, end). An absent or faulty chunk yields no ID.
+func (b bucketLog) readRequestIDs(ctx context.Context, from, end uint64) (*chunk.RequestArchive, error) {
+	// The last element is the unknown successor of the last chunk.
+	indexes := make([]*chunk.Index, end-from+1)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(backfillConcurrency)
+	for offset := range end - from {
+		group.Go(func() (err error) {
+			indexes[offset], err = b.readOptionalIndex(ctx, from+offset)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	archive := &chunk.RequestArchive{Log: b.log, FirstSequence: from, RequestIDs: make([][]chunk.RequestID, end-from)}
+	for offset, index := range indexes {
+		if index != nil && checkSuccessor(index, indexes[offset+1]) == nil {
+			archive.RequestIDs[offset] = index.RequestIDs
+		}
+	}
+	return archive, nil
+}

@@ -1,0 +1,168 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/chunk"
+)
+
+const (
+	// recoveryWaitTimeout is below appendAttemptTimeout, so an attempt that waits in vain gets a definite refusal.
+	recoveryWaitTimeout = 2 * time.Second
+	// singleSenderHeader is gRPC metadata. It states that no other process has sent the request's ID, so that its
+	// seen sequence holds for every attempt. Released owners would refuse a new field.
+	singleSenderHeader = "segue-single-sender"
+)
+
+// waitForRequestIDs reports whether the term has loaded every ID that an earlier attempt of request can have left.
+func (t *term) waitForRequestIDs(ctx context.Context, request *seguepb.AppendRequest) bool {
+	if !request.Retry || syncutil.IsClosed(t.resendWindowLoaded) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryWaitTimeout)
+	defer cancel()
+	if len(metadata.ValueFromIncomingContext(ctx, singleSenderHeader)) > 0 {
+		syncutil.SleepOrWake(ctx, recoveryWaitTimeout, t.recovered)
+		t.mutex.Lock()
+		start := t.requests.start
+		t.mutex.Unlock()
+		if request.SeenSequence >= start {
+			return true
+		}
+	}
+	syncutil.SleepOrWake(ctx, recoveryWaitTimeout, t.resendWindowLoaded)
+	return syncutil.IsClosed(t.resendWindowLoaded)
+}
+
+// recoverRequestIDs loads what earlier terms have logged. An incomplete table would admit a resend as a new
+// request, so it ends early only with the term.
+func (t *term) recoverRequestIDs() {
+	if !t.retryRecoveryStep(t.recoverRecentChunks) {
+		return
+	}
+	close(t.recovered)
+	t.mutex.Lock()
+	loader := &resendWindowLoader{term: t, end: t.requests.start}
+	t.mutex.Unlock()
+	// The archives come second, so they cover each chunk that is trimmed before it is read.
+	if !t.retryRecoveryStep(loader.loadUntrimmedChunks) || !t.retryRecoveryStep(loader.loadArchives) {
+		return
+	}
+	slices.Reverse(loader.chunks)
+	t.mutex.Lock()
+	t.requests.chunks = append(loader.chunks, t.requests.chunks...)
+	t.mutex.Unlock()
+	close(t.resendWindowLoaded)
+}
+
+// retryRecoveryStep returns false if the term ends before step succeeds.
+func (t *term) retryRecoveryStep(step func() error) bool {
+	for failureCount := 0; ; failureCount++ {
+		err := step()
+		if err == nil {
+			return true
+		}
+		if failureCount == 0 && t.ctx.Err() == nil {
+			t.logger.Warn("resendable writes wait for the request IDs of earlier owners", "error", err)
+		}
+		if !syncutil.Sleep(t.ctx, maxRetryDelay) {
+			return false
+		}
+	}
+}
+
+// resendWindowLoader indexes the request IDs of earlier terms, from the newest to the oldest.
+type resendWindowLoader struct {
+	term *term
+	// end bounds the chunks that it has yet to read.
+	end          uint64
+	trimPoint    uint64
+	chunks       []chunkRequests
+	requestCount int
+}
+
+func (l *resendWindowLoader) loadUntrimmedChunks() (err error) {
+	t := l.term
+	windowStart := t.fenceSequence - min(t.fenceSequence, resendWindowChunkCount)
+	for {
+		if l.trimPoint, err = t.bucket.readTrimPoint(t.ctx); err != nil {
+			return err
+		}
+		from := max(l.trimPoint, windowStart, l.end-min(l.end, maxArchiveChunkCount))
+		if from >= l.end || l.requestCount >= resendWindowRequestCount {
+			return nil
+		}
+		archive, err := t.bucket.readRequestIDs(t.ctx, from, l.end)
+		if err != nil {
+			return err
+		}
+		l.indexArchive(archive)
+		l.end = from
+	}
+}
+
+// loadArchives reads the listed archives. A listing can omit one, so it also follows the chain from the trim point.
+func (l *resendWindowLoader) loadArchives() error {
+	t := l.term
+	ends, err := t.bucket.listArchiveEnds(t.ctx)
+	if err != nil {
+		return err
+	}
+	ends = append(ends, l.trimPoint)
+	isRead := map[uint64]bool{firstSequence: true}
+	for {
+		ends = slices.DeleteFunc(ends, func(end uint64) bool { return isRead[end] })
+		if len(ends) == 0 {
+			return nil
+		}
+		slices.Sort(ends)
+		ends = slices.Compact(ends)
+		archives, err := l.readArchives(ends)
+		if err != nil {
+			return err
+		}
+		for _, end := range ends {
+			isRead[end] = true
+		}
+		for _, archive := range slices.Backward(archives) {
+			l.indexArchive(archive)
+			ends = append(ends, archive.FirstSequence)
+		}
+	}
+}
+
+// readArchives omits the archives that are absent or corrupt.
+func (l *resendWindowLoader) readArchives(ends []uint64) ([]*chunk.RequestArchive, error) {
+	t := l.term
+	archives := make([]*chunk.RequestArchive, len(ends))
+	err := runParallel(t.ctx, len(ends), func(ctx context.Context, index int) (err error) {
+		archives[index], err = t.bucket.readArchive(ctx, ends[index])
+		if errors.Is(err, format.ErrCorrupt) {
+			t.logger.Error("the resends of a corrupt archive's requests cannot be recognized",
+				"key", formatArchiveKey(t.bucket.log, ends[index]), "error", err)
+		}
+		return ignoreDamage(err)
+	})
+	return slices.DeleteFunc(archives, func(archive *chunk.RequestArchive) bool { return archive == nil }), err
+}
+
+// indexArchive holds term.mutex for one chunk at a time, so reads and new writes continue.
+func (l *resendWindowLoader) indexArchive(archive *chunk.RequestArchive) {
+	t := l.term
+	for offset, ids := range slices.Backward(archive.RequestIDs) {
+		requests := chunkRequests{archive.FirstSequence + uint64(offset), ids, t.config.Clock()}
+		t.mutex.Lock()
+		t.requests.indexRequests(requests)
+		t.mutex.Unlock()
+		l.chunks = append(l.chunks, requests)
+		l.requestCount += len(ids)
+	}
+}
