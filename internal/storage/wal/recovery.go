@@ -52,9 +52,11 @@ func (t *term) recoverRequestIDs() {
 	t.mutex.Lock()
 	loader := &resendWindowLoader{term: t, end: t.requests.start}
 	t.mutex.Unlock()
-	// The archives come second, so they cover each chunk that is trimmed before it is read.
-	if !t.retryRecoveryStep(loader.loadUntrimmedChunks) || !t.retryRecoveryStep(loader.loadArchives) {
-		return
+	if t.fenceSequence > firstSequence {
+		// The archives come second, so they cover each chunk that is trimmed before it is read.
+		if !t.retryRecoveryStep(loader.loadUntrimmedChunks) || !t.retryRecoveryStep(loader.loadArchives) {
+			return
+		}
 	}
 	slices.Reverse(loader.chunks)
 	t.mutex.Lock()
