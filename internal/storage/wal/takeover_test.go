@@ -123,6 +123,8 @@ func TestLeaseCountsFromTheFirstPutAttempt(t *testing.T) {
 func TestLeaseCountsFromTheStartOfAProbe(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
+		// A read of the recovery would be taken for the probe.
+		<-owner.findTerm(testLog).resendWindowLoaded
 		owner.etcdDown.Store(true)
 		var probedAt atomic.Int64
 		owner.setInterceptor(func(_ context.Context, _ objstore.Request, apply func() error) error {
