@@ -104,8 +104,11 @@ func (s *Service) createSnapshot(ctx context.Context, request *seguepb.SnapshotR
 			return status.Errorf(codes.NotFound, "collection %q does not exist", request.GetCollectionName())
 		}
 		if other := directory.GetSnapshots()[name]; other != nil && other.GetId() != snapshot.GetId() {
-			if other.GetComplete() || s.isSnapshotInUse(other.GetId()) {
+			if other.GetComplete() {
 				return status.Errorf(codes.AlreadyExists, "snapshot %q exists", name)
+			}
+			if s.isSnapshotInUse(other.GetId()) {
+				return status.Errorf(codes.Unavailable, "another call is still creating snapshot %q", name)
 			}
 			catalog.MarkSnapshotDropping(directory, other)
 		}
