@@ -18,6 +18,8 @@ const (
 	loadStateKey  = "milvus.load_state"
 	loadedValue   = "loaded"
 	releasedValue = "released"
+	// lastRenameKey holds the old and the new name of the last attempted rename, with a space between them.
+	lastRenameKey = "milvus.last_rename"
 	// propertyPrefix precedes a property name. The value is a JSON string.
 	propertyPrefix = "milvus.property."
 	// indexPrefix precedes an index name. The value is an indexDefinition in JSON.

@@ -28,13 +28,15 @@ type CatalogBackend interface {
 	// FindCollection resolves a collection name or an alias, or returns ErrCollectionNotFound. The result
 	// reflects every catalog change that has returned.
 	FindCollection(ctx context.Context, name string) (*Collection, error)
-	// FindCachedCollection is FindCollection with names that may be 5 s old. A write or a strong read of an
-	// outdated result fails with ErrStaleName.
+	// FindCachedCollection is FindCollection with names and settings that may be 5 s old. A write with an outdated
+	// name, and a strong read with an outdated name or settings, fail with ErrStaleName.
 	FindCachedCollection(ctx context.Context, name string) (*Collection, error)
 	// RefreshNames makes the cached names current. name is that of the request, or empty.
 	RefreshNames(ctx context.Context, name string) error
 	// GetRouting returns every collection and alias. The caller must not modify the result.
 	GetRouting() *seguepb.Routing
+	// GetCurrentRouting is GetRouting with a result that reflects every catalog change that has returned.
+	GetCurrentRouting(ctx context.Context) (*seguepb.Routing, error)
 	CreateCollection(ctx context.Context, request *seguepb.CreateCollectionRequest) error
 	AlterCollection(ctx context.Context, request *seguepb.AlterCollectionRequest) error
 	DropCollection(ctx context.Context, name string) error

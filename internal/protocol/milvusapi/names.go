@@ -8,13 +8,21 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/transport/precondition"
 )
 
 // maxNameAttempts bounds the executions of one request whose collection name keeps moving.
 const maxNameAttempts = 3
 
-// ErrStaleName is an ErrUnavailable: the request's name no longer belongs to the collection that it resolved to.
-var ErrStaleName = fmt.Errorf("%w: the name belongs to another collection or to none", ErrUnavailable)
+// maxAlterAttempts lets one concurrent index change for each field of a schema succeed.
+const maxAlterAttempts = maxFieldCount
+
+// ErrStaleName is an ErrUnavailable: the request's name no longer has the collection or the settings that it
+// resolved to.
+var ErrStaleName = fmt.Errorf("%w: the collection of the name has changed", ErrUnavailable)
+
+// ErrConcurrentChange is an ErrUnavailable: a precondition of a catalog call no longer holds.
+var ErrConcurrentChange = fmt.Errorf("%w: concurrent change", ErrUnavailable)
 
 // nameDependentErrors are the failures without an effect that an outdated name can cause.
 var nameDependentErrors = []error{
@@ -50,12 +58,29 @@ func isNameDependent(err error) bool {
 	return slices.ContainsFunc(nameDependentErrors, func(sentinel error) bool { return errors.Is(err, sentinel) })
 }
 
-// getCurrentRouting returns routing that reflects every alias change, rename and drop that has returned.
-func (s *Server) getCurrentRouting(ctx context.Context) (*seguepb.Routing, error) {
-	if err := s.backend.RefreshNames(ctx, ""); err != nil {
-		return nil, err
+// planFunc checks a call against collection, and returns its change without the collection's ID.
+type planFunc func(collection *Collection) (*seguepb.AlterCollectionRequest, error)
+
+// alterIfUnchanged stores the result of plan only in the record revision that plan has checked, and otherwise plans
+// again.
+func (s *Server) alterIfUnchanged(ctx context.Context, name string, plan planFunc) error {
+	for attemptCount := 1; ; attemptCount++ {
+		collection, err := s.backend.FindCollection(ctx, name)
+		if err != nil {
+			return err
+		}
+		change, err := plan(collection)
+		if err != nil {
+			return err
+		}
+		record := collection.GetCollection()
+		change.CollectionId = record.GetId()
+		callContext := precondition.AppendValue(ctx, precondition.RecordRevisionKey, record.GetHeader().GetRevision())
+		err = s.backend.AlterCollection(callContext, change)
+		if !errors.Is(err, ErrConcurrentChange) || attemptCount == maxAlterAttempts {
+			return err
+		}
 	}
-	return s.backend.GetRouting(), nil
 }
 
 // findByOwnName is FindCollection for the calls that do not accept an alias.

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -82,19 +84,41 @@ func (c *coordinator) SetConversion(ctx context.Context, request *seguepb.SetCon
 	})
 }
 
+// getSnapshotTarget returns a name that no collection or alias has.
+func getSnapshotTarget(request *seguepb.SnapshotRequest) callTarget {
+	return callTarget{name: fmt.Sprintf("snapshot/%.255s", request.GetName())}
+}
+
 // CreateSnapshot implements seguepb.AdminServer.
 func (c *coordinator) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
-	return callMaintainer(ctx, c, maintainer.CreateSnapshot, request)
+	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.SnapshotList, error) {
+		// The creation waits for a flush, so only its admission holds the slot.
+		if err := t.editor.runCall(ctx, getSnapshotTarget(request), func(context.Context) error { return nil }); err != nil {
+			return nil, err
+		}
+		return t.maintainer.CreateSnapshot(ctx, request)
+	})
 }
 
 // ListSnapshots implements seguepb.AdminServer.
 func (c *coordinator) ListSnapshots(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
-	return callMaintainer(ctx, c, maintainer.ListSnapshots, request)
+	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.SnapshotList, error) {
+		if err := t.editor.verifyEpoch(ctx); err != nil {
+			return nil, err
+		}
+		return t.maintainer.ListSnapshots(ctx, request)
+	})
 }
 
 // DropSnapshot implements seguepb.AdminServer.
 func (c *coordinator) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
-	return callMaintainer(ctx, c, maintainer.DropSnapshot, request)
+	return callLeader(ctx, c, func(ctx context.Context, t *term) (list *seguepb.SnapshotList, err error) {
+		err = t.editor.runCall(ctx, getSnapshotTarget(request), func(ctx context.Context) (err error) {
+			list, err = t.maintainer.DropSnapshot(ctx, request)
+			return err
+		})
+		return list, err
+	})
 }
 
 // RestoreSnapshot implements seguepb.AdminServer. It returns once the new collection is served.
@@ -103,17 +127,38 @@ func (c *coordinator) RestoreSnapshot(ctx context.Context, request *seguepb.Snap
 		return nil, err
 	}
 	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.SnapshotList, error) {
-		prepare := func(ctx context.Context) error { return t.editor.prepareCreation(ctx, request.GetCollectionName()) }
-		if err := t.editor.runExclusively(ctx, prepare); err != nil {
+		target := callTarget{name: request.GetCollectionName()}
+		var list *seguepb.SnapshotList
+		err := t.editor.runCall(ctx, target, func(ctx context.Context) error {
+			return t.editor.prepareCreation(ctx, target.name)
+		})
+		if err == nil {
+			list, err = t.maintainer.RestoreSnapshot(ctx, request)
+		}
+		// ALREADY_EXISTS tells a repetition that the first call has succeeded, so it needs the same confirmation.
+		if err != nil && status.Code(err) != codes.AlreadyExists {
 			return nil, err
 		}
-		list, err := t.maintainer.RestoreSnapshot(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if err := t.editor.waitForServing(ctx, t.mirror.GetDirectory().GetCollections()[request.GetCollectionName()], restoreServingTimeout); err != nil {
-			return nil, err
-		}
-		return list, t.editor.waitForProxies(ctx)
+		return list, cmp.Or(t.editor.confirmRestore(ctx, target.name), err)
 	})
+}
+
+// confirmRestore returns when the collection with name is served, and every proxy can find it.
+func (e *catalogEditor) confirmRestore(ctx context.Context, name string) error {
+	var changeNumber uint64
+	err := e.runExclusively(ctx, func(context.Context) error {
+		e.lastNameChange++
+		changeNumber = e.lastNameChange
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := e.waitForServing(ctx, e.mirror.GetDirectory().GetCollections()[name], restoreServingTimeout); err != nil {
+		return err
+	}
+	if err := e.confirmChanges(ctx, changeNumber); err != nil {
+		return err
+	}
+	return e.waitForProxies(ctx)
 }

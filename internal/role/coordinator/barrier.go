@@ -17,21 +17,38 @@ type logBarrierFunc func(ctx context.Context, log uint32) (wal.BarrierResult, er
 
 // changeNames runs a change that can take a name from a collection, and then a barrier. It does so also if
 // nothing has changed, because the call may repeat one that was interrupted before its barrier.
-func (e *catalogEditor) changeNames(ctx context.Context, change func(context.Context) error) error {
-	var changeNumber uint64
-	err := e.runExclusively(ctx, func(ctx context.Context) error {
+func (e *catalogEditor) changeNames(ctx context.Context, target callTarget, change func(context.Context) error) error {
+	return e.runCallWithBarrier(ctx, target, func(ctx context.Context) error {
 		e.lastNameChange++
-		changeNumber = e.lastNameChange
+		return change(ctx)
+	})
+}
+
+// runCallWithBarrier is runCall, followed by a barrier unless every change so far has had one.
+func (e *catalogEditor) runCallWithBarrier(
+	ctx context.Context, target callTarget, change func(context.Context) error,
+) error {
+	var changeNumber uint64
+	err := e.runCall(ctx, target, func(ctx context.Context) error {
+		defer func() { changeNumber = e.lastNameChange }()
 		return change(ctx)
 	})
 	if err != nil {
 		return err
 	}
+	return e.confirmChanges(ctx, changeNumber)
+}
+
+// confirmChanges returns when a barrier has followed the changes up to changeNumber.
+func (e *catalogEditor) confirmChanges(ctx context.Context, changeNumber uint64) error {
+	if e.confirmedNameChange.Load() >= changeNumber {
+		return nil
+	}
 	// With the proxies first, few writes are in progress under the old name when the owners begin to refuse it.
 	if err := e.waitForProxies(ctx); err != nil {
 		return err
 	}
-	_, err = e.runBarrier(ctx, changeNumber)
+	_, err := e.runBarrier(ctx, changeNumber)
 	return err
 }
 
@@ -55,8 +72,8 @@ func (e *catalogEditor) runBarrier(ctx context.Context, changeNumber uint64) (is
 	return slices.ContainsFunc(results, func(result wal.BarrierResult) bool { return result.IsPartial }), nil
 }
 
-// finishNameChanges requires the slot. It precedes the creation of a collection, which has no barrier of its
-// own: a proxy with old routing could otherwise acknowledge a write into the name's previous collection.
+// finishNameChanges requires the slot. It precedes the creation of a collection, which is usable before its own
+// barrier: a proxy with old routing could otherwise acknowledge a write into the name's previous collection.
 func (e *catalogEditor) finishNameChanges(ctx context.Context) error {
 	if e.confirmedNameChange.Load() == e.lastNameChange {
 		return nil

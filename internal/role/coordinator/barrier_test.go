@@ -12,7 +12,10 @@ import (
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
-var allLogs = []uint32{0, 1, 2, 3}
+var (
+	allLogs      = []uint32{0, 1, 2, 3}
+	allLogsTwice = []uint32{0, 0, 1, 1, 2, 2, 3, 3}
+)
 
 // takeBarrierLogs returns the sorted logs that have had a barrier since the previous call.
 func (c *testCluster) takeBarrierLogs() (logs []uint32) {
@@ -36,7 +39,7 @@ func TestNameChangeReturnsAfterABarrierOnEveryLogAlsoIfItIsRepeated(t *testing.T
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 2)
 		first, second, current := c.createCollection("first", 1), c.createCollection("second", 1), c.getTerm()
-		require.Empty(c, c.takeBarrierLogs(), "a creation does not depend on the logs")
+		require.Equal(c, allLogsTwice, c.takeBarrierLogs(), "each creation has one barrier")
 		setAlias := func(collectionID uint64) func() codes.Code {
 			return func() codes.Code {
 				return getCode(current.SetAlias(c.ctx, &seguepb.SetAliasRequest{Alias: "live", CollectionId: collectionID}))
@@ -73,11 +76,12 @@ func TestNameIsNotReusedBeforeTheBarrierOfItsPreviousChange(t *testing.T) {
 		rename := &seguepb.AlterCollectionRequest{CollectionId: renamed, NewName: "previous"}
 		require.Equal(c, codes.Unavailable, getCode(current.AlterCollection(c.ctx, rename)))
 		require.Equal(c, codes.Unavailable, getCode(current.CreateCollection(c.ctx, newCreateRequest("items", 1))))
+		require.NotContains(c, current.mirror.GetDirectory().GetCollections(), "items")
 
 		c.stopNode(current.registration.GetId())
 		c.takeBarrierLogs()
 		require.NotEqual(c, renamed, c.createCollection("items", 1))
-		require.Equal(c, allLogs, c.takeBarrierLogs())
+		require.Equal(c, allLogsTwice, c.takeBarrierLogs(), "one barrier precedes the creation, and one follows it")
 	})
 }
 

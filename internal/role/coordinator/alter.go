@@ -1,0 +1,107 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/transport/precondition"
+)
+
+var errCollectionChanged = status.Error(codes.Aborted, "the collection has changed since the proxy checked the call")
+
+func (e *catalogEditor) alterCollection(ctx context.Context, request *seguepb.AlterCollectionRequest) (uint64, error) {
+	if err := validateAlterRequest(request); err != nil {
+		return 0, err
+	}
+	target := callTarget{name: request.GetNewName(), collectionID: request.GetCollectionId()}
+	var conflict error
+	err := e.runCallWithBarrier(ctx, target, func(ctx context.Context) error {
+		err := e.applyAlteration(ctx, target, request)
+		if errors.Is(err, errCollectionChanged) {
+			// The proxy's next attempt then starts from the current record, also if it receives no routing.
+			delete(e.publishedIDs, target.collectionID)
+			conflict = err
+		} else if err != nil {
+			return err
+		}
+		return e.publishSettings(ctx, target.collectionID)
+	})
+	return target.collectionID, cmp.Or(err, conflict)
+}
+
+// applyAlteration requires the slot.
+func (e *catalogEditor) applyAlteration(
+	ctx context.Context, target callTarget, request *seguepb.AlterCollectionRequest,
+) error {
+	collectionID, directory := target.collectionID, e.mirror.GetDirectory()
+	if err := cmp.Or(checkCollectionIsLive(directory, collectionID), e.mirror.CheckIntact(collectionID)); err != nil {
+		return err
+	}
+	name := findCollectionName(directory, collectionID)
+	newName := cmp.Or(request.GetNewName(), name)
+	if err := catalog.CheckNameIsFree(directory, newName, collectionID); err != nil {
+		return err
+	}
+	// This update only resolves a swap of the record with an unknown outcome.
+	record, err := e.mirror.UpdateCollection(ctx, collectionID, func(*seguepb.CollectionRecord) error {
+		return catalog.ErrUnchanged
+	})
+	if err != nil {
+		return err
+	}
+	err = alterRecord(proto.CloneOf(record), request)
+	if err != nil && !errors.Is(err, catalog.ErrUnchanged) {
+		return err
+	}
+	hasRevision := precondition.AcceptsValue(ctx, precondition.RecordRevisionKey, record.GetHeader().GetRevision())
+	if isUnchanged := err != nil && newName == name; isUnchanged {
+		// Attributes describe the requested state. Without them, only the revision shows that the record is in it.
+		if !hasRevision && len(request.GetAttributes()) == 0 {
+			return errCollectionChanged
+		}
+		return nil
+	}
+	if err := e.calls.checkRepetition(ctx, target.listNames(directory)...); err != nil {
+		return err
+	}
+	if !hasRevision || !precondition.AcceptsValue(ctx, precondition.CollectionNameKey, name) {
+		return errCollectionChanged
+	}
+	delete(e.publishedIDs, collectionID)
+	_, err = e.mirror.UpdateCollection(ctx, collectionID, func(record *seguepb.CollectionRecord) error {
+		return alterRecord(record, request)
+	})
+	if err != nil || newName == name {
+		return err
+	}
+	if err := e.prepareNameReuse(ctx, newName); err != nil {
+		return err
+	}
+	e.lastNameChange++
+	if err := e.setCollectionName(ctx, collectionID, newName); err != nil {
+		return err
+	}
+	e.publishedIDs[collectionID] = true
+	return nil
+}
+
+// publishSettings requires the slot. It raises the directory's revision after a change of a collection's record.
+// After the next barrier, that revision shows every proxy with older routing that it must read the record.
+func (e *catalogEditor) publishSettings(ctx context.Context, collectionID uint64) error {
+	if e.publishedIDs[collectionID] {
+		return nil
+	}
+	e.lastNameChange++
+	if _, err := e.mirror.UpdateDirectory(ctx, func(*seguepb.Directory) error { return nil }); err != nil {
+		return err
+	}
+	e.publishedIDs[collectionID] = true
+	return nil
+}

@@ -1,0 +1,74 @@
+package proxy
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/transport/precondition"
+)
+
+// mockLeaderConnection passes each call's metadata to respond, as that of an incoming call.
+type mockLeaderConnection struct {
+	grpc.ClientConnInterface
+	respond func(ctx context.Context) (code codes.Code, token string)
+}
+
+func (c mockLeaderConnection) Invoke(ctx context.Context, _ string, _, _ any, options ...grpc.CallOption) error {
+	sent, _ := metadata.FromOutgoingContext(ctx)
+	code, token := c.respond(metadata.NewIncomingContext(ctx, sent))
+	for _, option := range options {
+		if trailer, isTrailer := option.(grpc.TrailerCallOption); isTrailer {
+			*trailer.TrailerAddr = metadata.Pairs(precondition.TokenKey, token)
+		}
+	}
+	return status.Error(code, "mock response")
+}
+
+func newMockLeaderClient(respond func(context.Context) (codes.Code, string)) *leaderClient {
+	connect := func() (grpc.ClientConnInterface, error) { return mockLeaderConnection{respond: respond}, nil }
+	return &leaderClient{connect: connect, retryTimeout: testTimeout}
+}
+
+func TestCatalogCallSendsEachNewTokenAndThatOfItsFirstUnknownAttempt(t *testing.T) {
+	steps := []struct {
+		expectedToken, expectedAttemptedToken string
+		code                                  codes.Code
+		newToken                              string
+	}{
+		{precondition.PlaceholderToken, "", codes.Unavailable, ""},
+		{precondition.PlaceholderToken, "", codes.Aborted, "1"},
+		{"1", "", codes.Aborted, "2"},
+		{"2", "", codes.Unavailable, ""},
+		{"2", "2", codes.Aborted, "3"},
+		{"3", "2", codes.Unavailable, ""},
+		{"3", "2", codes.Unknown, ""},
+	}
+	client := newMockLeaderClient(func(ctx context.Context) (codes.Code, string) {
+		step := steps[0]
+		steps = steps[1:]
+		require.Equal(t, step.expectedToken, precondition.GetValue(ctx, precondition.TokenKey))
+		require.Equal(t, step.expectedAttemptedToken, precondition.GetValue(ctx, precondition.AttemptedTokenKey))
+		return step.code, step.newToken
+	})
+	require.ErrorIs(t, client.DropCollection(t.Context(), "items"), milvusapi.ErrOutcomeUnknown)
+	require.Empty(t, steps)
+}
+
+func TestAbandonedCatalogCallDoesNotSendItsToken(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	attemptCount := 0
+	client := newMockLeaderClient(func(context.Context) (codes.Code, string) {
+		attemptCount++
+		require.Equal(t, 1, attemptCount)
+		cancel()
+		return codes.Aborted, "1"
+	})
+	require.ErrorIs(t, client.DropCollection(ctx, "items"), milvusapi.ErrUnavailable)
+}

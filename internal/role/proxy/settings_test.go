@@ -1,0 +1,67 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+)
+
+// storeLoadState changes every record and the directory in the bucket, and sends no routing.
+func (f *nameFixture) storeLoadState(revision uint64, state string) {
+	f.source.router.readRecord = func(_ context.Context, collectionID uint64) (*seguepb.CollectionRecord, error) {
+		record := proto.CloneOf(f.routing.GetCollections()[collectionID-1].GetCollection())
+		record.Header = &seguepb.RecordHeader{Epoch: 1, Revision: revision}
+		record.Attributes = map[string][]byte{"milvus.load_state": []byte(state)}
+		// The routes are parallel to the routing's shards, so the proxy must not adopt these.
+		record.Shards = nil
+		return record, nil
+	}
+	f.storeDirectory(revision, map[string]uint64{"first": 1, "second": 2}, 1)
+}
+
+func TestProxyWithoutRoutingReadsChangedSettingsFromTheBucket(t *testing.T) {
+	f := newNameFixture(t)
+	f.storeLoadState(2, "released")
+	for _, level := range []commonpb.ConsistencyLevel{commonpb.ConsistencyLevel_Strong, commonpb.ConsistencyLevel_Bounded} {
+		_, err := f.queryName("live", level, "id >= 0")
+		require.ErrorIs(t, err, milvusapi.ErrCollectionNotLoaded, level)
+		f.source.router.applyRouting(f.routing, 1)
+	}
+	f.storeLoadState(3, "loaded")
+	f.requireAnswer("live", commonpb.ConsistencyLevel_Bounded, "first")
+	listed, err := f.ShowCollections(t.Context(), &milvuspb.ShowCollectionsRequest{Type: milvuspb.ShowType_InMemory}) //nolint:staticcheck // The Node SDK sends it.
+	require.NoError(t, err)
+	require.Equal(t, []string{"first", "second"}, listed.GetCollectionNames())
+}
+
+func TestProxyWithoutRoutingAndWithoutTheRecordRefusesReads(t *testing.T) {
+	t.Parallel()
+	f := newNameFixture(t)
+	f.storeLoadState(2, "released")
+	f.source.router.readRecord = func(context.Context, uint64) (*seguepb.CollectionRecord, error) {
+		return nil, errors.New("injected failure")
+	}
+	_, err := f.queryName("first", commonpb.ConsistencyLevel_Strong, "id >= 0")
+	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+	require.Nil(t, (&nameResolver{router: f.source.router, logs: f.source}).PeekCollection("first"))
+
+	f.routing.DirectoryRevision = 2
+	f.source.router.applyRouting(f.routing, 1)
+	f.requireAnswer("first", commonpb.ConsistencyLevel_Strong, "first")
+}
+
+func TestListWithAnUnroutedNameIsUnavailable(t *testing.T) {
+	t.Parallel()
+	f := newNameFixture(t)
+	f.storeDirectory(2, map[string]uint64{"first": 1, "second": 2, "third": 3}, 1)
+	_, err := f.ShowCollections(t.Context(), &milvuspb.ShowCollectionsRequest{})
+	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+}
