@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // operatorCallTimeout bounds an operator's change to the cluster record.
@@ -130,6 +131,12 @@ func (c *coordinator) RestoreSnapshot(ctx context.Context, request *seguepb.Snap
 		target := callTarget{name: request.GetCollectionName()}
 		var list *seguepb.SnapshotList
 		err := t.editor.runCall(ctx, target, func(ctx context.Context) error {
+			directory := t.mirror.GetDirectory()
+			record := directory.GetSnapshots()[request.GetName()].GetCollection()
+			err := cmp.Or(catalog.CheckNameIsFree(directory, target.name, 0), checkAddedRecordSize(t.mirror, record))
+			if err != nil {
+				return err
+			}
 			return t.editor.prepareCreation(ctx, target.name)
 		})
 		if err == nil {

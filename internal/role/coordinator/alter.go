@@ -76,7 +76,10 @@ func (e *catalogEditor) applyAlteration(
 	}
 	delete(e.publishedIDs, collectionID)
 	_, err = e.mirror.UpdateCollection(ctx, collectionID, func(record *seguepb.CollectionRecord) error {
-		return alterRecord(record, request)
+		if err := alterRecord(record, request); err != nil {
+			return err
+		}
+		return checkAlteredRecordSize(e.mirror, record)
 	})
 	if err != nil || newName == name {
 		return err
