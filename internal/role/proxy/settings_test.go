@@ -37,7 +37,7 @@ func TestProxyWithoutRoutingReadsChangedSettingsFromTheBucket(t *testing.T) {
 	}
 	f.storeLoadState(3, "loaded")
 	f.requireAnswer("live", commonpb.ConsistencyLevel_Bounded, "first")
-	listed, err := f.ShowCollections(t.Context(), &milvuspb.ShowCollectionsRequest{Type: milvuspb.ShowType_InMemory}) //nolint:staticcheck // The Node SDK sends it.
+	listed, err := f.ShowCollections(t.Context(), &milvuspb.ShowCollectionsRequest{Type: milvuspb.ShowType_InMemory})
 	require.NoError(t, err)
 	require.Equal(t, []string{"first", "second"}, listed.GetCollectionNames())
 }
