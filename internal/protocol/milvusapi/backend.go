@@ -122,4 +122,8 @@ type SearchResult struct {
 	HitCounts []uint32
 	// Fingerprint identifies the rows of an iteration. It is nil if a query node has returned none.
 	Fingerprint *uint32
+	// Views has the view of each shard of an iteration. It is nil if a query node has described none.
+	Views []*seguepb.IterationView
+	// HasFailedCall is set for an iteration if a query node has failed, and another one has answered instead.
+	HasFailedCall bool
 }
