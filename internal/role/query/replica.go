@@ -170,6 +170,12 @@ func (r *replica) loadTarget(ctx context.Context) error {
 	if next == r.loaded {
 		return nil
 	}
+	flushSequence := next.manifest.GetContents().GetFlushSequence()
+	if loadedSequence := r.loaded.manifest.GetContents().GetFlushSequence(); flushSequence < loadedSequence {
+		// A repair has restored an earlier manifest, and the tail lacks the chunks in between.
+		r.reload(r)
+		return fmt.Errorf("the flush sequence decreased from %d to %d", loadedSequence, flushSequence)
+	}
 	r.pinnedRevision.Store(next.getRevision())
 	if err := r.shard.LoadManifest(ctx, next.collection, next.manifest); err != nil {
 		return fmt.Errorf("load manifest revision %d: %w", next.getRevision(), err)

@@ -21,14 +21,19 @@ type sectionUsage struct {
 type rangeUsage struct {
 	hashRange *seguepb.HashRange
 	sections  []sectionUsage
+	// prunedEnd is above the sequence of every section that has been removed.
+	prunedEnd uint64
 }
 
 // usageTable has every section at or after firstKnown that is not known to be flushed or dropped.
-// It never undercounts, because a shard without unflushed rows advances without a flush.
+// It never undercounts, because a shard without unflushed rows advances without a flush. A repair can lower a flush
+// sequence or list a collection again, so the table remembers where the removed sections end.
 type usageTable struct {
 	firstKnown  uint64
 	collections map[uint64][]*rangeUsage
 	totalBytes  int
+	// unlistedEnds has the highest prunedEnd of each collection that the directory has lacked.
+	unlistedEnds map[uint64]uint64
 }
 
 func (u *usageTable) getRange(section chunk.Section) *rangeUsage {
@@ -38,7 +43,7 @@ func (u *usageTable) getRange(section chunk.Section) *rangeUsage {
 		}
 	}
 	if u.collections == nil {
-		u.collections = map[uint64][]*rangeUsage{}
+		u.collections, u.unlistedEnds = map[uint64][]*rangeUsage{}, map[uint64]uint64{}
 	}
 	usage := &rangeUsage{hashRange: section.Range}
 	u.collections[section.CollectionID] = append(u.collections[section.CollectionID], usage)
@@ -74,18 +79,21 @@ func (u *usageTable) pruneFlushed(shards []*seguepb.ShardLogState, hasCollection
 	firstUnflushed = math.MaxUint64
 	for collectionID, ranges := range u.collections {
 		exists := hasCollection(collectionID)
-		u.collections[collectionID] = slices.DeleteFunc(ranges, func(usage *rangeUsage) bool {
+		for _, usage := range ranges {
 			flushSequence := getFlushSequence(usage.hashRange, shardsByCollection[collectionID])
 			for len(usage.sections) > 0 && (!exists || usage.sections[0].sequence < flushSequence) {
 				u.totalBytes -= sectionOverheadBytes + int(usage.sections[0].byteCount)
+				usage.prunedEnd = max(usage.prunedEnd, usage.sections[0].sequence+1)
 				usage.sections = usage.sections[1:]
 			}
 			if len(usage.sections) > 0 {
 				firstUnflushed = min(firstUnflushed, usage.sections[0].sequence)
 			}
-			return len(usage.sections) == 0
-		})
-		if len(u.collections[collectionID]) == 0 {
+			if !exists {
+				u.unlistedEnds[collectionID] = max(u.unlistedEnds[collectionID], usage.prunedEnd)
+			}
+		}
+		if !exists {
 			delete(u.collections, collectionID)
 		}
 	}
@@ -108,17 +116,20 @@ func getFlushSequence(hashRange *seguepb.HashRange, shards []*seguepb.ShardLogSt
 }
 
 // measureShard returns shard with its unflushed volume. A section counts in full for each shard
-// that it overlaps.
+// that it overlaps. The result has a higher flush sequence than shard if sections in between have been removed;
+// the coordinator then flushes the shard instead of advancing it.
 func (u *usageTable) measureShard(shard *seguepb.ShardLogState) *seguepb.ShardLogState {
 	measured := &seguepb.ShardLogState{
-		CollectionId: shard.GetCollectionId(), ShardId: shard.GetShardId(), Range: shard.GetRange(), FlushSequence: shard.GetFlushSequence(),
+		CollectionId: shard.GetCollectionId(), ShardId: shard.GetShardId(), Range: shard.GetRange(),
+		FlushSequence: max(shard.GetFlushSequence(), u.unlistedEnds[shard.GetCollectionId()]),
 	}
 	for _, usage := range u.collections[measured.CollectionId] {
 		if !schema.OverlapsRange(usage.hashRange, measured.Range) {
 			continue
 		}
+		measured.FlushSequence = max(measured.FlushSequence, usage.prunedEnd)
 		for _, section := range slices.Backward(usage.sections) {
-			if section.sequence < measured.FlushSequence {
+			if section.sequence < shard.GetFlushSequence() {
 				break
 			}
 			measured.UnflushedBytes += uint64(section.byteCount)
