@@ -28,13 +28,20 @@ func newRepairCommand(connection *connectionFlags) *cobra.Command {
 func runRepair(ctx context.Context, client *admin.Client, output io.Writer, apply bool) error {
 	result, err := client.Repair(ctx, apply)
 	if err != nil {
+		printDamages(output, "outcome unknown", admin.NewDamageReports(result.GetRemaining()))
 		return err
 	}
 	printDamages(output, "repaired", admin.NewDamageReports(result.GetRepaired()))
+	if len(result.GetRepaired()) > 0 && len(result.GetRemaining()) == 0 {
+		// The leader verifies the checksums of the files only if it finds no other damage.
+		if result, err = client.Repair(ctx, false); err != nil {
+			return fmt.Errorf("verify the bucket after the repair: %w", err)
+		}
+	}
 	printDamages(output, "damaged", admin.NewDamageReports(result.GetRemaining()))
 	switch remainingCount := len(result.GetRemaining()); {
 	case remainingCount > 0 && apply:
-		return fmt.Errorf("damaged objects that cannot be repaired: %d", remainingCount)
+		return fmt.Errorf("damaged objects that remain: %d; read their remedies before you pass --yes again", remainingCount)
 	case remainingCount > 0:
 		return fmt.Errorf("damaged objects: %d; pass --yes to apply the remedies", remainingCount)
 	}

@@ -4,25 +4,22 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/control/compaction"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
-const uploadConcurrency = 8
-
 // auditAndHeal is auditCollection, and then applies the remedies that need no operator because they lose nothing:
-// a replica uploads its copy of a file, and derived files without a copy are rebuilt.
+// a query node uploads its copy of a file, and derived files without a copy are rebuilt.
 func (a *Auditor) auditAndHeal(ctx context.Context, collectionID uint64, isSuspect func(key string) bool) error {
 	// A replica that has not reported may have a copy.
 	mirror, knowsReplicas := a.cluster.Mirror, a.cluster.Host.HasCompletePins()
+	previousDamages := mirror.ListDamages(collectionID)
 	err := a.auditCollection(ctx, collectionID, depth{isSuspect: isSuspect})
 	if err != nil || !slices.ContainsFunc(mirror.ListDamages(collectionID), isFile) {
 		return err
 	}
-	a.uploadCachedFiles(ctx, collectionID)
+	a.uploadCachedFiles(ctx, collectionID, previousDamages)
 	if err := a.auditCollection(ctx, collectionID, depth{}); err != nil {
 		return err
 	}
@@ -45,48 +42,6 @@ func (a *Auditor) auditAndHeal(ctx context.Context, collectionID uint64, isSuspe
 
 func isFile(damage catalog.Damage) bool { return damage.Kind == catalog.DamageFile }
 
-// uploadCachedFiles asks the replicas to store their copies of the damaged files.
-func (a *Auditor) uploadCachedFiles(ctx context.Context, collectionID uint64) {
-	holderIDs := a.listHolders(collectionID)
-	var group errgroup.Group
-	group.SetLimit(uploadConcurrency)
-	for _, damage := range a.cluster.Mirror.ListDamages(collectionID) {
-		if !isFile(damage) {
-			continue
-		}
-		group.Go(func() error {
-			for _, nodeID := range holderIDs[damage.Key] {
-				if a.runner.RestoreFile(ctx, nodeID, damage.Reference.File) == nil {
-					a.cluster.Logger.Warn("restored a file from a replica's cache",
-						"key", damage.Key, "problem", damage.Problem, "node", nodeID)
-					break
-				}
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // The next audit reports the files that remain damaged.
-}
-
-// listHolders returns, by key, the nodes whose replicas use each file of the collection.
-func (a *Auditor) listHolders(collectionID uint64) map[string][]string {
-	holderIDs, record := map[string][]string{}, a.cluster.Mirror.GetCollection(collectionID)
-	for _, shard := range record.GetShards() {
-		files := catalog.ListFiles(a.cluster.Mirror.GetManifest(collectionID, shard.GetId()).GetContents())
-		for _, codebook := range record.GetCodebooks() {
-			files = append(files, codebook.GetFile())
-		}
-		for _, replica := range a.cluster.Host.ListReplicas(collectionID, shard.GetId()) {
-			for _, file := range files {
-				if !slices.Contains(holderIDs[file.GetKey()], replica.NodeID) {
-					holderIDs[file.GetKey()] = append(holderIDs[file.GetKey()], replica.NodeID)
-				}
-			}
-		}
-	}
-	return holderIDs
-}
-
 // removeIndexes makes the records independent of a damaged index or codebook. Replicas then scan the segments
 // exactly, until the planners have trained a codebook and indexed them again.
 func (a *Auditor) removeIndexes(ctx context.Context, collectionID uint64, damage catalog.Damage) error {
@@ -99,7 +54,7 @@ func (a *Auditor) removeIndexes(ctx context.Context, collectionID uint64, damage
 	isLost := func(index *seguepb.IndexReference) bool {
 		return index.GetFile().GetKey() == damage.Key || losesCodebook && index.GetCodebookId() == damage.Reference.CodebookID
 	}
-	removeLost := func(contents *seguepb.ShardContents) (removed []*seguepb.FileReference, _ error) {
+	removeLost := func(_ uint32, contents *seguepb.ShardContents) (removed []*seguepb.FileReference, _ error) {
 		for _, segment := range contents.GetSegments() {
 			if !slices.ContainsFunc(segment.GetIndexes(), isLost) {
 				continue
@@ -142,16 +97,22 @@ func (a *Auditor) retireCodebook(ctx context.Context, collectionID, codebookID u
 	return err
 }
 
-// updateContents applies change to the contents of every manifest and of every snapshot in it, and retires the
-// files that change returns. Unlike the commit of a task, it also works on a blocked collection.
-func (a *Auditor) updateContents(
-	ctx context.Context, collectionID uint64, change func(*seguepb.ShardContents) ([]*seguepb.FileReference, error),
-) error {
-	for shardID := range a.cluster.Mirror.GetCollectionRecords(collectionID).Manifests {
+// contentsChange changes the contents of a shard or of a snapshot, and returns the files that it has removed.
+type contentsChange func(shardID uint32, contents *seguepb.ShardContents) ([]*seguepb.FileReference, error)
+
+// updateContents applies change to the contents of every live shard and of every snapshot, and retires the files
+// that change returns. Unlike the commit of a task, it also works on a blocked collection.
+func (a *Auditor) updateContents(ctx context.Context, collectionID uint64, change contentsChange) error {
+	records := a.cluster.Mirror.GetCollectionRecords(collectionID)
+	for shardID := range records.Manifests {
 		_, err := a.cluster.Mirror.UpdateManifest(ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error {
 			result := catalog.ErrUnchanged
 			for _, contents := range catalog.ListManifestContents(manifest) {
-				removed, err := change(contents)
+				// Garbage collection deletes the files of a split parent and of a purged collection.
+				if contents == manifest.GetContents() && !records.IsLiveShard(shardID) {
+					continue
+				}
+				removed, err := change(shardID, contents)
 				if err != nil {
 					return err
 				}

@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
-// planUnlistedSnapshot lists a snapshot whose references cover the collection's shards, and releases any other.
+// planUnlistedSnapshot lists a snapshot whose references cover the hash space, and releases one that is known
+// to lack a shard.
 func (a *Auditor) planUnlistedSnapshot(records catalog.CollectionRecords, damage catalog.Damage) remedy {
 	r := newRemedy(damage)
 	snapshot := &seguepb.Snapshot{
@@ -19,7 +23,29 @@ func (a *Auditor) planUnlistedSnapshot(records catalog.CollectionRecords, damage
 		CreatedUnixMs:  cmp.Or(records.Snapshots[damage.SnapshotName].GetCreatedUnixMs(), time.Now().UnixMilli()),
 		Collection:     &seguepb.CollectionRecord{Id: records.ID},
 	}
-	if !records.CompleteSnapshot(snapshot) {
+	var shardIDs []uint32
+	for shardID, manifest := range records.Manifests {
+		if manifest.GetSnapshots()[snapshot.GetId()] != nil {
+			shardIDs = append(shardIDs, shardID)
+		}
+	}
+	shards, hasRanges := recoverShards(records, shardIDs)
+	if !hasRanges && records.Collection != nil {
+		r.Remedy = "none: its shards have split since, and their ranges are unknown. Restore the directory from the " +
+			"bucket's version history or a backup. Its files are kept"
+		return r
+	}
+	// The shards of a snapshot are from one version of the record, so they are disjoint.
+	var hashCount uint64
+	for _, shard := range shards {
+		hashCount += shard.GetRange().GetEnd() - shard.GetRange().GetStart()
+	}
+	isComplete := hashCount == schema.HashSpace
+	if isComplete {
+		records.Collection = proto.CloneOf(records.Collection)
+		records.Collection.Shards = shards
+	}
+	if !isComplete || !records.CompleteSnapshot(snapshot) {
 		r.Remedy = "release its files, because it lacks a shard of the collection; loses that partial snapshot"
 		r.LosesData = true
 		r.apply = func(ctx context.Context) error { return a.dropSnapshot(ctx, snapshot) }

@@ -94,14 +94,18 @@ func (r *Runner) StartAttemptLocked(
 	})
 }
 
-// RunTask waits for a worker with the compact capability, and runs task on it. Garbage collection does not know
-// the task, so the caller must keep it away from the outputs.
+// RunTask waits for a worker with the flush or compact capability, and runs task on it. Garbage collection does not
+// know the task, so the caller must keep it away from the outputs.
 func (r *Runner) RunTask(ctx context.Context, task *seguepb.Task) (*seguepb.TaskResult, error) {
 	var worker *seguepb.NodeRegistration
+	isFlush, capability := task.GetFlush() != nil, node.CapabilityCompact
+	if isFlush {
+		capability = node.CapabilityFlush
+	}
 	err := r.cluster.WaitUntil(ctx, func() (bool, error) {
-		worker = r.Pool.SelectWorker(WorkerRequest{Capability: node.CapabilityCompact, Inputs: task.GetInputs()})
+		worker = r.Pool.SelectWorker(WorkerRequest{Capability: capability, Inputs: task.GetInputs()})
 		if worker != nil {
-			r.Pool.usedSlots[slotKey{nodeID: worker.GetId()}]++
+			r.Pool.usedSlots[slotKey{worker.GetId(), isFlush}]++
 			task.AttemptId, task.WriteGeneration = catalog.NewAttemptID(r.cluster.Mirror.Epoch()), r.Pool.Generation
 		}
 		return worker != nil, nil
@@ -109,7 +113,16 @@ func (r *Runner) RunTask(ctx context.Context, task *seguepb.Task) (*seguepb.Task
 	if err != nil {
 		return nil, err
 	}
-	return r.callWorker(ctx, slotKey{nodeID: worker.GetId()}, worker, task)
+	result, err := r.callWorker(ctx, slotKey{worker.GetId(), isFlush}, worker, task)
+	if err != nil && !IsTransient(err) {
+		r.cluster.Mutex.Lock()
+		defer r.cluster.Mutex.Unlock()
+		// The inputs of a copy belong to another collection than the task.
+		for _, collection := range r.cluster.Collections {
+			collection.ReportErrorLocked(err.Error())
+		}
+	}
+	return result, err
 }
 
 // callWorker calls the worker, and releases its slot.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/segue-db/segue/api/seguepb"
 )
@@ -28,7 +29,17 @@ func NewDamageReports(damages []*seguepb.Damage) []DamageReport {
 	return reports
 }
 
-// Repair audits the bucket and returns the damage with its remedies, which it applies if apply is set.
+// Repair audits the bucket and returns the damage with its remedies, which it applies if apply is set. The applying
+// call is not retried, because a repetition would not report what the first attempt has lost. If it fails, Repair
+// returns the plan with the error.
 func (c *Client) Repair(ctx context.Context, apply bool) (*seguepb.RepairResult, error) {
-	return callWithRetry(ctx, c, c.service.Repair, &seguepb.RepairRequest{Apply: apply})
+	plan, err := callWithRetry(ctx, c, c.service.Repair, &seguepb.RepairRequest{})
+	if err != nil || !apply || len(plan.GetRemaining()) == 0 {
+		return plan, err
+	}
+	result, err := c.service.Repair(ctx, &seguepb.RepairRequest{Apply: true})
+	if err != nil {
+		return plan, fmt.Errorf("the repair was interrupted, and any remedy of its plan may have been applied: %w", err)
+	}
+	return result, nil
 }

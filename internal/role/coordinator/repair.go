@@ -3,19 +3,20 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/control/audit"
 	"github.com/segue-db/segue/internal/control/placement"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // repairServingTimeout bounds the wait for the replicas after a repair, which is stored by then.
 const repairServingTimeout = 30 * time.Second
 
 // logRepairFunc is wal.Client.RepairLog.
-type logRepairFunc func(ctx context.Context, log uint32, apply bool) ([]*seguepb.Damage, error)
+type logRepairFunc func(ctx context.Context, log uint32, plan []*seguepb.Damage) ([]*seguepb.Damage, error)
 
 // Repair implements seguepb.AdminServer.
 func (c *coordinator) Repair(ctx context.Context, request *seguepb.RepairRequest) (*seguepb.RepairResult, error) {
@@ -23,41 +24,77 @@ func (c *coordinator) Repair(ctx context.Context, request *seguepb.RepairRequest
 		if err := t.scheduler.waitUntilSettled(ctx); err != nil {
 			return nil, err
 		}
-		result, err := t.repairObjects(ctx, request.GetApply())
-		if err == nil && len(result.Repaired)+len(result.Remaining) == 0 {
-			// This reads the whole bucket, so it must not delay the repair of damage that is known.
-			result, err = t.maintainer.RepairCatalog(ctx, request.GetApply(), true)
+		plan, err := t.planRepair(ctx)
+		if err != nil || !request.GetApply() || len(plan.Remaining) == 0 {
+			return plan, err
 		}
-		if err != nil || len(result.Repaired) == 0 {
-			return result, err
+		result, err := t.maintainer.RepairCatalog(ctx, true, false)
+		if err != nil {
+			return nil, err
 		}
-		return result, waitAtMost(ctx, repairServingTimeout, t.scheduler.waitForRecovery)
+		t.visitLogs(result, func(log uint32) *seguepb.RepairResult { return t.applyLogRemedies(ctx, log, plan.Remaining) })
+		if len(result.Repaired) > 0 && len(result.Remaining) == 0 {
+			// No error may hide the applied remedies.
+			_ = waitAtMost(ctx, repairServingTimeout, t.scheduler.waitForRecovery)
+		}
+		return result, nil
 	})
 }
 
-// repairObjects repairs the logs last, because their owners need the directory and the trim points.
-func (t *term) repairObjects(ctx context.Context, apply bool) (*seguepb.RepairResult, error) {
-	result, err := t.maintainer.RepairCatalog(ctx, apply, false)
-	if err != nil || t.mirror.CheckIntact(0) != nil {
-		return result, err
-	}
-	damagesByLog := make([][]*seguepb.Damage, len(t.scheduler.logs))
-	var group errgroup.Group
-	for log := range damagesByLog {
-		group.Go(func() (err error) {
-			damagesByLog[log], err = t.repairLog(ctx, uint32(log), apply)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+// planRepair returns the result of a call without apply.
+func (t *term) planRepair(ctx context.Context) (*seguepb.RepairResult, error) {
+	plan, err := t.maintainer.RepairCatalog(ctx, false, false)
+	if err != nil {
 		return nil, err
 	}
-	if apply {
-		result.Repaired = append(result.Repaired, slices.Concat(damagesByLog...)...)
-	} else {
-		result.Remaining = append(result.Remaining, slices.Concat(damagesByLog...)...)
+	t.visitLogs(plan, func(log uint32) *seguepb.RepairResult { return t.planLogRemedies(ctx, log) })
+	if len(plan.Remaining) > 0 {
+		return plan, ctx.Err()
 	}
-	return result, nil
+	// This reads the whole bucket, so it must not delay the repair of damage that is known.
+	return t.maintainer.RepairCatalog(ctx, false, true)
+}
+
+// visitLogs adds the result of visit for each log, unless the directory is damaged: their owners need it.
+func (t *term) visitLogs(result *seguepb.RepairResult, visit func(log uint32) *seguepb.RepairResult) {
+	if t.mirror.CheckIntact(0) != nil {
+		return
+	}
+	results := make([]*seguepb.RepairResult, len(t.scheduler.logs))
+	var group sync.WaitGroup
+	for log := range results {
+		group.Go(func() { results[log] = visit(uint32(log)) })
+	}
+	group.Wait()
+	audit.MergeResults(result, results)
+}
+
+func (t *term) planLogRemedies(ctx context.Context, log uint32) *seguepb.RepairResult {
+	damages, err := t.repairLog(ctx, log, nil)
+	return describeLogPlan(log, damages, err)
+}
+
+func describeLogPlan(log uint32, damages []*seguepb.Damage, auditError error) *seguepb.RepairResult {
+	if auditError != nil {
+		damages = append(damages, audit.DescribeFailedAudit(catalog.FormatLogPrefix(log), auditError))
+	}
+	return &seguepb.RepairResult{Remaining: damages}
+}
+
+// applyLogRemedies repairs a log if plan permits each of its remedies.
+func (t *term) applyLogRemedies(ctx context.Context, log uint32, plan audit.Plan) *seguepb.RepairResult {
+	damages, err := t.repairLog(ctx, log, nil)
+	isUnplanned := func(damage *seguepb.Damage) bool { return !plan.PermitsRemedy(damage) }
+	if len(damages) == 0 || slices.ContainsFunc(damages, isUnplanned) {
+		return describeLogPlan(log, damages, err)
+	}
+	result := &seguepb.RepairResult{}
+	if result.Repaired, err = t.repairLog(ctx, log, damages); err != nil {
+		for _, damage := range damages {
+			result.Remaining = append(result.Remaining, audit.DescribeFailedRemedy(damage, err))
+		}
+	}
+	return result
 }
 
 // waitForRecovery returns when every log is active, every shard serves, and the proxies know it.

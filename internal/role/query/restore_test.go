@@ -1,9 +1,12 @@
 package query
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/internal/format/record/recordv1"
 	"github.com/segue-db/segue/internal/format/segment/segmentv1"
@@ -32,5 +35,22 @@ func TestNodeRestoresOnlyAFileThatItHasCached(t *testing.T) {
 		}
 		_, err := restorer.RestoreFile(ctx, uncached)
 		require.ErrorIs(f.t, err, objstore.ErrNotFound)
+	})
+}
+
+func TestFailedUploadOfACachedFileIsUnavailable(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.appendChunk(recordv1.Codec{})
+		manifest := f.commitManifest(segmentv1.Codec{})
+		f.assignManifest(manifest)
+		f.nodeStore.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			if request.Method == "PUT" {
+				return objstore.ErrNotFound
+			}
+			return apply()
+		})
+		restorer := fileRestorer{env: f.component.env}
+		_, err := restorer.RestoreFile(f.t.Context(), catalog.ListFiles(manifest.GetContents())[0])
+		require.Equal(f.t, codes.Unavailable, status.Code(err))
 	})
 }

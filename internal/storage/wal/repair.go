@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -28,6 +30,9 @@ const (
 	repairOwnerTimeout = 20 * time.Second
 	// quarantinePrefix holds a copy of each object that a repair has replaced.
 	quarantinePrefix = "quarantine/"
+	// planDigestHeader is the gRPC metadata with the result of digestLosses for the caller's plan. It is no field of the
+	// request, because earlier releases refuse unknown ones.
+	planDigestHeader = "segue-repair-plan"
 )
 
 // replacement is the chunk that takes the key of a faulty one.
@@ -40,9 +45,11 @@ type replacement struct {
 }
 
 // RepairLog returns the log's unflushed chunks that are missing or damaged, each with what a repair
-// saves of it. With apply, it also replaces them, and returns when the owner serves again.
-func (c *Client) RepairLog(ctx context.Context, log uint32, apply bool) ([]*seguepb.Damage, error) {
-	state, request := c.getLog(log), &seguepb.RepairLogRequest{Log: log, Apply: apply}
+// saves of it. Given plan, a nonempty earlier result, it also replaces them, and returns when the owner serves
+// again. That call fails if it would lose other data than planned, and is not retried.
+func (c *Client) RepairLog(ctx context.Context, log uint32, plan []*seguepb.Damage) ([]*seguepb.Damage, error) {
+	state, request := c.getLog(log), &seguepb.RepairLogRequest{Log: log, Apply: len(plan) > 0}
+	ctx = metadata.AppendToOutgoingContext(ctx, planDigestHeader, digestLosses(plan))
 	for deadline := time.Now().Add(repairOwnerTimeout); ; {
 		route := state.route.Load()
 		response, err := callOwner(ctx, state, route, repairTimeout, seguepb.LogClient.RepairLog, request)
@@ -52,10 +59,36 @@ func (c *Client) RepairLog(ctx context.Context, log uint32, apply bool) ([]*segu
 		if status.Code(err) == codes.Unimplemented {
 			return nil, fmt.Errorf("repair log %d: restart its owner %s with a release that repairs logs", log, route.address)
 		}
+		if request.Apply {
+			return nil, fmt.Errorf("repair log %d, whose chunks may be replaced in part: %w", log, err)
+		}
 		if time.Now().After(deadline) || !syncutil.Sleep(ctx, maxRetryDelay) {
 			return nil, fmt.Errorf("repair log %d: %w", log, errors.Join(ctx.Err(), err))
 		}
 	}
+}
+
+// digestLosses identifies the remedies that lose data. It returns "" if there is none.
+func digestLosses(damages []*seguepb.Damage) string {
+	var description []byte
+	for _, damage := range damages {
+		if damage.GetLosesData() {
+			description = fmt.Appendf(description, "%q%q%q", damage.GetKey(), damage.GetProblem(), damage.GetRemedy())
+		}
+	}
+	if description == nil {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(description))
+}
+
+// checkPlan fails if damages has other losses than the plan of the call. An earlier release sends no plan.
+func checkPlan(ctx context.Context, damages []*seguepb.Damage) error {
+	planned, actual := metadata.ValueFromIncomingContext(ctx, planDigestHeader), digestLosses(damages)
+	if len(planned) > 0 && actual != "" && actual != planned[0] {
+		return errors.New("the damage has changed since the plan, so no lost chunk is replaced")
+	}
+	return nil
 }
 
 // RepairLog implements seguepb.LogServer.
@@ -105,6 +138,10 @@ func (t *term) applyRepair(ctx context.Context) ([]*seguepb.Damage, error) {
 		return nil, ctx.Err()
 	}
 	replacements, err := t.planReplacements(ctx, damage.faults)
+	damages := describeReplacements(t.bucket.log, replacements)
+	if err == nil {
+		err = checkPlan(ctx, damages)
+	}
 	if err == nil {
 		err = t.writeReplacements(ctx, replacements)
 	}
@@ -112,7 +149,7 @@ func (t *term) applyRepair(ctx context.Context) ([]*seguepb.Damage, error) {
 		return nil, err
 	}
 	t.replaceFaults(firstSequence, math.MaxUint64, nil)
-	return append(describeReplacements(t.bucket.log, replacements), restored...), nil
+	return append(damages, restored...), nil
 }
 
 // planReplacements returns one replacement for each fault, in the same order.

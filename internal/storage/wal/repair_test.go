@@ -1,0 +1,24 @@
+package wal
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOwnerReplacesNoChunkThatThePlanLacks(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		first := c.startOwner("a", Limits{})
+		c.appendNumbers(6)
+		first.kill()
+		c.replaceObject(formatTestKey(3), nil)
+		c.requireRefusal(c.startOwnerOfShards("b", Limits{}, makeShard(testCollection, 1)), 3)
+		plan, err := c.client.RepairLog(c.ctx, testLog, nil)
+		require.NoError(c, err)
+		c.replaceObject(formatTestKey(5), nil)
+		_, err = c.client.RepairLog(c.ctx, testLog, plan)
+		require.ErrorContains(c, err, "changed since the plan")
+		require.NotContains(c, c.readTypes(), uint64(5))
+		require.Len(c, c.repairLog(), 2)
+	})
+}
