@@ -2,6 +2,8 @@
 #   segue-tokens  node-token, application-token, operator-token
 #   segue-tls     tls.crt, tls.key, ca.crt; the certificate names segue-node and the clients' host name
 #   segue-s3      SEGUE_S3_ACCESS_KEY, SEGUE_S3_SECRET_KEY; omit it with a workload identity
+# A generation-1 cluster has index nodes in place of the stream nodes:
+#   sed 's/stream/index/g; s/segue:2/segue:1/' deploy/kubernetes/segue.yaml | kubectl apply -f -
 apiVersion: v1
 kind: List
 items:
@@ -48,7 +50,7 @@ items:
 
   - apiVersion: apps/v1
     kind: StatefulSet
-    metadata: {name: segue-query}
+    metadata: {name: segue-query, labels: {role: query}}
     spec:
       serviceName: segue-nodes
       replicas: 2
@@ -82,7 +84,8 @@ items:
                 - {name: ROLE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['role']"}}}
                 - {name: SEGUE_ID, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
                 - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
-                - {name: SEGUE_ADVERTISE_ADDRESS, value: "$(POD_IP):19600"}
+                # IPv6 needs the brackets, and IPv4 allows them.
+                - {name: SEGUE_ADVERTISE_ADDRESS, value: "[$(POD_IP)]:19600"}
               ports: [{name: http, containerPort: 19601}]
               readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 1}
               livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5, failureThreshold: 6}
@@ -95,7 +98,7 @@ items:
 
   - apiVersion: apps/v1
     kind: StatefulSet
-    metadata: {name: segue-proxy}
+    metadata: {name: segue-proxy, labels: {role: proxy}}
     spec:
       serviceName: segue-nodes
       replicas: 2
@@ -109,7 +112,7 @@ items:
 
   - apiVersion: apps/v1
     kind: StatefulSet
-    metadata: {name: segue-coordinator}
+    metadata: {name: segue-coordinator, labels: {role: coordinator}}
     spec:
       serviceName: segue-nodes
       replicas: 2
@@ -123,7 +126,7 @@ items:
 
   - apiVersion: apps/v1
     kind: StatefulSet
-    metadata: {name: segue-stream}
+    metadata: {name: segue-stream, labels: {role: stream}}
     spec:
       serviceName: segue-nodes
       replicas: 2
@@ -137,7 +140,7 @@ items:
 
   - apiVersion: apps/v1
     kind: StatefulSet
-    metadata: {name: segue-data}
+    metadata: {name: segue-data, labels: {role: data}}
     spec:
       serviceName: segue-nodes
       replicas: 2

@@ -51,7 +51,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: Compaction is falling behind the writes. Check the store's bandwidth, the data nodes and the operator's limit.
+          summary: Compaction is falling behind the writes. Check the store's bandwidth and the data nodes.
       - alert: SegueSearchSlow
         expr: >-
           histogram_quantile(0.99, sum by (le) (rate(segue_proxy_request_duration_seconds_bucket{operation="search"}[5m]))) > 0.05
@@ -73,11 +73,19 @@ groups:
           summary: Shards have fewer serving replicas than assigned.
       # A lost query node's replicas are unassigned after --crash-grace-period, so SegueUnderReplicated omits them.
       - alert: SegueRoleNotRedundant
-        expr: sum by (role) (max by (role, generation) (segue_nodes{role!~"index|standalone"})) < 2
+        expr: sum by (role) (max by (role, generation) (segue_nodes{role!="standalone"})) < 2
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: Only one {{ $labels.role }} node is left.
+      - alert: SegueRoleMissing
+        expr: >-
+          (absent(segue_nodes{role="query"}) or absent(segue_nodes{role="data"}) or absent(segue_nodes{role=~"index|stream"}))
+          and on () count(segue_nodes) unless on () count(segue_nodes{role="standalone"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No {{ or $labels.role "index or stream" }} node is left.
       - alert: SegueNoProxy
         expr: absent(segue_nodes{role=~"proxy|standalone"}) and on () count(segue_nodes)
         for: 1m

@@ -105,3 +105,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: A snapshot is damaged or unfinished. Run `seguectl repair`.}
+  - name: a role without nodes alerts, and index and stream count as one role
+    interval: 1m
+    input_series:
+      - {series: 'segue_nodes{role="query", generation="1"}', values: 2x40}
+      - {series: 'segue_nodes{role="data", generation="1"}', values: 2x19 stale}
+      - {series: 'segue_nodes{role="index", generation="1"}', values: 1x19 stale}
+    alert_rule_test:
+      - {alertname: SegueRoleMissing, eval_time: 15m, exp_alerts: []}
+      - alertname: SegueRoleNotRedundant
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, role: index}
+            exp_annotations: {summary: Only one index node is left.}
+      - alertname: SegueRoleMissing
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical, role: data}
+            exp_annotations: {summary: No data node is left.}
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: No index or stream node is left.}
+  - name: standalone nodes have every role
+    interval: 1m
+    input_series:
+      - {series: 'segue_nodes{role="standalone", generation="2"}', values: 2x20}
+    alert_rule_test:
+      - {alertname: SegueRoleMissing, eval_time: 15m, exp_alerts: []}

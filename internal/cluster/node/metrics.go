@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // registerMetrics adds the metrics that every node has.
@@ -19,12 +21,17 @@ func (p *process) registerMetrics() {
 	}
 	addFlag("segue_node_ready", "Whether /readyz succeeds.", p.isReady)
 	addFlag("segue_node_registered", "Whether this node holds an etcd lease and has passed the gate check.", p.env.Membership.IsRegistered)
+	registerStoreMetrics(p.env.Metrics, p.store)
+}
+
+func registerStoreMetrics(registry prometheus.Registerer, store *objstore.S3) {
+	factory := promauto.With(registry)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "segue_store_requests_total", Help: "Requests to the object store."}, func() float64 {
-		requestCount, _ := p.store.GetRequestCounts()
+		requestCount, _ := store.GetRequestCounts()
 		return float64(requestCount)
 	})
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "segue_store_errors_total", Help: "Requests to the object store that timed out or failed."}, func() float64 {
-		_, errorCount := p.store.GetRequestCounts()
-		return float64(errorCount)
+		_, errorCount := store.GetRequestCounts()
+		return float64(errorCount + store.GetRejectionCount())
 	})
 }

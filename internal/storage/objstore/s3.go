@@ -54,6 +54,7 @@ type S3 struct {
 	client                   *s3.Client
 	bucket                   *string
 	requestCount, errorCount atomic.Uint64
+	rejectionCount           atomic.Uint64
 	multipart                multipartSupport
 	// verifiesCRC32C is set by Check, and cleared by a response without the expected CRC-32C.
 	verifiesCRC32C atomic.Bool
@@ -115,6 +116,9 @@ func (s *S3) GetRequestCounts() (requestCount, errorCount uint64) {
 	return s.requestCount.Load(), s.errorCount.Load()
 }
 
+// GetRejectionCount returns the requests so far that failed with ErrRejected.
+func (s *S3) GetRejectionCount() uint64 { return s.rejectionCount.Load() }
+
 // finishRequest counts a request and classifies its error.
 func (s *S3) finishRequest(method, key string, err error) error {
 	s.requestCount.Add(1)
@@ -126,6 +130,7 @@ func (s *S3) finishRequest(method, key string, err error) error {
 	case code == "RequestTimeTooSkewed":
 		// This host's clock has jumped. The SDK signs the next request with the time of the response.
 	case slices.Contains(rejectionCodes, code) || status == http.StatusForbidden || status == http.StatusMovedPermanently || status == http.StatusNotImplemented:
+		s.rejectionCount.Add(1)
 		err = fmt.Errorf("%w: %w", ErrRejected, err)
 	case status == http.StatusPreconditionFailed, code == "NoSuchKey" && method == http.MethodPut:
 		err = ErrPreconditionFailed
