@@ -5,13 +5,13 @@ BINARIES := segue segue-gen1 seguectl segue-dev
 PLATFORM := $(shell go env GOOS)-$(shell go env GOARCH)
 ARCHIVE := segue-$(PLATFORM)
 VERIFY_FLAGS ?= --seed-count 2 --duration 30s
-# The latest release.
-FROM ?= fe14de3114822d6cff8c0f9b09eea5534e6c4541
+# The releases.
+FROM ?= fe14de3114822d6cff8c0f9b09eea5534e6c4541 a3fa6a53a641f1c5e293a547cb5473943cdee32f
 VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
 CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json
 
-.PHONY: help verify test-broken-builds fixtures test-cross-version build demo test test-race test-clients lint generate install dist clean
+.PHONY: help verify test-broken-builds fixtures test-cross-version build demo test test-race test-clients test-known-bugs lint generate install dist clean
 
 help: ## List the targets.
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-20s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
@@ -35,26 +35,32 @@ test-broken-builds: ## Show that verify detects servers with deliberate defects 
 test-race: ## Run the unit and property tests under the race detector (needs a C compiler).
 	go test -race -short -timeout 30m ./internal/... ./cmd/...
 
-test-clients: build ## Test with the unmodified Milvus clients (needs Python 3.11, Node 20 and curl).
-	$(MAKE) -j 3 $(CLIENTS)
+test-clients: build $(CLIENTS) ## Test with the unmodified Milvus clients (needs Python 3.11, Node 20 and curl).
 	CGO_ENABLED=0 go -C test/clients/go build -o $(CURDIR)/bin/go-client-test .
 	.cache/pymilvus3/bin/pytest -q test/clients/python
 	.cache/pymilvus2/bin/pytest -q test/clients/python -m pymilvus
 
-test-cross-version: ## Upgrade from and roll back to the servers of the latest release, or of FROM=<commit> (needs git).
+test-known-bugs: build $(CLIENTS) ## Show the README's known issues as expected failures (needs what test-clients does, and Linux).
+	go test -count=1 -v -run '^TestKnownBug' $$(git grep -l '^func TestKnownBug' '*.go' | xargs -n 1 dirname | sort -u | sed 's|^|./|')
+	.cache/pymilvus3/bin/pytest -q -r fExX -n 4 test/knownbugs
+
+test-cross-version: $(addprefix test-cross-version/,$(FROM)) ## Upgrade from and roll back to the servers of each release, or of FROM=<commit> (needs git).
+
+test-cross-version/%:
 	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && \
-	git archive -o "$$directory/source.tar" "$(FROM)" && tar -xf "$$directory/source.tar" -C "$$directory" && \
+	git archive -o "$$directory/source.tar" "$*" && tar -xf "$$directory/source.tar" -C "$$directory" && \
 	CGO_ENABLED=0 go -C "$$directory" build -trimpath -o bin/ ./cmd/segue ./cmd/segue-gen1 ./cmd/seguectl && \
 	SEGUE_PREVIOUS_BIN_DIRECTORY="$$directory/bin" go test -count=1 -v -timeout 30m -run PreviousRelease ./test/cluster
 
 fixtures: ## Create the bucket in test/fixtures for a generation that has none.
 	SEGUE_CREATE_FIXTURES=1 go test -count=1 -run TestCreateMissingFixtures ./test/cluster
 
-lint: $(TOOLS)/golangci-lint $(VENV)/installed ## Run golangci-lint, ruff and mypy.
+lint: $(TOOLS)/golangci-lint $(VENV)/installed ## Check the references of the docs, and run golangci-lint, ruff and mypy.
+	go test -count=1 ./test/docs
 	$(TOOLS)/golangci-lint run ./...
 	cd test/clients/go && $(TOOLS)/golangci-lint run ./...
 	$(VENV)/bin/ruff check .
-	$(VENV)/bin/mypy --ignore-missing-imports --disallow-untyped-defs $$(git ls-files '*.py')
+	$(VENV)/bin/mypy --ignore-missing-imports --disallow-untyped-defs $$(git ls-files '*.py' ':!test/knownbugs/cases')
 
 generate: $(TOOLS)/buf ## Regenerate the protobuf code and the SIMD kernels.
 	PATH="$(TOOLS):$$PATH" buf generate

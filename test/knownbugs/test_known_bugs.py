@@ -1,0 +1,49 @@
+"""Shows the README's known issues on real processes, as expected failures.
+
+Each script of cases/ takes BIN_DIRECTORY and BASE_PORT. It exits with status 1 if
+the fault occurs, with 0 if it does not, and with another status after a setup error.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+REPOSITORY = Path(__file__).parents[2]
+FIRST_PORT = 26000
+PORTS_PER_WORKER = 400
+TIMEOUT_SECONDS = 600
+
+CASES = [
+]
+
+
+class BrokenPromiseError(Exception):
+    """The fault of an open bug has occurred."""
+
+
+# Some faults depend on a race, so a run without one is reported and does not fail.
+@pytest.mark.xfail(raises=BrokenPromiseError, reason="open bug", strict=False)
+@pytest.mark.parametrize(("bug_id", "script_name"), CASES)
+def test_promise_holds(bug_id: str, script_name: str) -> None:
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    command = [
+        "timeout",
+        str(TIMEOUT_SECONDS),
+        sys.executable,
+        str(Path(__file__).parent / "cases" / f"{script_name}.py"),
+        str(REPOSITORY / "bin"),
+        str(FIRST_PORT + worker_index * PORTS_PER_WORKER),
+    ]
+    environment = os.environ | {
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "MILVUS_NODE_MODULES": str(REPOSITORY / "test/clients/node/node_modules"),
+    }
+    result = subprocess.run(
+        command, env=environment, capture_output=True, text=True, check=False
+    )
+    if result.returncode == 1 and "FAULT PRESENT" in result.stdout:
+        raise BrokenPromiseError(f"{bug_id}: {result.stdout}")
+    assert result.returncode == 0, result.stdout + result.stderr
