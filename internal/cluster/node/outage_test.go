@@ -10,7 +10,6 @@ import (
 )
 
 func TestARunningNodeRegistersAgainAfterTheStoreHasRejectedIt(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	var isRejected atomic.Bool
 	var rejectionCount atomic.Int32

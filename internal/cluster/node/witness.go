@@ -41,6 +41,9 @@ func (p *process) checkBucket(ctx context.Context, others []*seguepb.NodeRegistr
 	if err != nil {
 		return err
 	}
+	if err := p.recordBucketName(ctx, len(witnesses) > 0); err != nil {
+		return err
+	}
 	storedName, err := p.storeBucketName(ctx)
 	if err == nil && len(witnesses) == 0 && storedName != p.config.S3.Bucket {
 		return fmt.Errorf("%w: --s3-bucket is %q, and this etcd's nodes have used %q; "+
