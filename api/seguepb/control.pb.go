@@ -587,8 +587,10 @@ type NodeDirective struct {
 	Routing *Routing `protobuf:"bytes,8,opt,name=routing,proto3" json:"routing,omitempty"`
 	// routing is that of the stream's previous directive.
 	RoutingUnchanged bool `protobuf:"varint,9,opt,name=routing_unchanged,json=routingUnchanged,proto3" json:"routing_unchanged,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The leader has lost both the bucket and another coordinator, which may now lead with another etcd.
+	MayBeSuperseded bool `protobuf:"varint,21,opt,name=may_be_superseded,json=mayBeSuperseded,proto3" json:"may_be_superseded,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeDirective) Reset() {
@@ -687,6 +689,13 @@ func (x *NodeDirective) GetRouting() *Routing {
 func (x *NodeDirective) GetRoutingUnchanged() bool {
 	if x != nil {
 		return x.RoutingUnchanged
+	}
+	return false
+}
+
+func (x *NodeDirective) GetMayBeSuperseded() bool {
+	if x != nil {
+		return x.MayBeSuperseded
 	}
 	return false
 }
@@ -2011,7 +2020,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	" \x01(\bR\alagging\x1a@\n" +
 	"\x12DeadRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x03\n" +
 	"\rNodeDirective\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -2022,7 +2031,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\breplicas\x18\a \x03(\v2\x18.segue.ReplicaAssignmentR\breplicas\x12)\n" +
 	"\x10replica_ordinals\x18\x14 \x03(\rR\x0freplicaOrdinals\x12(\n" +
 	"\arouting\x18\b \x01(\v2\x0e.segue.RoutingR\arouting\x12+\n" +
-	"\x11routing_unchanged\x18\t \x01(\bR\x10routingUnchanged\"\x91\x02\n" +
+	"\x11routing_unchanged\x18\t \x01(\bR\x10routingUnchanged\x12*\n" +
+	"\x11may_be_superseded\x18\x15 \x01(\bR\x0fmayBeSuperseded\"\x91\x02\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +

@@ -45,7 +45,7 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 	delta := &seguepb.NodeDirective{
 		Epoch: next.GetEpoch(), Revision: next.GetRevision(), Cluster: next.GetCluster(), Logs: next.GetLogs(),
 		DrainPermitted: next.GetDrainPermitted(), DrainBlocker: next.GetDrainBlocker(),
-		ReplicaOrdinals: next.GetReplicaOrdinals(),
+		ReplicaOrdinals: next.GetReplicaOrdinals(), MayBeSuperseded: next.GetMayBeSuperseded(),
 	}
 	assignments := indexAssignments(previous)
 	for _, assignment := range next.GetReplicas() {

@@ -117,6 +117,7 @@ func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 		}
 		logsByOwner[ownerID][log] = s.logs[log].ownerAssignment
 	}
+	mayBeSuperseded := s.mayBeSupersededLocked()
 	for id, node := range s.nodes {
 		// A silent node that keeps its stream still gets directives: the fault may be one-way.
 		if node.session == nil || !node.adopted {
@@ -131,6 +132,7 @@ func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 			Logs:            logs,
 			Replicas:        replicasByNode[id],
 			ReplicaOrdinals: ordinalsByNode[id],
+			MayBeSuperseded: mayBeSuperseded,
 		}
 		if ownerLogs := logsByOwner[id]; ownerLogs != nil {
 			directive.Logs = ownerLogs
@@ -161,5 +163,6 @@ func hasSameContent(next, last *seguepb.NodeDirective) bool {
 	return last != nil && next.GetCluster() == last.GetCluster() && next.GetRouting() == last.GetRouting() &&
 		next.GetDrainPermitted() == last.GetDrainPermitted() && next.GetDrainBlocker() == last.GetDrainBlocker() &&
 		slices.Equal(next.GetLogs(), last.GetLogs()) && slices.Equal(next.GetReplicas(), last.GetReplicas()) &&
-		slices.Equal(next.GetReplicaOrdinals(), last.GetReplicaOrdinals())
+		slices.Equal(next.GetReplicaOrdinals(), last.GetReplicaOrdinals()) &&
+		next.GetMayBeSuperseded() == last.GetMayBeSuperseded()
 }

@@ -166,6 +166,7 @@ func (s *scheduler) setLiveLocked(node *nodeState, live bool, now time.Time) {
 		return
 	}
 	node.live, node.downSince = live, now
+	s.recordCoordinatorLivenessLocked(node, now)
 	s.recordDisruptionLocked(node, now)
 	if !live {
 		s.logger.Info("node is down", "node_id", node.registration.GetId(), "connected", node.session != nil, "drain_permitted", node.drain.granted)

@@ -95,6 +95,8 @@ type scheduler struct {
 	nodeIDs []string
 	// reporters lists the nodes whose latest report names a shard.
 	reporters map[placement.ShardKey][]string
+	// coordinatorLossTimes has, by node ID, when each coordinator stopped being live without a permit.
+	coordinatorLossTimes map[string]time.Time
 
 	replicas placement.Replicas
 	// logs has a constant length, which may be read without the mutex.
@@ -130,6 +132,8 @@ func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *c
 		reporters:         map[placement.ShardKey][]string{},
 		replicas:          placement.Replicas{},
 		logs:              make([]logState, cluster.GetLogCount()),
+
+		coordinatorLossTimes: map[string]time.Time{},
 	}
 	mirror.Subscribe(func(uint64) {
 		s.catalogChanged.Store(true)

@@ -46,7 +46,8 @@ func newComponent(env *node.Env, config Config, keys wal.KeyValueStore) (*compon
 	c := &component{metrics: metrics}
 	c.server, err = wal.NewServer(wal.ServerConfig{
 		NodeID: env.Registration.GetId(), Address: env.Registration.GetAddress(),
-		Store: env.Store, Catalog: env.Catalog, Keys: keys, Limits: config.Limits, Logger: env.Logger,
+		Store: env.Store, Catalog: env.Catalog, Limits: config.Limits, Logger: env.Logger,
+		Keys:              guardedKeys{keys, &c.directives},
 		Connect:           func(address string) (grpc.ClientConnInterface, error) { return env.Peers.GetConnection(address) },
 		IsAssignmentFresh: c.directives.IsFresh,
 		CheckGate:         env.Gate.Check,
@@ -75,6 +76,7 @@ func (c *component) Run(ctx context.Context) error {
 }
 
 func (c *component) ApplyDirective(directive *seguepb.NodeDirective) {
+	c.directives.ObserveDirective(directive)
 	c.server.SetAssignments(directive.GetLogs())
 }
 

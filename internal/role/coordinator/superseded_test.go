@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+// failLeaderRequests fails the leader's requests to the bucket with method, or all of them if method is empty.
+func (c *testCluster) failLeaderRequests(method string) (restore func()) {
+	var bucket *objstore.Memory
+	c.runLocked(func() { bucket = c.nodes[c.leaderID].bucket })
+	bucket.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+		if method == "" || request.Method == method {
+			return errOutage
+		}
+		return apply()
+	})
+	return func() { bucket.SetInterceptor(nil) }
+}
+
+func (c *testCluster) getCoordinatorIDs() (leaderID, standbyID string) {
+	if c.getLeader().registration.GetId() == "coordinate-0" {
+		return "coordinate-0", "coordinate-1"
+	}
+	return "coordinate-1", "coordinate-0"
+}
+
+func TestLeaderWithoutTheBucketAndItsStandbyMayBeSuperseded(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		_, standbyID := c.getCoordinatorIDs()
+		restoreBucket := c.failLeaderRequests("")
+		time.Sleep(time.Minute)
+		require.False(c, c.getDirective("log-0").GetMayBeSuperseded())
+		c.stopNode(standbyID)
+		for _, delay := range []time.Duration{time.Second, 2 * lostCoordinatorRetention} {
+			time.Sleep(delay)
+			require.True(c, c.getDirective("log-0").GetMayBeSuperseded())
+		}
+		restoreBucket()
+		time.Sleep(3 * time.Second)
+		require.False(c, c.getDirective("log-0").GetMayBeSuperseded())
+	})
+}
+
+func TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		c.failLeaderRequests("")
+		// A new coordinator, on a new etcd, begins to lead.
+		_, err := catalog.New(c.store).AcquireEpoch(c.ctx)
+		require.NoError(c, err)
+		time.Sleep(time.Minute)
+		var violation error
+		if !c.getDirective("log-0").GetMayBeSuperseded() {
+			violation = errors.New("the owners of a superseded leader renew their leases through the old etcd")
+		}
+		knownbug.ExpectFailure(c, "BUG-219", violation)
+	})
+}

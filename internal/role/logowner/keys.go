@@ -1,0 +1,25 @@
+package logowner
+
+import (
+	"context"
+	"errors"
+
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
+var errEtcdUnconfirmed = errors.New("no current leader confirms that this etcd is still the cluster's")
+
+// guardedKeys reads the ownership keys only while the node follows a current leader. An unchanged key renews a
+// lease without the bucket, but a successor changes the key only in its own etcd, which may have replaced this one.
+type guardedKeys struct {
+	wal.KeyValueStore
+	directives *node.Freshness
+}
+
+func (k guardedKeys) GetValue(ctx context.Context, name string) ([]byte, error) {
+	if !k.directives.IsFresh() {
+		return nil, errEtcdUnconfirmed
+	}
+	return k.KeyValueStore.GetValue(ctx, name)
+}

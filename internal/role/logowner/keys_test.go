@@ -1,0 +1,36 @@
+package logowner
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
+type constantKeys struct{ wal.KeyValueStore }
+
+func (constantKeys) GetValue(context.Context, string) ([]byte, error) { return []byte("owner"), nil }
+
+func TestOwnershipKeyIsReadOnlyUnderACurrentLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var directives node.Freshness
+		readKey := func() error {
+			_, err := guardedKeys{constantKeys{}, &directives}.GetValue(t.Context(), "logs/0")
+			return err
+		}
+		directives.ObserveDirective(&seguepb.NodeDirective{})
+		require.NoError(t, readKey())
+		time.Sleep(2 * time.Second)
+		require.ErrorIs(t, readKey(), errEtcdUnconfirmed)
+		directives.ObserveReport(&seguepb.NodeReport{DirectiveRevision: 1})
+		require.NoError(t, readKey())
+		directives.ObserveDirective(&seguepb.NodeDirective{MayBeSuperseded: true})
+		require.ErrorIs(t, readKey(), errEtcdUnconfirmed)
+	})
+}
