@@ -212,7 +212,8 @@ func TestKnownBugCopyWithTheSameBucketNameIsAccepted(t *testing.T) {
 	select {
 	case <-copied.started:
 		violation = errors.New("a node with an empty etcd has started on a copy with the same bucket name")
-	case <-copied.result:
+	case err := <-copied.result:
+		require.ErrorIs(t, err, ErrBucketCopy)
 	}
 	knownbug.ExpectFailure(t, "BUG-115", violation)
 }

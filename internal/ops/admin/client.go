@@ -171,7 +171,8 @@ func (c *Client) CancelDrain(ctx context.Context, nodeIDs []string) (*seguepb.Cl
 	return callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), &seguepb.DrainNodesRequest{NodeIds: nodeIDs, Cancel: true})
 }
 
-// DrainNodes requests drain permits and returns when every node has received one or has stopped. It calls
+// DrainNodes requests drain permits and returns when every node has received one. It fails, after
+// waiting for the others, if a process disappears without one, since it may be paused or restarted. It calls
 // onChange, if that is not nil, when a node's permit or blocker changes. Nodes that cannot be down together
 // get their permits in waves, so the caller must restart each permitted node while this call is waiting.
 func (c *Client) DrainNodes(ctx context.Context, nodeIDs []string, onChange func(*seguepb.NodeStatus)) error {
@@ -180,6 +181,7 @@ func (c *Client) DrainNodes(ctx context.Context, nodeIDs []string, onChange func
 		return err
 	}
 	waiting := map[string]*seguepb.NodeStatus{}
+	var lostErrors []error
 	for _, id := range nodeIDs {
 		waiting[id] = &seguepb.NodeStatus{Registration: FindNode(current, id).GetRegistration()}
 	}
@@ -189,6 +191,8 @@ func (c *Client) DrainNodes(ctx context.Context, nodeIDs []string, onChange func
 			node := FindNode(current, id)
 			if node == nil || node.GetRegistration().GetIncarnation() != previous.GetRegistration().GetIncarnation() {
 				delete(waiting, id)
+				lostErrors = append(lostErrors, fmt.Errorf("no drain permit for %s was seen before its process "+
+					"stopped or became unreachable; repeat the command if the node runs", id))
 				continue
 			}
 			if onChange != nil && (node.GetDrainPermitted() || node.GetDrainBlocker() != previous.GetDrainBlocker()) {
@@ -202,7 +206,7 @@ func (c *Client) DrainNodes(ctx context.Context, nodeIDs []string, onChange func
 			}
 		}
 		if len(waiting) == 0 {
-			return nil
+			return errors.Join(lostErrors...)
 		}
 		if err = syncutil.SleepOrError(ctx, pollInterval); err == nil && len(forgotten) > 0 {
 			// The coordinator failed before it stored these requests.

@@ -80,7 +80,7 @@ func TestRetriesEndAfterTheRetryTimeout(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(err))
 }
 
-func TestDrainNodesRepeatsALostRequestAndSkipsARestartedNode(t *testing.T) {
+func TestDrainNodesRepeatsALostRequestAndFailsForARestartedNode(t *testing.T) {
 	var repeated atomic.Pointer[seguepb.DrainNodesRequest]
 	client := dialScriptedServer(t, Config{}, func(_ context.Context, callNumber int32, request any) (*seguepb.ClusterStatus, error) {
 		first := &seguepb.NodeStatus{Registration: &seguepb.NodeRegistration{Id: "first", Incarnation: 1}, DrainRequested: true, DrainBlocker: "blocker"}
@@ -96,7 +96,11 @@ func TestDrainNodesRepeatsALostRequestAndSkipsARestartedNode(t *testing.T) {
 		return &seguepb.ClusterStatus{Nodes: []*seguepb.NodeStatus{first, second}}, nil
 	})
 	var blockers []string
-	require.NoError(t, client.DrainNodes(t.Context(), []string{"first", "second"}, func(node *seguepb.NodeStatus) { blockers = append(blockers, node.GetDrainBlocker()) }))
+	addBlocker := func(node *seguepb.NodeStatus) { blockers = append(blockers, node.GetDrainBlocker()) }
+	err := client.DrainNodes(t.Context(), []string{"first", "second", "unlisted"}, addBlocker)
+	require.ErrorContains(t, err, "no drain permit for second")
+	require.ErrorContains(t, err, "no drain permit for unlisted")
+	require.NotContains(t, err.Error(), "first")
 	require.Equal(t, []string{"first"}, repeated.Load().GetNodeIds())
 	require.Equal(t, "blocker", blockers[0])
 }

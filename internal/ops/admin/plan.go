@@ -38,13 +38,15 @@ func PlanUpgrade(cluster *seguepb.ClusterStatus) []Step {
 
 func planRestart(cluster *seguepb.ClusterStatus, target format.Generation) Step {
 	step := Step{Name: "restart", Blockers: []string{}}
-	var oldNodeIDs []string
+	var oldNodeIDs, newNodeIDs []string
 	for _, node := range cluster.GetNodes() {
 		if registration := node.GetRegistration(); registration.GetGeneration() < target {
 			oldNodeIDs = append(oldNodeIDs, registration.GetId())
 			if blocker := node.GetDrainBlocker(); blocker != "" {
 				step.Blockers = append(step.Blockers, registration.GetId()+": "+blocker)
 			}
+		} else {
+			newNodeIDs = append(newNodeIDs, registration.GetId())
 		}
 	}
 	step.Done = len(oldNodeIDs) == 0
@@ -52,6 +54,10 @@ func planRestart(cluster *seguepb.ClusterStatus, target format.Generation) Step 
 		"unless its role is retired, start it on generation %d when it exits", target)
 	if !step.Done {
 		step.Action += ": " + strings.Join(oldNodeIDs, " ")
+	}
+	// A cluster of both generations does not show in which direction the operator restarts it.
+	if !step.Done && len(newNodeIDs) > 0 && cluster.GetRollbackAllowed() {
+		step.Action += "; for a rollback (docs/upgrade.md), replace these instead: " + strings.Join(newNodeIDs, " ")
 	}
 	return step
 }

@@ -19,3 +19,11 @@ func TestPlanListsAPausedConversionOnce(t *testing.T) {
 	}
 	require.Equal(t, []string{expectedBlocker, "another blocker"}, planConversion(committed, true).Blockers)
 }
+
+func TestPlanOfAMixedClusterNamesTheNodesOfBothDirections(t *testing.T) {
+	mixed := &seguepb.ClusterStatus{RollbackAllowed: true, Nodes: []*seguepb.NodeStatus{
+		{Registration: &seguepb.NodeRegistration{Id: "query-1", Generation: 1}},
+		{Registration: &seguepb.NodeRegistration{Id: "query-2", Generation: 2}},
+	}}
+	require.Regexp(t, ": query-1; for a rollback .*: query-2$", planRestart(mixed, 2).Action)
+}

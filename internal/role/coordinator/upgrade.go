@@ -14,6 +14,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/control/placement"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // maxShardBlockers bounds the shards that a refusal names. It names every node.
@@ -128,7 +129,8 @@ func (u *upgrader) checkNodes(ctx context.Context, target format.Generation) err
 // registers first and reads the gate second. So an old node is in the listing, or it sees the proposal
 // and cancels it, and then Arm fails because the proposal number no longer matches.
 func (u *upgrader) finalizeUpgrade(ctx context.Context, dryRun bool) error {
-	current, err := u.applyTransition(ctx, func(*seguepb.Gate) bool { return false })
+	// The write changes the ETag, so that the delayed swap of an earlier call cannot undo this one.
+	current, err := u.applyTransition(ctx, func(*seguepb.Gate) bool { return !dryRun })
 	if err != nil {
 		return err
 	}
@@ -164,7 +166,10 @@ func (u *upgrader) finalizeUpgrade(ctx context.Context, dryRun bool) error {
 
 // cancelUpgrade reopens a proposed or armed gate.
 func (u *upgrader) cancelUpgrade(ctx context.Context) error {
-	stored, err := u.applyTransition(ctx, gate.Cancel)
+	stored, err := u.applyTransition(ctx, func(g *seguepb.Gate) bool {
+		// An open gate is written too, so that the delayed swap of an earlier finalization fails.
+		return gate.Cancel(g) || g.GetState() == gate.Open
+	})
 	if err == nil && stored.GetState() == gate.Committed {
 		return status.Errorf(codes.FailedPrecondition, "cannot cancel: the cluster has committed to generation %d",
 			gate.GetMinReaderGeneration(stored))
@@ -173,12 +178,16 @@ func (u *upgrader) cancelUpgrade(ctx context.Context) error {
 }
 
 // refreshArmedGate reads the gate if it is armed. Any node can then commit it, and a status must not
-// offer a rollback after a write of the new generation has been acknowledged.
-func (u *upgrader) refreshArmedGate(ctx context.Context) {
+// offer a rollback after a write of the new generation has been acknowledged, so it fails without the bucket.
+func (u *upgrader) refreshArmedGate(ctx context.Context) error {
 	if u.keeper.GetCluster().GetGate().GetState() == gate.Armed {
 		ctx, cancel := context.WithTimeout(ctx, 2*clusterPollInterval)
 		defer cancel()
-		_ = u.keeper.Check(ctx) // While the bucket is down, the last known gate is the best answer.
+		// The status must still show a damaged cluster record, which no node can commit.
+		if err := u.keeper.Check(ctx); err != nil && !catalog.IsUnreadable(err) {
+			return status.Errorf(codes.Unavailable, "cannot read whether the armed gate has been committed: %v", err)
+		}
 	}
 	u.scheduler.setCluster(u.keeper.GetCluster())
+	return nil
 }

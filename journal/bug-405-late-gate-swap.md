@@ -1,0 +1,17 @@
+# BUG-405: a late PUT undid `finalize` or `cancel`
+
+**Finder.** An independent tester (a model) that followed other testers' leads.
+
+**Symptom.** The store delayed a swap of the gate beyond its call's timeout. The operator then made the opposite call, which
+succeeded, and the delayed swap reversed it.
+
+**Cause.** The second call found the gate as it should be and wrote nothing, so the ETag of the delayed swap stayed valid.
+
+**Fix.** Both calls write the cluster record even if the gate is unchanged. That costs one PUT.
+
+**Test.** `TestDelayedGateSwapDoesNotUndoALaterCall`.
+
+**What remains.** Rollback can end although no write in a new format was acknowledged. The gate must be committed before such a write is sent,
+and the bucket has no transaction over two objects, so the write can fail afterwards. Reopening the gate would need proof that no other
+writer has seen the commit. For the same reason, an armed gate that is recovered from its shadow counts as committed.
+`TestKnownBugRefusedFirstWriteEndsRollback` shows the first.
