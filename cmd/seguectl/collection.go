@@ -89,6 +89,17 @@ func (f *collectionFlags) selectDropped(
 	return dropped, nil
 }
 
+// findLatestDrop returns the last of dropped, which is in the order of list-dropped, unless that order is unknown.
+func findLatestDrop(dropped []*seguepb.DroppedCollectionStatus) (*seguepb.DroppedCollectionStatus, error) {
+	for _, collection := range dropped {
+		if len(dropped) > 1 && collection.GetDroppedUnixMs() == 0 {
+			return nil, fmt.Errorf("%d dropped collections have the name %q, and the drop time of ID %d is unknown; "+
+				"select one with --id", len(dropped), collection.GetName(), collection.GetCollectionId())
+		}
+	}
+	return dropped[len(dropped)-1], nil
+}
+
 func (f *collectionFlags) undropCollection(
 	ctx context.Context, client *admin.Client, command *cobra.Command, arguments []string,
 ) error {
@@ -96,7 +107,10 @@ func (f *collectionFlags) undropCollection(
 	if err != nil {
 		return err
 	}
-	latest := dropped[len(dropped)-1]
+	latest, err := findLatestDrop(dropped)
+	if err != nil {
+		return err
+	}
 	name := cmp.Or(f.newName, latest.GetName())
 	if name == "" {
 		return fmt.Errorf("the name of collection %d is unknown; give it one with --to", latest.GetCollectionId())
