@@ -24,6 +24,10 @@ var ErrStaleName = fmt.Errorf("%w: the collection of the name has changed", ErrU
 // ErrConcurrentChange is an ErrUnavailable: a precondition of a catalog call no longer holds.
 var ErrConcurrentChange = fmt.Errorf("%w: concurrent change", ErrUnavailable)
 
+// ErrChangeUnconfirmed accompanies the ErrUnavailable of a catalog call that may have stored its change. The call
+// may still be sent again.
+var ErrChangeUnconfirmed = errors.New("the change may be stored, so repeat the call")
+
 // nameDependentErrors are the failures without an effect that an outdated name can cause.
 var nameDependentErrors = []error{
 	ErrStaleName, ErrCollectionNotFound, ErrCollectionNotLoaded, ErrSchemaMismatch, ErrInvalid,

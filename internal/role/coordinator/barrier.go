@@ -3,14 +3,19 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
+
+// barrierCheckInterval is the time between two searches for a change without a barrier.
+const barrierCheckInterval = 2 * time.Second
 
 // logBarrierFunc is wal.Client.RunBarrier.
 type logBarrierFunc func(ctx context.Context, log uint32) (wal.BarrierResult, error)
@@ -52,6 +57,25 @@ func (e *catalogEditor) confirmChanges(ctx context.Context, changeNumber uint64)
 	return err
 }
 
+// runMissingBarriers runs the barriers that failed calls and earlier leaders have omitted, until ctx ends. Without
+// them, a stored change would never reach a proxy that receives no routing.
+func (e *catalogEditor) runMissingBarriers(ctx context.Context) {
+	var changeNumber uint64
+	for syncutil.Sleep(ctx, barrierCheckInterval) {
+		// changeNumber is one interval old, so a call that succeeds has usually run its own barrier.
+		err := e.confirmChanges(ctx, changeNumber)
+		if err == nil {
+			err = e.runExclusively(ctx, func(context.Context) error {
+				changeNumber = e.lastNameChange
+				return nil
+			})
+		}
+		if err != nil && ctx.Err() == nil {
+			e.scheduler.logger.Debug("cannot confirm the last changes of names", "error", err)
+		}
+	}
+}
+
 // runBarrier runs a barrier on every log, after the swaps of the changes up to changeNumber. It reports whether
 // any of them was partial.
 func (e *catalogEditor) runBarrier(ctx context.Context, changeNumber uint64) (isPartial bool, err error) {
@@ -83,25 +107,18 @@ func (e *catalogEditor) finishNameChanges(ctx context.Context) error {
 }
 
 // prepareNameReuse requires the slot, and precedes the assignment of a free name. An owner with a partial
-// barrier accepts writes to a dropped collection until it is purged, so beside such an owner the dropped
-// collections of that name are purged, and a barrier must follow.
+// barrier accepts writes to a dropped collection until it is purged, so beside such an owner a proxy with old
+// routing could acknowledge a write into the name's dropped collection.
 func (e *catalogEditor) prepareNameReuse(ctx context.Context, name string) error {
-	dropped := slices.DeleteFunc(catalog.ListDroppedCollections(e.mirror.GetDirectory()),
-		func(collection catalog.DroppedCollection) bool { return collection.Name != name })
-	if len(dropped) == 0 {
+	if len(e.listDropsOfName(name)) == 0 {
 		return nil
 	}
 	isPartial, err := e.runBarrier(ctx, e.confirmedNameChange.Load())
 	if err != nil || !isPartial {
 		return err
 	}
-	e.lastNameChange++
-	for _, collection := range dropped {
-		if err := e.beginPurge(ctx, collection); err != nil {
-			return err
-		}
-	}
-	return nil
+	return status.Errorf(codes.Unavailable, "a dropped collection has the name %q, and a log owner runs the first "+
+		"release; restart the log owners, or run `seguectl collection purge %s`", name, name)
 }
 
 // prepareCreation requires the slot. It fails unless a new collection may have name.

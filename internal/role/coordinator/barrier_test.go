@@ -85,7 +85,7 @@ func TestNameIsNotReusedBeforeTheBarrierOfItsPreviousChange(t *testing.T) {
 	})
 }
 
-func TestReuseOfANameBesideAnOwnerWithoutBarriersPurgesOnlyThatName(t *testing.T) {
+func TestReuseOfANameBesideAnOwnerWithoutBarriersWaitsForAnExplicitPurge(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 2)
 		c.setLastLogBarrier(wal.BarrierResult{IsPartial: true}, nil)
@@ -100,6 +100,11 @@ func TestReuseOfANameBesideAnOwnerWithoutBarriersPurgesOnlyThatName(t *testing.T
 			c.runLocked(func() { purgedAtBarrier = current.mirror.GetDirectory().GetDroppedCollectionIds() })
 			return wal.BarrierResult{IsPartial: true}, nil
 		}
+		c.requireAttempt(codes.Unavailable, c.createItems)
+		require.NotContains(c, current.mirror.GetDirectory().GetCollections(), "items")
+		require.Equal(c, []uint64{items, other}, c.listDroppedIDs())
+
+		require.Equal(c, codes.OK, c.purgeCollection(items))
 		c.createCollection("items", 1)
 		require.Equal(c, []uint64{other}, c.listDroppedIDs())
 		require.Equal(c, []uint64{items}, purgedAtBarrier)

@@ -48,7 +48,7 @@ func (f *adminForwarder) SetConversion(ctx context.Context, request *seguepb.Set
 }
 
 func (f *adminForwarder) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
-	return forwardCall(ctx, f, withEditToken(seguepb.AdminClient.CreateSnapshot), request)
+	return forwardCall(ctx, f, withEditToken(&editTokens{}, seguepb.AdminClient.CreateSnapshot), request)
 }
 
 func (f *adminForwarder) ListSnapshots(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
@@ -56,11 +56,11 @@ func (f *adminForwarder) ListSnapshots(ctx context.Context, request *seguepb.Sna
 }
 
 func (f *adminForwarder) RestoreSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
-	return forwardCall(ctx, f, withEditToken(seguepb.AdminClient.RestoreSnapshot), request)
+	return forwardCall(ctx, f, withEditToken(&editTokens{}, seguepb.AdminClient.RestoreSnapshot), request)
 }
 
 func (f *adminForwarder) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
-	return forwardCall(ctx, f, withEditToken(seguepb.AdminClient.DropSnapshot), request)
+	return forwardCall(ctx, f, withEditToken(&editTokens{}, seguepb.AdminClient.DropSnapshot), request)
 }
 
 func (f *adminForwarder) ListDroppedCollections(ctx context.Context, request *seguepb.ListDroppedCollectionsRequest) (*seguepb.DroppedCollectionList, error) {
@@ -68,11 +68,11 @@ func (f *adminForwarder) ListDroppedCollections(ctx context.Context, request *se
 }
 
 func (f *adminForwarder) UndropCollection(ctx context.Context, request *seguepb.UndropCollectionRequest) (*seguepb.CatalogChange, error) {
-	return forwardCall(ctx, f, withEditToken(seguepb.AdminClient.UndropCollection), request)
+	return forwardCall(ctx, f, withEditToken(&editTokens{}, seguepb.AdminClient.UndropCollection), request)
 }
 
 func (f *adminForwarder) PurgeCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CatalogChange, error) {
-	return forwardCall(ctx, f, withEditToken(seguepb.AdminClient.PurgeCollection), request)
+	return forwardCall(ctx, f, withEditToken(&editTokens{}, seguepb.AdminClient.PurgeCollection), request)
 }
 
 func (f *adminForwarder) Repair(ctx context.Context, request *seguepb.RepairRequest) (*seguepb.RepairResult, error) {

@@ -22,28 +22,34 @@ type leaderMethod[Client, Request, Response any] = func(
 	Client, context.Context, Request, ...grpc.CallOption,
 ) (*Response, error)
 
-// withEditToken returns method with the token exchange of one catalog call, whose attempts must all use the result.
+// editTokens is the state that the attempts of one catalog call share.
+type editTokens struct {
+	// attempted is the first token of an attempt that the leader may have admitted.
+	current, attempted string
+}
+
+// withEditToken returns method with the token exchange of one catalog call.
 // It confirms the caller between receiving a token and sending it, so the leader can refuse an attempt that arrives
 // after a later call. A released leader returns no token, and applies the first attempt.
 func withEditToken[Client, Request, Response any](
-	method leaderMethod[Client, Request, Response],
+	tokens *editTokens, method leaderMethod[Client, Request, Response],
 ) leaderMethod[Client, Request, Response] {
-	var token, attemptedToken string
 	return func(client Client, ctx context.Context, request Request, _ ...grpc.CallOption) (*Response, error) {
-		ctx = precondition.AppendValue(ctx, precondition.AttemptedTokenKey, attemptedToken)
+		ctx = precondition.AppendValue(ctx, precondition.AttemptedTokenKey, tokens.attempted)
 		for {
 			var trailer metadata.MD
-			tokenContext := precondition.AppendValue(ctx, precondition.TokenKey, cmp.Or(token, precondition.PlaceholderToken))
+			token := cmp.Or(tokens.current, precondition.PlaceholderToken)
+			tokenContext := precondition.AppendValue(ctx, precondition.TokenKey, token)
 			response, err := method(client, tokenContext, request, grpc.Trailer(&trailer))
 			newToken := cmp.Or(trailer.Get(precondition.TokenKey)...)
 			if status.Code(err) != codes.Aborted || newToken == "" {
-				attemptedToken = cmp.Or(attemptedToken, token)
+				tokens.attempted = cmp.Or(tokens.attempted, tokens.current)
 				return response, err
 			}
 			if err := confirmEditCaller(ctx); err != nil {
 				return nil, status.Errorf(codes.Canceled, "the caller has not confirmed that it still waits: %v", err)
 			}
-			token = newToken
+			tokens.current = newToken
 		}
 	}
 }

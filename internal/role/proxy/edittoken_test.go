@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,7 +58,7 @@ func TestCatalogCallSendsEachNewTokenAndThatOfItsFirstUnknownAttempt(t *testing.
 		require.Equal(t, step.expectedAttemptedToken, precondition.GetValue(ctx, precondition.AttemptedTokenKey))
 		return step.code, step.newToken
 	})
-	require.ErrorIs(t, client.DropCollection(t.Context(), "items"), milvusapi.ErrOutcomeUnknown)
+	require.ErrorIs(t, client.SetAlias(t.Context(), nil), milvusapi.ErrOutcomeUnknown)
 	require.Empty(t, steps)
 }
 
@@ -70,5 +71,20 @@ func TestAbandonedCatalogCallDoesNotSendItsToken(t *testing.T) {
 		cancel()
 		return codes.Aborted, "1"
 	})
-	require.ErrorIs(t, client.DropCollection(ctx, "items"), milvusapi.ErrUnavailable)
+	require.ErrorIs(t, client.SetAlias(ctx, nil), milvusapi.ErrUnavailable)
+}
+
+func TestFailureIsUnconfirmedOnlyAfterAnAttemptWithAToken(t *testing.T) {
+	for _, issuesToken := range []bool{false, true} {
+		client := newMockLeaderClient(func(ctx context.Context) (codes.Code, string) {
+			if issuesToken && precondition.GetValue(ctx, precondition.TokenKey) == precondition.PlaceholderToken {
+				return codes.Aborted, "1"
+			}
+			return codes.Unavailable, ""
+		})
+		client.retryTimeout = 0
+		err := client.SetAlias(t.Context(), nil)
+		require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+		require.Equal(t, issuesToken, errors.Is(err, milvusapi.ErrChangeUnconfirmed))
+	}
 }

@@ -31,6 +31,12 @@ func (c *mockCoordinator) DropCollection(context.Context, *seguepb.DropCollectio
 	return nil, status.Error(codes.NotFound, "no such collection")
 }
 
+func (c *mockCoordinator) ListDroppedCollections(
+	context.Context, *seguepb.ListDroppedCollectionsRequest,
+) (*seguepb.DroppedCollectionList, error) {
+	return &seguepb.DroppedCollectionList{}, nil
+}
+
 func (c *mockCoordinator) FinalizeUpgrade(context.Context, *seguepb.FinalizeUpgradeRequest) (*seguepb.ClusterStatus, error) {
 	return nil, status.Error(codes.FailedPrecondition, "query-1 reads only version 1")
 }
@@ -53,4 +59,25 @@ func TestCatalogCallsRetryUntilThereIsALeaderAndAdminCallsKeepTheirStatus(t *tes
 	_, err = (&adminForwarder{connect: connect}).FinalizeUpgrade(t.Context(), &seguepb.FinalizeUpgradeRequest{})
 	assert.Equal(t, codes.FailedPrecondition, status.Code(err))
 	assert.ErrorContains(t, err, "query-1")
+}
+
+// firstReleaseConnection lacks the list of dropped collections, and counts every other call.
+type firstReleaseConnection struct {
+	grpc.ClientConnInterface
+	callCount int
+}
+
+func (c *firstReleaseConnection) Invoke(_ context.Context, method string, _, _ any, _ ...grpc.CallOption) error {
+	if method == seguepb.Admin_ListDroppedCollections_FullMethodName {
+		return status.Error(codes.Unimplemented, method)
+	}
+	c.callCount++
+	return nil
+}
+
+func TestDropIsNotSentToALeaderWhoseDropsAreFinal(t *testing.T) {
+	connection := &firstReleaseConnection{}
+	client := &leaderClient{connect: func() (grpc.ClientConnInterface, error) { return connection, nil }}
+	require.ErrorIs(t, client.DropCollection(t.Context(), "products"), milvusapi.ErrUnavailable)
+	require.Zero(t, connection.callCount)
 }
