@@ -71,6 +71,13 @@ type WriteRequest struct {
 	ResendID chunk.RequestID
 	// FirstAutomaticID is set if ResendID is, and the keys are automatic. They all belong to one log.
 	FirstAutomaticID int64
+	// CheckKeys, if set, examines the keys of the logs that Write has yet to write, with a strong read. Its error
+	// ends the write. Write calls it again if the read has missed a write of one of those keys.
+	CheckKeys func(ctx context.Context, keys *column.Column) error
+	// ContentHash, unless it is 0, is logged with a write that has no ResendID. Equal calls share it.
+	ContentHash uint64
+	// Write fails without an effect if a log of the collection has a write with one of ExcludedContentHashes.
+	ExcludedContentHashes []uint64
 }
 
 // WriteResult describes a successful write.
