@@ -41,8 +41,7 @@ func (t *term) getStatus() *seguepb.ClusterStatus {
 // GetStatus implements seguepb.AdminServer.
 func (c *coordinator) GetStatus(ctx context.Context, _ *seguepb.GetStatusRequest) (*seguepb.ClusterStatus, error) {
 	return c.callOperator(ctx, func(ctx context.Context, t *term) error {
-		t.upgrader.refreshArmedGate(ctx)
-		return nil
+		return t.upgrader.refreshArmedGate(ctx)
 	})
 }
 
