@@ -97,6 +97,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.running.Go(func() { t.end(t.maintainer.Run(t.ctx)) })
 	t.running.Go(func() { t.end(t.waitForSuccessor()) })
 	t.running.Go(func() { t.editor.runPurges(t.ctx) })
+	t.running.Go(func() { t.editor.runMissingBarriers(t.ctx) })
 	t.running.Go(t.pollCluster)
 	t.running.Go(t.pollRegistrations)
 	t.running.Go(t.storeAssignments)
