@@ -59,8 +59,6 @@ func (s *S3) probeMultipart(ctx context.Context) (isEnforced bool, err error) {
 // createInParts is a PUT with If-None-Match whose bytes use several connections. The object appears, and
 // the condition is evaluated, only in the last request.
 func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag string, err error) {
-	ctx, cancel := withTransferTimeout(ctx, len(data))
-	defer cancel()
 	upload, err := s.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
 		Bucket: s.bucket, Key: &key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c,
 	})

@@ -21,6 +21,7 @@ type Pacer func(ctx context.Context, byteCount int) error
 // PutOptions sets the condition of a PUT. Every PUT is conditional.
 type PutOptions struct {
 	// Parallel lets the store create a large object over several connections, with more requests.
+	// Only the caller's context bounds such a PUT.
 	Parallel bool
 	// IfMatch is the ETag that the object must have. If it is empty, the key must be absent.
 	IfMatch string

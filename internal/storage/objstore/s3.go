@@ -231,10 +231,10 @@ func (s *S3) putObject(
 	} else {
 		input.IfNoneMatch = aws.String("*")
 	}
-	var cancel context.CancelFunc
+	cancel := func() {}
 	if options.Pacer != nil {
 		ctx, input.Body, cancel = newPacedBody(ctx, options.Pacer, data)
-	} else {
+	} else if !options.Parallel {
 		ctx, cancel = withTransferTimeout(ctx, len(data))
 	}
 	defer cancel()
