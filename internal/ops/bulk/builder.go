@@ -3,6 +3,7 @@ package bulk
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -27,6 +28,8 @@ type rowBuilder struct {
 	generatesKeys bool
 	// partitions has the values that each row gets.
 	partitions []partition
+	// lineNames has the keys of the current line of JSON Lines, which override partitions.
+	lineNames []string
 
 	targets       []target
 	targetsByName map[string]*target
@@ -103,6 +106,9 @@ func cutBraces(text string) (members string, isObject bool) {
 // finishRow adds the partitions, and gives each field without a value its default or null.
 func (b *rowBuilder) finishRow(rowNumber int64) error {
 	for _, source := range b.partitions {
+		if slices.Contains(b.lineNames, source.name) {
+			continue
+		}
 		if err := b.appendPartition(source); err != nil {
 			return &RowError{rowNumber, fmt.Errorf("directory %s=%s: %w", source.name, source.text, err)}
 		}

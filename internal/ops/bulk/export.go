@@ -210,6 +210,11 @@ func (c *client) copyRows(ctx context.Context, source *collection, output sink) 
 // writeFileAtomically passes a temporary file to write, and renames it to path if write succeeds. A file
 // that it replaces keeps its permissions.
 func writeFileAtomically(path string, write func(*os.File) error) error {
+	if info, err := os.Lstat(path); err == nil && info.Mode()&os.ModeSymlink != 0 {
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return fmt.Errorf("resolve the symbolic link %s: %w", info.Name(), err)
+		}
+	}
 	mode, isReplacement := os.FileMode(0o666), false
 	if info, err := os.Stat(path); err == nil {
 		mode, isReplacement = info.Mode(), true

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -92,9 +93,11 @@ type importer struct {
 	// layouts has an element for each of options.Paths.
 	layouts          []layout
 	partitionsByPath map[string][]partition
-	totalBytes       int64
-	writers          *errgroup.Group
-	pending          []pendingWrite
+	// surveyedFiles has the state of each path when it was first opened.
+	surveyedFiles map[string]os.FileInfo
+	totalBytes    int64
+	writers       *errgroup.Group
+	pending       []pendingWrite
 	// numberedRowCount is the number of rows that have received sequential keys.
 	numberedRowCount int64
 }
@@ -111,6 +114,7 @@ func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options I
 		options.isNameFound[name] = &atomic.Bool{}
 	}
 	i := &importer{options: &options, client: newClient(service, options.RetryTimeout, options.Observer)}
+	i.surveyedFiles = map[string]os.FileInfo{}
 	if err := i.surveyInputs(); err != nil {
 		return 0, err
 	}
@@ -134,12 +138,30 @@ func (i *importer) visitInputs(paths []string, visit func(*input) error) error {
 	for _, path := range paths {
 		file, err := openInput(path, i.partitionsByPath[path], i.options)
 		if err == nil {
-			err = visit(file)
+			if err = i.checkUnchanged(file); err == nil {
+				err = visit(file)
+			}
+			// A change of the file can be the cause of err.
+			err = cmp.Or(i.checkUnchanged(file), err)
 			file.file.Close()
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
+	}
+	return nil
+}
+
+// checkUnchanged compares a file with its state at the first call.
+func (i *importer) checkUnchanged(file *input) error {
+	current, err := file.file.Stat()
+	if err != nil {
+		return err
+	}
+	surveyed := cmp.Or(i.surveyedFiles[file.file.Name()], current)
+	i.surveyedFiles[file.file.Name()] = surveyed
+	if current.Size() != surveyed.Size() || !current.ModTime().Equal(surveyed.ModTime()) {
+		return errors.New("the file has changed during the import; repeat the import when the file is complete")
 	}
 	return nil
 }
@@ -179,6 +201,9 @@ func (i *importer) importFile(ctx context.Context, file *input) error {
 		}, err
 	}
 	return runOrdered(ctx, getCoderCount(), nextTask, func(decoded decodedChunk) error {
+		if err := i.checkUnchanged(file); err != nil {
+			return err
+		}
 		if !hasKeys && !hashesKeys {
 			return i.sendNumberedRows(ctx, decoded)
 		}

@@ -165,11 +165,13 @@ func (s *jsonSource) decodeLine(builder *rowBuilder, text string) error {
 	if err := checkJSONObject(text); err != nil {
 		return err
 	}
+	builder.lineNames = builder.lineNames[:0]
 	for key, value := range gjson.Parse(text).ForEach {
 		name, isUsed := s.options.mapName(key.Str)
 		if !isUsed {
 			continue
 		}
+		builder.lineNames = append(builder.lineNames, name)
 		output, err := builder.findTarget(name)
 		switch {
 		case err != nil:

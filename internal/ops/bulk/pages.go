@@ -28,7 +28,10 @@ func getKey(keys *column.Column, row int) *schemapb.TemplateValue {
 func (c *client) queryRange(ctx context.Context, source *collection, keys keyRange, outputField string, offset, limit int) ([]*schemapb.FieldData, *schemapb.ScalarField, error) {
 	request := &milvuspb.QueryRequest{
 		CollectionName: source.description.GetCollectionName(), OutputFields: []string{outputField}, ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
-		QueryParams:        []*commonpb.KeyValuePair{{Key: "limit", Value: strconv.Itoa(limit)}, {Key: "offset", Value: strconv.Itoa(offset)}},
+		QueryParams: []*commonpb.KeyValuePair{
+			{Key: "limit", Value: strconv.Itoa(limit)}, {Key: "offset", Value: strconv.Itoa(offset)},
+			{Key: "collection_id", Value: strconv.FormatInt(source.description.GetCollectionID(), 10)},
+		},
 		ExprTemplateValues: map[string]*schemapb.TemplateValue{},
 	}
 	var conditions []string

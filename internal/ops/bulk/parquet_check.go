@@ -92,9 +92,9 @@ func checkChildTypes(dataType arrow.DataType) error {
 }
 
 // checkColumnTypes examines the imported columns among fields.
-func checkColumnTypes(fields []arrow.Field, options *ImportOptions) error {
+func (s *parquetSource) checkColumnTypes(fields []arrow.Field, options *ImportOptions) error {
 	for _, field := range fields {
-		if _, isUsed := mapColumnName(field.Name, options); !isUsed {
+		if _, isUsed := s.mapColumnName(field.Name, options); !isUsed {
 			continue
 		}
 		if err := checkFieldType(field); err != nil {
@@ -105,7 +105,7 @@ func checkColumnTypes(fields []arrow.Field, options *ImportOptions) error {
 }
 
 // checkArrowSchema examines the value of the metadata key ARROW:schema, which alone shows durations and periods.
-func checkArrowSchema(encoded string, options *ImportOptions) error {
+func (s *parquetSource) checkArrowSchema(encoded string, options *ImportOptions) error {
 	if encoded == "" {
 		return nil
 	}
@@ -118,5 +118,5 @@ func checkArrowSchema(encoded string, options *ImportOptions) error {
 		return fmt.Errorf("the file's Arrow schema is damaged or has an unknown type, such as a 128-bit integer; "+
 			"write the file without that type: %w", err)
 	}
-	return checkColumnTypes(arrowSchema.Fields(), options)
+	return s.checkColumnTypes(arrowSchema.Fields(), options)
 }

@@ -103,7 +103,7 @@ func newParquetSource(input inputFile, options *ImportOptions) (_ *parquetSource
 	if err := s.openColumns(options); err != nil {
 		return nil, err
 	}
-	if err := checkArrowSchema(encodedArrowSchema, options); err != nil {
+	if err := s.checkArrowSchema(encodedArrowSchema, options); err != nil {
 		return nil, err
 	}
 	return s, s.estimateRowBytes()
@@ -119,10 +119,11 @@ func (s *parquetSource) addRangeIndexes(pandasMetadata string, options *ImportOp
 	}
 }
 
-// mapColumnName is ImportOptions.mapName, and also omits an unnamed pandas index.
-func mapColumnName(name string, options *ImportOptions) (string, bool) {
+// mapColumnName is ImportOptions.mapName, and also omits an unnamed pandas index, which no export has.
+func (s *parquetSource) mapColumnName(name string, options *ImportOptions) (string, bool) {
 	name, isUsed := options.mapName(name)
-	return name, isUsed && (!strings.HasPrefix(name, "__index_level_") || name == options.KeyField)
+	isIndex := s.definition == nil && strings.HasPrefix(name, "__index_level_") && name != options.KeyField
+	return name, isUsed && !isIndex
 }
 
 func (s *parquetSource) openColumns(options *ImportOptions) error {
@@ -134,10 +135,10 @@ func (s *parquetSource) openColumns(options *ImportOptions) error {
 		rowGroups[index] = index
 	}
 	for index, field := range s.reader.Manifest.Fields {
-		if err := checkColumnTypes([]arrow.Field{*field.Field}, options); err != nil {
+		if err := s.checkColumnTypes([]arrow.Field{*field.Field}, options); err != nil {
 			return err
 		}
-		name, isUsed := mapColumnName(field.Field.Name, options)
+		name, isUsed := s.mapColumnName(field.Field.Name, options)
 		if !isUsed {
 			continue
 		}

@@ -167,7 +167,13 @@ func (i *importer) checkFlags(target *definition) error {
 		}
 	}
 	lacksKeys := func(file layout) bool { return !file.hasColumn(keyName) }
+	isNumberedFromZero := func(file layout) bool {
+		return file.hasOnlyVectors && options.FirstKey == nil && !schema.FindPrimaryKey(collectionSchema).GetAutoId()
+	}
+	hasKeys := func(file layout) bool { return !file.hasOnlyVectors && file.hasColumn(keyName) }
 	switch {
+	case slices.ContainsFunc(i.layouts, isNumberedFromZero) && slices.ContainsFunc(i.layouts, hasKeys):
+		return errors.New("numbering the rows of a file from 0 could repeat the keys of another file; pass --first-key")
 	case options.KeyField != "" && options.KeyField != keyName:
 		return fmt.Errorf("--key-field is %q, and the primary key is %q; see --rename", options.KeyField, keyName)
 	case options.ShardCount > target.ShardCount:

@@ -68,8 +68,12 @@ func (l *layout) addPartitions(partitions []partition) error {
 				continue
 			}
 		}
+		// Each line of JSON Lines has its own columns.
+		if l.format == JSONLines || !l.hasColumn(source.name) {
+			l.partitions = append(l.partitions, source)
+		}
 		if !l.hasColumn(source.name) {
-			l.columns, l.partitions = append(l.columns, source.inputColumn), append(l.partitions, source)
+			l.columns = append(l.columns, source.inputColumn)
 		}
 	}
 	return nil
