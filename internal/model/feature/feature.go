@@ -23,6 +23,8 @@ const (
 	IterationViews
 	// ReadCancellation is the request that stops another request of its connection.
 	ReadCancellation
+	// IterationRestore is the restoration of a search iterator's lost view from its end sequence.
+	IterationRestore
 )
 
 // definitions has a row for each feature that this binary supports.
@@ -38,6 +40,7 @@ var definitions = []struct {
 	{PeerService, "peer_service", 0},
 	{IterationViews, "iteration_views", 0},
 	{ReadCancellation, "read_cancellation", 0},
+	{IterationRestore, "iteration_restore", 0},
 }
 
 // GetSupported returns the features of this binary.

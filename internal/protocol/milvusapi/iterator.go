@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
@@ -48,6 +49,9 @@ func (p *iteratorParameters) setValue(key, value string) (err error) {
 	return err
 }
 
+// hasRangeCursor reports whether the request is a page of the first protocol.
+func (p *iteratorParameters) hasRangeCursor() bool { return p.isIterator && !p.hasBoundCursor }
+
 // checkCollection refuses to continue an iteration after its name or alias has moved.
 func (p *iteratorParameters) checkCollection(collection *Collection) error {
 	if p.collectionID != "" && p.collectionID != "0" && p.collectionID != strconv.FormatInt(getCollectionID(collection), 10) {
@@ -79,11 +83,12 @@ func getNextDistance(distance float32) float32 {
 // searchPage returns the next page of a search iterator, and the cursor if the protocol has one. The search is
 // exact, because a row that an approximate page missed would be behind the cursor for good.
 func (i *iteration) searchPage(
-	ctx context.Context, search SearchRequest, iterator iteratorParameters, maxRowCount int,
+	ctx context.Context, search SearchRequest, parameters *searchParameters, maxRowCount int,
 ) (SearchResult, *schemapb.SearchIteratorV2Results, error) {
 	if search.GetQueryCount() != 1 || search.Offset != 0 {
 		return SearchResult{}, nil, newInvalidError("a search iterator needs nq 1 and offset 0, not %d and %d", search.GetQueryCount(), search.Offset)
 	}
+	iterator := parameters.iterator
 	if err := iterator.checkCollection(i.collection); err != nil {
 		return SearchResult{}, nil, err
 	}
@@ -94,7 +99,7 @@ func (i *iteration) searchPage(
 	// An exact search uses no quantized distance, so its pages do not depend on the format version.
 	search.Strong, search.Exact, search.MinDistance = true, true, &minDistance
 	if !iterator.hasBoundCursor {
-		page, err := i.runSearch(ctx, search)
+		page, err := i.searchRangePage(ctx, search, parameters.roundDecimal)
 		return page, nil, err
 	}
 	cursor := &schemapb.SearchIteratorV2Results{LastBound: convertScore(-math.MaxFloat32, search.Metric)}
@@ -106,8 +111,13 @@ func (i *iteration) searchPage(
 			search.MaxDistance = &minDistance
 		}
 	}
+	i.canRestart = iterator.lastBound == nil && iterator.token == ""
 	page, err := i.searchWholeTies(ctx, search, min(maxRowCount, maxTieRows))
-	cursor.Token = i.handle.formatToken()
+	// Released proxies cannot parse a token with views. They use the timestamp instead, which the Go SDK omits.
+	if strings.Contains(getHeader(ctx, "user-agent"), "grpc-go") {
+		i.views = nil
+	}
+	cursor.Token = i.formatToken()
 	if len(page.Distances) > 0 {
 		cursor.LastBound = convertScore(page.Distances[len(page.Distances)-1], search.Metric)
 	}

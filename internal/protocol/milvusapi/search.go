@@ -61,9 +61,8 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 func (s *Server) searchIteratorPage(
 	ctx context.Context, plan *searchPlan, guaranteeTimestamp uint64,
 ) (*milvuspb.SearchResults, error) {
-	iterator := plan.parameters.iterator
-	pages := newIteration(s.backend, plan.collection, findHandle(iterator.token, guaranteeTimestamp))
-	result, cursor, err := pages.searchPage(ctx, plan.search, iterator, plan.maxRowCount)
+	pages := newIteration(s.backend, plan.collection, parseToken(plan.parameters.iterator.token, guaranteeTimestamp))
+	result, cursor, err := pages.searchPage(ctx, plan.search, &plan.parameters, plan.maxRowCount)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +94,11 @@ func (p *searchPlan) parseRequest(collection *Collection, request *milvuspb.Sear
 	if p.search.Vectors, err = decodeQueryVectors(p.search.Field, request.GetPlaceholderGroup()); err != nil {
 		return err
 	}
-	return p.addFilter(&p.search, request.GetDsl(), request.GetExprTemplateValues())
+	text := request.GetDsl()
+	if p.parameters.iterator.hasRangeCursor() && iterationHandle(request.GetGuaranteeTimestamp()).isValid() {
+		text = encloseRowFilter(collection, text)
+	}
+	return p.addFilter(&p.search, text, request.GetExprTemplateValues())
 }
 
 // addFilter completes search, which has its vectors.
@@ -253,7 +256,7 @@ func buildSearch(
 		return err
 	}
 	search.Exact = parameters.exact || len(getAttribute(collection, exactPrefix+search.Field.GetName())) > 0
-	return setDistanceRange(search, parameters.radius, parameters.rangeFilter)
+	return setDistanceRange(search, parameters)
 }
 
 func resolveVectorField(collectionSchema *seguepb.Schema, name string) (*seguepb.Field, error) {
@@ -289,7 +292,8 @@ func resolveMetric(field *seguepb.Field, name string) (seguepb.Metric, error) {
 }
 
 // setDistanceRange converts score bounds: radius is the far, exclusive one under every metric.
-func setDistanceRange(search *SearchRequest, radius, rangeFilter *float32) error {
+func setDistanceRange(search *SearchRequest, parameters *searchParameters) error {
+	radius, rangeFilter := parameters.radius, parameters.rangeFilter
 	toDistance := func(score *float32) *float32 {
 		if score == nil || search.Metric == seguepb.Metric_METRIC_L2 {
 			return score
@@ -297,7 +301,11 @@ func setDistanceRange(search *SearchRequest, radius, rangeFilter *float32) error
 		return new(-*score)
 	}
 	search.MinDistance, search.MaxDistance = toDistance(rangeFilter), toDistance(radius)
-	if radius != nil && rangeFilter != nil && *search.MinDistance >= *search.MaxDistance {
+	// Rounding can take an iterator's last score to its radius or beyond.
+	if radius == nil || rangeFilter == nil || parameters.iterator.hasRangeCursor() {
+		return nil
+	}
+	if *search.MinDistance >= *search.MaxDistance {
 		return newInvalidError("range_filter %v must be nearer than radius %v under metric %s", *rangeFilter, *radius, metricNames[search.Metric])
 	}
 	return nil
@@ -345,12 +353,16 @@ func checkQueryVectors(field *seguepb.Field, encoded []byte) ([]float32, error) 
 // convertToScores overwrites distances with Milvus scores and returns them.
 func convertToScores(distances []float32, metric seguepb.Metric, roundDecimal int) []float32 {
 	for index, score := range distances {
-		score = convertScore(score, metric)
-		if roundDecimal >= 0 {
-			scale := math.Pow10(roundDecimal)
-			score = float32(math.Round(float64(score)*scale) / scale)
-		}
-		distances[index] = score
+		distances[index] = roundScore(convertScore(score, metric), roundDecimal)
 	}
 	return distances
+}
+
+// roundScore leaves score as it is if roundDecimal is negative.
+func roundScore(score float32, roundDecimal int) float32 {
+	if roundDecimal < 0 {
+		return score
+	}
+	scale := math.Pow10(roundDecimal)
+	return float32(math.Round(float64(score)*scale) / scale)
 }

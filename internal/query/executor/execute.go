@@ -160,6 +160,9 @@ func (e *executor) execute(ctx context.Context) (err error) {
 		return err
 	}
 	keys, remainder, hasKeys := filter.SplitKeys(e.schema, e.request.GetFilter())
+	if hasKeys && slices.ContainsFunc(e.views, func(view *shard.View) bool { return !view.CanFindRows() }) {
+		remainder, hasKeys = e.request.GetFilter(), false
+	}
 	if e.program, err = filter.Compile(e.schema, remainder); err != nil {
 		return err
 	}
@@ -197,18 +200,24 @@ func (e *executor) listRanges() error {
 	return nil
 }
 
-func (e *executor) listOutputs() error {
-	e.outputs = append(e.outputs, 0)
-	for _, fieldID := range e.request.GetOutputFieldIds() {
-		index := filter.GetColumnIndex(e.schema, fieldID)
+func (e *executor) listOutputs() (err error) {
+	e.outputs, err = appendOutputs(e.outputs, e.schema, e.request.GetOutputFieldIds())
+	return err
+}
+
+// appendOutputs appends the distinct column indexes of the primary key and of fieldIDs.
+func appendOutputs(outputs []int, collectionSchema *seguepb.Schema, fieldIDs []uint32) ([]int, error) {
+	outputs = append(outputs, 0)
+	for _, fieldID := range fieldIDs {
+		index := filter.GetColumnIndex(collectionSchema, fieldID)
 		if index < 0 {
-			return newInvalidError("output field %d does not exist", fieldID)
+			return nil, newInvalidError("output field %d does not exist", fieldID)
 		}
-		if !slices.Contains(e.outputs, index) {
-			e.outputs = append(e.outputs, index)
+		if !slices.Contains(outputs, index) {
+			outputs = append(outputs, index)
 		}
 	}
-	return nil
+	return outputs, nil
 }
 
 func (e *executor) executeCount(hasKeys bool) {

@@ -1,55 +1,115 @@
 package executor
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
-// executeIteration answers a page of a search iterator from the views that answered its earlier pages. A replica
-// that has no such view retains its current one.
+// executeIteration answers a page of a search iterator from the views that answered its earlier pages.
 func executeIteration(ctx context.Context, current []*shard.View, request *seguepb.ReadRequest) *seguepb.ReadResponse {
+	key, err := makeIterationKey(request)
+	if err != nil {
+		return newErrorResponse(request, err)
+	}
 	views := make([]*shard.View, len(current))
+	descriptions := make([]*seguepb.IterationView, len(current))
 	var fingerprint uint32
 	for index, view := range current {
-		iterationID := request.GetIteration().GetId()
-		retained, viewFingerprint, err := view.AcquireIterationView(iterationID, func() (uint32, error) {
-			return computeFingerprint(ctx, view, request.GetSearch().GetFieldId(), request.GetIteration().GetFilter())
-		})
-		if err != nil {
-			return newErrorResponse(request, err)
+		retained, isFound := view.AcquireIterationView(key)
+		if isFound {
+			defer retained.Release()
 		}
-		defer retained.Release()
-		views[index] = retained
-		fingerprint += viewFingerprint
+		endSequence := findEndSequence(request.GetIteration(), view)
+		// The view that a first page finds belongs to another iterator.
+		isFirstPage := !feature.Set(request.GetRequiredFeatures()).Contains(feature.IterationViews)
+		if !isFound || isFirstPage || endSequence != 0 && endSequence != retained.GetEndSequence() {
+			if retained, err = buildIterationView(ctx, view, cmp.Or(endSequence, view.GetEndSequence()), request); err != nil {
+				return newErrorResponse(request, err)
+			}
+			retained.RetainView(key)
+		}
+		views[index] = retained.View
+		fingerprint += retained.Fingerprint
+		descriptions[index] = &seguepb.IterationView{
+			HashStart: view.GetShard().GetRange().GetStart(), EndSequence: retained.GetEndSequence(),
+			OutputFingerprint: retained.OutputFingerprint,
+		}
 	}
 	response := executeOnViews(ctx, views, current, request)
-	response.Fingerprint = &fingerprint
+	response.Fingerprint, response.IterationViews = &fingerprint, descriptions
 	return response
 }
 
-// computeFingerprint returns the sum of the hashes of the keys and vectors that match expression. The sum over
-// all shards does not depend on segments, formats or splits.
-func computeFingerprint(
-	ctx context.Context, view *shard.View, fieldID uint32, expression *seguepb.Expression,
-) (fingerprint uint32, err error) {
-	collectionSchema := view.GetSchema()
-	if !schema.IsVector(schema.FindField(collectionSchema, fieldID)) {
-		return 0, newInvalidError("field %d is not a vector field", fieldID)
+func makeIterationKey(request *seguepb.ReadRequest) (shard.IterationKey, error) {
+	search := request.GetSearch()
+	encoded, err := proto.Marshal(&seguepb.ReadRequest{
+		Filter: request.GetIteration().GetFilter(), OutputFieldIds: request.GetOutputFieldIds(),
+		Search: &seguepb.Search{FieldId: search.GetFieldId(), Vectors: search.GetVectors()},
+	})
+	return shard.IterationKey{ID: request.GetIteration().GetId(), QueryHash: xxhash.Sum64(encoded)}, err
+}
+
+// findEndSequence returns the end of the first page's view of the shard or of its ancestor, or 0 if it is not stated.
+func findEndSequence(iteration *seguepb.Iteration, view *shard.View) (endSequence uint64) {
+	for _, first := range iteration.GetViews() {
+		if first.GetHashStart() <= view.GetShard().GetRange().GetStart() {
+			endSequence = first.GetEndSequence()
+		}
 	}
-	program, err := filter.Compile(collectionSchema, expression)
+	return endSequence
+}
+
+// buildIterationView returns the state of view at endSequence. The result shares the caller's reference to view.
+func buildIterationView(
+	ctx context.Context, view *shard.View, endSequence uint64, request *seguepb.ReadRequest,
+) (result shard.IterationView, err error) {
+	if endSequence > view.GetEndSequence() {
+		return result, fmt.Errorf("shard %d has not reached sequence %d", view.GetShard().GetId(), endSequence)
+	}
+	if endSequence < view.GetEndSequence() {
+		if view, err = view.RestoreEarlierView(ctx, endSequence); err != nil {
+			return result, err
+		}
+	}
+	return computeFingerprints(ctx, view, request)
+}
+
+// computeFingerprints sums the hashes of the rows that match the iteration's filter. The sums over all shards do not
+// depend on segments, formats or splits.
+func computeFingerprints(
+	ctx context.Context, view *shard.View, request *seguepb.ReadRequest,
+) (shard.IterationView, error) {
+	result := shard.IterationView{View: view}
+	collectionSchema, fieldID := view.GetSchema(), request.GetSearch().GetFieldId()
+	if !schema.IsVector(schema.FindField(collectionSchema, fieldID)) {
+		return result, newInvalidError("field %d is not a vector field", fieldID)
+	}
+	program, err := filter.Compile(collectionSchema, request.GetIteration().GetFilter())
 	if err != nil {
-		return 0, err
+		return result, err
+	}
+	outputs, err := appendOutputs(nil, collectionSchema, request.GetOutputFieldIds())
+	if err != nil {
+		return result, err
 	}
 	columnIndex := filter.GetColumnIndex(collectionSchema, fieldID)
 	hasher, checkpoint := xxhash.New(), preempt.NewCheckpoint(ctx)
+	// Other kernels round a distance differently, which can move its row across the iterator's cursor.
+	valueHashes := append(make([]uint64, len(outputs)), xxhash.Sum64String(simd.GetLevelName()))
 	for index := range view.Parts {
 		part := &view.Parts[index]
 		rows := source{part: part, rowCount: part.RowCount, liveRowCount: part.CountLiveRows()}
@@ -57,14 +117,29 @@ func computeFingerprint(
 		rows.selection.Bind(program, &part.Table, part.RowCount, &checkpoint)
 		for _, row := range rows.findRows() {
 			vector := part.GetValue(columnIndex, int(row))
-			if checkpoint.ShouldStop(time.Duration(len(vector) / 4)) {
-				return 0, checkpoint.Err()
-			}
 			hasher.Reset()
 			_, _ = hasher.Write(vector)
 			_, _ = hasher.Write(part.GetKeys().Bytes(int(row)))
-			fingerprint += uint32(hasher.Sum64())
+			result.Fingerprint += uint32(hasher.Sum64())
+			outputBytes := hashValues(valueHashes, part, outputs, int(row))
+			result.OutputFingerprint += uint32(xxhash.Sum64(column.Cast[byte](valueHashes)))
+			if checkpoint.ShouldStop(time.Duration((len(vector) + outputBytes) / 4)) {
+				return result, checkpoint.Err()
+			}
 		}
 	}
-	return fingerprint, checkpoint.Err()
+	return result, checkpoint.Err()
+}
+
+// hashValues sets one of hashes for each of columnIndexes, and returns the size of the values.
+func hashValues(hashes []uint64, part *shard.Part, columnIndexes []int, row int) (byteCount int) {
+	for index, columnIndex := range columnIndexes {
+		value := part.GetValue(columnIndex, row)
+		byteCount += len(value)
+		hashes[index] = xxhash.Sum64(value)
+		if part.Table.Columns[columnIndex].IsNull(row) {
+			hashes[index] = 0
+		}
+	}
+	return byteCount
 }

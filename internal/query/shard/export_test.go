@@ -17,3 +17,6 @@ func (v *View) CountOpenFiles() (fileCount int) {
 
 // PeekView returns the current view without a reference.
 func (r *Replica) PeekView() *View { return r.view.Load() }
+
+// SweepIterations runs the periodic eviction at once.
+func (r *Replica) SweepIterations() { r.sweepIterations() }

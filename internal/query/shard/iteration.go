@@ -1,89 +1,92 @@
 package shard
 
 import (
-	"slices"
+	"container/list"
 	"sync"
 	"time"
+	"unsafe"
 )
 
 const (
 	// iterationIdleTimeout is the time after its last page at which an iteration loses its view.
 	iterationIdleTimeout = 10 * time.Minute
 	iterationSweepPeriod = time.Second
-	maxIterationCount    = 4096
 	// The views of a replica's iterations may hold as many outdated bytes as the replica has, and this many more.
 	minIterationBytes = 256 << 20
+	// retainedViewBytes is the size of an entry of iterationCache without the parts of its view.
+	retainedViewBytes = 512
 )
 
-// retainedView is the view from which a replica answers every page of one search iterator.
+// IterationKey identifies a search iterator. An ID alone is too short for that.
+type IterationKey struct {
+	ID uint64
+	// QueryHash covers the parameters that all pages share.
+	QueryHash uint64
+}
+
+// IterationView is the view from which a replica answers every page of one search iterator.
+type IterationView struct {
+	*View
+	Fingerprint, OutputFingerprint uint32
+}
+
 type retainedView struct {
-	iterationID uint64
-	view        *View
-	fingerprint uint32
-	useTime     time.Time
+	IterationView
+	key     IterationKey
+	useTime time.Time
 }
 
 // iterationCache is only a cache: the proxy compares the fingerprints of an iteration's pages, so a page from
 // another view is accepted if it has the same rows. See journal/iterators.md.
 type iterationCache struct {
 	mutex sync.Mutex
-	// entries is in the order of last use. Each holds a reference to its view.
-	entries []*retainedView
-	// isSweeping is set while a sweep is scheduled.
+	// entries has each *retainedView, the last used one first. Each holds a reference to its view.
+	entries list.List
+	byKey   map[IterationKey]*list.Element
+	// isSweeping is set while a sweep is scheduled, which includes the time in which there are entries.
 	isSweeping bool
 }
 
-// AcquireIterationView returns the view that has answered the earlier pages of a search iterator, and its
-// fingerprint. A replica that has no such view retains v. The caller must release the result.
-func (v *View) AcquireIterationView(
-	iterationID uint64, computeFingerprint func() (uint32, error),
-) (*View, uint32, error) {
-	r := v.replica
-	if entry := r.iterations.acquireEntry(iterationID); entry != nil {
-		return entry.view, entry.fingerprint, nil
+// AcquireIterationView returns the view that the replica of v has retained under key. The caller must release it.
+func (v *View) AcquireIterationView(key IterationKey) (retained IterationView, isFound bool) {
+	cache := &v.replica.iterations
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	element := cache.byKey[key]
+	if element == nil {
+		return IterationView{}, false
 	}
-	fingerprint, err := computeFingerprint()
-	if err != nil {
-		return nil, 0, err
-	}
-	// A page is an exact search, so it does not need to keep the merged indexes alive.
-	view := *v
-	view.attachment = nil
-	entry := &retainedView{iterationID: iterationID, view: &view, fingerprint: fingerprint, useTime: time.Now()}
-	// One reference is the cache's, and one the caller's. The caller's reference to v keeps the count positive.
-	view.files.references.Add(2)
-
-	r.iterations.mutex.Lock()
-	defer r.iterations.mutex.Unlock()
-	r.iterations.entries = append(r.iterations.entries, entry)
-	if !r.iterations.isSweeping {
-		r.iterations.isSweeping = true
-		time.AfterFunc(iterationSweepPeriod, r.sweepIterations)
-	}
-	r.iterations.evictOldestLocked(len(r.iterations.entries) - maxIterationCount)
-	return &view, fingerprint, nil
-}
-
-func (c *iterationCache) acquireEntry(iterationID uint64) *retainedView {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	index := slices.IndexFunc(c.entries, func(entry *retainedView) bool { return entry.iterationID == iterationID })
-	if index < 0 {
-		return nil
-	}
-	entry := c.entries[index]
+	cache.entries.MoveToFront(element)
+	entry := element.Value.(*retainedView)
 	entry.useTime = time.Now()
-	entry.view.files.references.Add(1)
-	c.entries = append(slices.Delete(c.entries, index, index+1), entry)
-	return entry
+	entry.files.references.Add(1)
+	return entry.IterationView, true
 }
 
-func (c *iterationCache) evictOldestLocked(count int) {
-	count = max(count, 0)
-	for _, entry := range c.entries[:count] {
-		entry.view.Release()
+// RetainView makes v, to whose files the caller holds a reference, the view of key, in place of any other.
+func (v IterationView) RetainView(key IterationKey) {
+	// A page is an exact search, so it does not need to keep the merged indexes alive.
+	v.View = new(*v.View)
+	v.attachment = nil
+	v.files.references.Add(1)
+
+	cache := &v.replica.iterations
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if !cache.isSweeping {
+		cache.isSweeping, cache.byKey = true, map[IterationKey]*list.Element{}
+		time.AfterFunc(iterationSweepPeriod, v.replica.sweepIterations)
 	}
-	c.entries = slices.Delete(c.entries, 0, count)
+	if replaced := cache.byKey[key]; replaced != nil {
+		cache.evictLocked(replaced)
+	}
+	cache.byKey[key] = cache.entries.PushFront(&retainedView{v, key, time.Now()})
+}
+
+func (c *iterationCache) evictLocked(element *list.Element) {
+	entry := c.entries.Remove(element).(*retainedView)
+	delete(c.byKey, entry.key)
+	entry.Release()
 }
 
 // sweepIterations evicts the views that are idle or exceed the limit of bytes, and all views of a closed replica.
@@ -95,14 +98,17 @@ func (r *Replica) sweepIterations() {
 	if current := r.view.Load(); current != nil {
 		counter := byteCounter{isCounted: map[any]bool{}}
 		maxBytes := 2*counter.addView(current) + minIterationBytes
-		for _, entry := range slices.Backward(cache.entries) {
-			if time.Since(entry.useTime) >= iterationIdleTimeout || counter.addView(entry.view) > maxBytes {
+		for element := cache.entries.Front(); element != nil; element = element.Next() {
+			entry := element.Value.(*retainedView)
+			if time.Since(entry.useTime) >= iterationIdleTimeout || counter.addView(entry.View) > maxBytes {
 				break
 			}
 			keptCount++
 		}
 	}
-	cache.evictOldestLocked(len(cache.entries) - keptCount)
+	for cache.entries.Len() > keptCount {
+		cache.evictLocked(cache.entries.Back())
+	}
 	cache.isSweeping = keptCount > 0
 	if cache.isSweeping {
 		time.AfterFunc(iterationSweepPeriod, r.sweepIterations)
@@ -115,8 +121,9 @@ type byteCounter struct {
 	totalBytes int
 }
 
-// addView returns the new total. The views of one manifest count as the first of them.
+// addView returns the new total. The rows of the views of one manifest count as those of the first.
 func (c *byteCounter) addView(view *View) int {
+	c.totalBytes += retainedViewBytes + len(view.Parts)*int(unsafe.Sizeof(Part{})) + view.restoredBytes
 	if c.isCounted[view.files] {
 		return c.totalBytes
 	}

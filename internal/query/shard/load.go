@@ -342,17 +342,26 @@ func (l *loader) indexKeys(ctx context.Context) (err error) {
 
 // mergeTombstones indexes the tombstone files that end above appliedSequence.
 func (l *loader) mergeTombstones(appliedSequence uint64) (*keyindex.Tombstones, error) {
-	keyWidth := schema.NewColumn(schema.FindPrimaryKey(l.config.Schema)).Width
+	streams, err := l.openTombstones(&l.next.version, appliedSequence)
+	if err != nil {
+		return nil, err
+	}
+	return keyindex.MergeStreams(streams, column.MaxDataBytes), nil
+}
+
+// openTombstones returns the tombstone files of source that end above appliedSequence.
+func (r *Replica) openTombstones(source *version, appliedSequence uint64) ([]tombstone.Stream, error) {
+	keyWidth := schema.NewColumn(schema.FindPrimaryKey(r.config.Schema)).Width
 	var streams []tombstone.Stream
-	for _, file := range l.next.manifest.GetContents().GetTombstoneFiles() {
+	for _, file := range source.manifest.GetContents().GetTombstoneFiles() {
 		if file.GetEndSequence() <= appliedSequence {
 			continue
 		}
-		tombstoneCodec, err := l.config.Codecs.Tombstones.Find(file.GetFile().GetVersion())
+		tombstoneCodec, err := r.config.Codecs.Tombstones.Find(file.GetFile().GetVersion())
 		if err != nil {
 			return nil, err
 		}
-		stream, err := tombstoneCodec.Open(l.next.files.getData(file.GetFile()))
+		stream, err := tombstoneCodec.Open(source.files.getData(file.GetFile()))
 		count, width := stream.Count, stream.Layout.Width
 		if err == nil && (uint64(count) != file.GetTombstoneCount() || count > 0 && width != keyWidth) {
 			err = format.NewCorruptError(format.KindTombstone, "%d keys of width %d, expected %d of width %d", count, width, file.GetTombstoneCount(), keyWidth)
@@ -362,7 +371,7 @@ func (l *loader) mergeTombstones(appliedSequence uint64) (*keyindex.Tombstones, 
 		}
 		streams = append(streams, stream)
 	}
-	return keyindex.MergeStreams(streams, column.MaxDataBytes), nil
+	return streams, nil
 }
 
 // prepareTail shares the current tail if the load changes nothing in it, and otherwise starts a new one.

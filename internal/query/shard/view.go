@@ -122,6 +122,8 @@ type View struct {
 	history history
 	// replaced is closed when the view is no longer the replica's current one.
 	replaced chan struct{}
+	// restoredBytes is the size of the deletes that RestoreEarlierView has built for the view, or 0.
+	restoredBytes int
 }
 
 // Release ends the use of an acquired view. Call it once for each AcquireView.
@@ -146,6 +148,7 @@ func (v *View) CountLiveRows() int {
 func (v *View) GetUnflushedPart() *Part { return &v.Parts[len(v.Parts)-1] }
 
 // FindRow returns the live row of key, and the index of its part. That is -1 if there is no such row.
+// It requires CanFindRows.
 func (v *View) FindRow(key []byte) (partIndex int, row uint32) {
 	hash := keyindex.HashKey(key)
 	for _, location := range v.segmentKeys.AppendCandidates(make([]keyindex.Location, 0, 8), hash) {

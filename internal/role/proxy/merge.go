@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
@@ -62,6 +63,8 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 	}
 	if plan.iteration != nil {
 		result.Fingerprint = sumFingerprints(answers)
+		result.Views = listIterationViews(answers)
+		result.HasFailedCall = len(answers) > 0 && answers[0].read.lastFailure != ""
 	}
 	for queryIndex := range plan.queryCount {
 		for index := range cursors {
@@ -129,4 +132,18 @@ func sumFingerprints(answers []*call) *uint32 {
 		sum += *fingerprint
 	}
 	return &sum
+}
+
+// listIterationViews returns the views of answers by ascending hash range, or nil if an answer describes none.
+func listIterationViews(answers []*call) (views []*seguepb.IterationView) {
+	for _, answer := range answers {
+		if len(answer.getResponse().GetIterationViews()) == 0 {
+			return nil
+		}
+		views = append(views, answer.getResponse().GetIterationViews()...)
+	}
+	slices.SortFunc(views, func(left, right *seguepb.IterationView) int {
+		return cmp.Compare(left.GetHashStart(), right.GetHashStart())
+	})
+	return views
 }

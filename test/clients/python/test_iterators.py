@@ -1,5 +1,6 @@
 """Checks that iterators return each row once, also among rows of equal distance."""
 
+import time
 from typing import Any
 
 import numpy as np
@@ -137,7 +138,13 @@ def test_search_iterator_returns_rows_that_are_replaced_meanwhile_once(
     connections.disconnect(name)
 
 
-def test_search_iterator_without_its_view_fails_only_if_its_rows_have_changed(
+def restart_query_nodes(cluster: LocalCluster) -> None:
+    for node in cluster.read_state()["nodes"]:
+        if node["role"] == "query":
+            cluster.run_command("segue-dev", "node", "restart", node["id"])
+
+
+def test_search_iterator_without_its_view_fails_only_if_its_rows_are_gone(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
     vectors = create_tied_rows(client, name, "L2")
@@ -149,11 +156,23 @@ def test_search_iterator_without_its_view_fails_only_if_its_rows_have_changed(
     even_hits = read_pages(even, 2)
     read_pages(odd, 2)
     client.upsert(name, [{"id": 1, "vector": origin}, {"id": 2, "vector": vectors[2]}])
-    for node in cluster.read_state()["nodes"]:
-        if node["role"] == "query":
-            cluster.run_command("segue-dev", "node", "restart", node["id"])
+    job_id = client.compact(name)
+    deadline = time.monotonic() + 60
+    while client.get_compaction_state(job_id) != "Completed":
+        assert time.monotonic() < deadline, "the compaction did not complete in 60 s"
+        time.sleep(0.1)
+    restart_query_nodes(cluster)
     assert list_keys(even_hits + read_pages(even)) == [
         key for key in sort_by_squared_norm(vectors) if key % 2 == 0
     ]
     with pytest.raises(MilvusException, match="search iterator has expired"):
         odd.next()
+
+    vectors[1] = origin
+    restored = client.search_iterator(name, [origin], batch_size=700)
+    hits = read_pages(restored, 2)
+    expected_keys = sort_by_squared_norm(vectors)
+    client.upsert(name, [{"id": expected_keys[-1], "vector": origin}])
+    client.delete(name, [expected_keys[-2]])
+    restart_query_nodes(cluster)
+    assert list_keys(hits + read_pages(restored)) == expected_keys

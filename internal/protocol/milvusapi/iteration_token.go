@@ -1,0 +1,56 @@
+package milvusapi
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+const tokenPrefix = "segue"
+
+// iterationToken describes the first page of a search iterator. Its text is tokenPrefix and hexadecimal numbers,
+// separated by dots: the handle, the output fingerprint, and the hash start and the end sequence of each view.
+type iterationToken struct {
+	handle iterationHandle
+	// outputFingerprint is valid unless views is nil.
+	outputFingerprint uint32
+	views             []*seguepb.IterationView
+}
+
+func (t iterationToken) formatToken() string {
+	text := fmt.Appendf(nil, "%s%x", tokenPrefix, uint64(t.handle))
+	if t.views != nil {
+		text = fmt.Appendf(text, ".%x", t.outputFingerprint)
+	}
+	for _, view := range t.views {
+		text = fmt.Appendf(text, ".%x.%x", view.GetHashStart(), view.GetEndSequence())
+	}
+	return string(text)
+}
+
+// parseToken returns the token in text, or else the handle in the guarantee timestamp, or else the zero token.
+func parseToken(text string, timestamp uint64) (token iterationToken) {
+	readNumber := func() uint64 {
+		var digits string
+		digits, text, _ = strings.Cut(text, ".")
+		number, _ := strconv.ParseUint(strings.TrimPrefix(digits, tokenPrefix), 16, 64)
+		return number
+	}
+	if token.handle = iterationHandle(readNumber()); token.handle.isValid() {
+		token.outputFingerprint = uint32(readNumber())
+		for text != "" {
+			view := &seguepb.IterationView{HashStart: readNumber(), EndSequence: readNumber()}
+			if len(token.views) > 0 && view.HashStart <= token.views[len(token.views)-1].HashStart {
+				break
+			}
+			token.views = append(token.views, view)
+		}
+		return token
+	}
+	if handle := iterationHandle(timestamp); handle.isValid() {
+		return iterationToken{handle: handle}
+	}
+	return iterationToken{}
+}

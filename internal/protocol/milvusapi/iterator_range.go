@@ -1,0 +1,90 @@
+package milvusapi
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/segue-db/segue/internal/model/schema"
+)
+
+// In the first iterator protocol, each later page is a range search from the last score up to a radius that the SDK
+// guesses. The SDK ends the iteration after 21 empty pages, so a page may be empty only if no row remains within the
+// application's own radius. Only the first page states that one, and so the handle stores it.
+const (
+	// The IDs from firstUnboundedID on mark an iteration without a radius. As the bits of a radius, they are NaN.
+	firstUnboundedID = iterationIDCount - 1<<16
+	// A fingerprint offset of 1 to radiusOffsetCount has the low bits of the radius, and the ID then has the others.
+	radiusOffsetCount = 1 << 32 / iterationIDCount
+)
+
+// searchRangePage returns a page of the first protocol.
+func (i *iteration) searchRangePage(ctx context.Context, search SearchRequest, roundDecimal int) (SearchResult, error) {
+	hasRoundedCursor := roundDecimal >= 0 && !math.IsInf(float64(*search.MinDistance), 0)
+	if i.handle == 0 {
+		if hasRoundedCursor {
+			return SearchResult{}, newInvalidError("this search iterator cannot combine round_decimal with range_filter")
+		}
+		return i.searchFirstRangePage(ctx, search)
+	}
+	if hasRoundedCursor {
+		// The filter excludes each returned row that has this rounded score.
+		search.MinDistance = new(findFirstUnrounded(*search.MinDistance, roundDecimal))
+	}
+	i.maxFingerprintOffset = radiusOffsetCount
+	page, err := i.runSearch(ctx, search)
+	switch {
+	case err != nil || len(page.Distances) > 0:
+		return page, err
+	case i.fingerprintOffset > 0:
+		search.MaxDistance = new(math.Float32frombits(i.id*radiusOffsetCount + i.fingerprintOffset - 1))
+	case i.id >= firstUnboundedID:
+		search.MaxDistance = nil
+	default:
+		return page, nil
+	}
+	return i.runSearch(ctx, search)
+}
+
+func (i *iteration) searchFirstRangePage(ctx context.Context, search SearchRequest) (SearchResult, error) {
+	if search.MaxDistance == nil {
+		i.id = firstUnboundedID + rand.Uint32N(iterationIDCount-firstUnboundedID)
+		return i.runSearch(ctx, search)
+	}
+	bounded, radiusBits := *i, math.Float32bits(*search.MaxDistance)
+	bounded.id, bounded.fingerprintOffset = radiusBits/radiusOffsetCount, radiusBits%radiusOffsetCount+1
+	page, err := bounded.runSearch(ctx, search)
+	if err == nil && page.Views == nil {
+		// A node that describes no view answers a first page from any view with its ID, so it needs a random one.
+		return i.runSearch(ctx, search)
+	}
+	*i = bounded
+	return page, err
+}
+
+// findFirstUnrounded returns the lowest distance that roundScore takes to at least rounded, which is finite.
+func findFirstUnrounded(rounded float32, roundDecimal int) float32 {
+	low, high := math.Nextafter32(rounded-1, float32(math.Inf(-1))), rounded
+	for {
+		middle := float32((float64(low) + float64(high)) / 2)
+		switch {
+		case middle == low || middle == high:
+			return high
+		case roundScore(middle, roundDecimal) < rounded:
+			low = middle
+		default:
+			high = middle
+		}
+	}
+}
+
+// encloseRowFilter puts the application's part of a later page's filter in parentheses. The Java SDK appends the
+// returned keys without them, so that they would exclude rows only from the last operand of an `or`.
+func encloseRowFilter(collection *Collection, text string) string {
+	end := strings.LastIndex(text, " and "+schema.FindPrimaryKey(getSchema(collection)).GetName()+" not in [")
+	if end < 0 {
+		return text
+	}
+	return "(" + text[:end] + ")" + text[end:]
+}

@@ -1,0 +1,21 @@
+# BUG-404: a search iterator expires without need
+
+**Finders:** independent testers (models) of reads and of the documented limits.
+
+| Symptom: `the search iterator has expired` after one write and | Cause | Fix |
+| --- | --- | --- |
+| A rolling restart | Only one replica had the view. | The token has each shard's end sequence, and a replica restores the view from its rows' positions and tombstones. The fingerprints decide whether that has succeeded. |
+| An overload | The page went to another replica. | That replica restores the view. If it cannot, the page gets `UNAVAILABLE`. A first page does not leave an overloaded node. |
+| 4,096 other iterators | A limit on the number of views | Only the limit on their bytes remains. |
+
+**Rejected options.** Retaining the view on both replicas fails when both restart. Giving the Go SDK the longer token is unsafe: it returns no timestamp, so a proxy of a3fa6a5, which cannot parse
+that token, would silently continue on the current rows.
+
+**Tests:** `TestOtherReplicasRestoreTheViewOfTheFirstPage`, `TestPageFromAnotherViewIsRestoredOrRefused`, `TestOnlyALaterIteratorPageLeavesAnOverloadedNode`,
+`TestThousandsOfIterationsDoNotEvictAView`.
+
+**Cost.** A restoration reads the shard's positions and tombstones, and keeps one bit per row; not measured.
+
+**Remaining.** An iterator still expires with its view if a flush or a compaction has dropped one of its rows, which steady upserts make likely. Preventing that needs compaction to know the
+open iterators, which was not attempted. The Go SDK and the first iterator protocol carry no sequences, so they expire with their view after any change of the matching keys or vectors
+(`TestKnownBugIteratorOfTheGoSDKSurvivesALostView`).
