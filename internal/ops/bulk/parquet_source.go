@@ -58,6 +58,8 @@ func recoverDecoderPanic(err *error) {
 type rangeIndex struct {
 	name        string
 	start, step int64
+	// length differs from the row count if the rows were filtered or divided into files.
+	length int64
 }
 
 // parquetSource reads Parquet.
@@ -111,10 +113,10 @@ func newParquetSource(input inputFile, options *ImportOptions) (_ *parquetSource
 
 func (s *parquetSource) addRangeIndexes(pandasMetadata string, options *ImportOptions) {
 	for _, index := range gjson.Get(pandasMetadata, "index_columns").Array() {
-		// The length of the range differs from the row count if another program has filtered the rows.
 		start, stop, step := index.Get("start").Int(), index.Get("stop").Int(), index.Get("step").Int()
-		if name, isUsed := options.mapName(index.Get("name").Str); isUsed && name != "" && step != 0 && (stop-start+step-step/max(step, -step))/step == s.rowCount {
-			s.rangeIndexes = append(s.rangeIndexes, rangeIndex{name, start, step})
+		if name, isUsed := options.mapName(index.Get("name").Str); isUsed && name != "" && step != 0 {
+			length := (stop - start + step - step/max(step, -step)) / step
+			s.rangeIndexes = append(s.rangeIndexes, rangeIndex{name, start, step, length})
 		}
 	}
 }
@@ -171,6 +173,10 @@ func (s *parquetSource) openColumns(options *ImportOptions) error {
 		return slices.ContainsFunc(s.columns, func(stored inputColumn) bool { return stored.name == index.name })
 	})
 	for _, index := range s.rangeIndexes {
+		if index.length != s.rowCount && s.rowCount > 0 {
+			return fmt.Errorf("the pandas index %q is stored only as a range of %d rows, and the file has %d; "+
+				"write it with index=True, or see --ignore", index.name, index.length, s.rowCount)
+		}
 		s.columns = append(s.columns, inputColumn{name: index.name, dataType: schemapb.DataType_Int64})
 	}
 	return nil

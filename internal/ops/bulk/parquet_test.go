@@ -109,3 +109,10 @@ func TestChunkOfDictionaryEncodedStringsIsBoundedByItsDecodedSize(t *testing.T) 
 	require.NoError(t, next.decodeRows(builder))
 	require.Less(t, getBatchBytes(builder.rows), 2*defaultChunkBytes)
 }
+
+func TestNamedRangeIndexOfOtherRowsIsRefused(t *testing.T) {
+	whole := bulktest.ReadFile(t, "testdata/pandas-range-index.parquet")
+	path := writeInput(t, "part.parquet", strings.Replace(whole, `"stop": 3`, `"stop": 9`, 1))
+	require.ErrorContains(t, (&memoryService{}).importFile(t, path), `pandas index "id"`)
+	require.NoError(t, (&memoryService{}).importWithOptions(t, ImportOptions{Ignored: []string{"id"}}, path))
+}
