@@ -735,8 +735,10 @@ type NodeStatus struct {
 	ReplicaCount          uint32                 `protobuf:"varint,7,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	Logs                  []uint32               `protobuf:"varint,8,rep,packed,name=logs,proto3" json:"logs,omitempty"`
 	DecommissionRequested bool                   `protobuf:"varint,25,opt,name=decommission_requested,json=decommissionRequested,proto3" json:"decommission_requested,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Empty, or what prevents the node from performing its role although it runs.
+	Fault         string `protobuf:"bytes,26,opt,name=fault,proto3" json:"fault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -830,6 +832,13 @@ func (x *NodeStatus) GetDecommissionRequested() bool {
 		return x.DecommissionRequested
 	}
 	return false
+}
+
+func (x *NodeStatus) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
 }
 
 type StorageStatus struct {
@@ -1182,7 +1191,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\"Y\n" +
 	"\x15DroppedCollectionList\x12@\n" +
-	"\vcollections\x18\x01 \x03(\v2\x1e.segue.DroppedCollectionStatusR\vcollections\"\xde\x02\n" +
+	"\vcollections\x18\x01 \x03(\v2\x1e.segue.DroppedCollectionStatusR\vcollections\"\xf4\x02\n" +
 	"\n" +
 	"NodeStatus\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12\x14\n" +
@@ -1193,7 +1202,8 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\rdrain_blocker\x18\x06 \x01(\tR\fdrainBlocker\x12#\n" +
 	"\rreplica_count\x18\a \x01(\rR\freplicaCount\x12\x12\n" +
 	"\x04logs\x18\b \x03(\rR\x04logs\x125\n" +
-	"\x16decommission_requested\x18\x19 \x01(\bR\x15decommissionRequested\"\xec\x06\n" +
+	"\x16decommission_requested\x18\x19 \x01(\bR\x15decommissionRequested\x12\x14\n" +
+	"\x05fault\x18\x1a \x01(\tR\x05fault\"\xec\x06\n" +
 	"\rStorageStatus\x12N\n" +
 	"\x0esegment_counts\x18\x01 \x03(\v2'.segue.StorageStatus.SegmentCountsEntryR\rsegmentCounts\x12R\n" +
 	"\x10bytes_by_version\x18\x02 \x03(\v2(.segue.StorageStatus.BytesByVersionEntryR\x0ebytesByVersion\x12\x1c\n" +

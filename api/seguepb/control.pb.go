@@ -284,8 +284,10 @@ type NodeReport struct {
 	MemoryLimitBytes     uint64  `protobuf:"varint,31,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
 	MemoryAvailableBytes uint64  `protobuf:"varint,32,opt,name=memory_available_bytes,json=memoryAvailableBytes,proto3" json:"memory_available_bytes,omitempty"`
 	CacheFreeBytes       *uint64 `protobuf:"varint,33,opt,name=cache_free_bytes,json=cacheFreeBytes,proto3,oneof" json:"cache_free_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Why the node cannot use the bucket, or empty if it can. Earlier releases do not report it.
+	BucketError   *string `protobuf:"bytes,34,opt,name=bucket_error,json=bucketError,proto3,oneof" json:"bucket_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -444,6 +446,13 @@ func (x *NodeReport) GetCacheFreeBytes() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetBucketError() string {
+	if x != nil && x.BucketError != nil {
+		return *x.BucketError
+	}
+	return ""
+}
+
 type ReplicaReport struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -589,8 +598,10 @@ type NodeDirective struct {
 	RoutingUnchanged bool `protobuf:"varint,9,opt,name=routing_unchanged,json=routingUnchanged,proto3" json:"routing_unchanged,omitempty"`
 	// The leader has lost both the bucket and another coordinator, which may now lead with another etcd.
 	MayBeSuperseded bool `protobuf:"varint,21,opt,name=may_be_superseded,json=mayBeSuperseded,proto3" json:"may_be_superseded,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Coordinators: the leader cannot use the bucket, so bucket_error must reflect a recent upload.
+	RequestsUploadProbe bool `protobuf:"varint,22,opt,name=requests_upload_probe,json=requestsUploadProbe,proto3" json:"requests_upload_probe,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeDirective) Reset() {
@@ -696,6 +707,13 @@ func (x *NodeDirective) GetRoutingUnchanged() bool {
 func (x *NodeDirective) GetMayBeSuperseded() bool {
 	if x != nil {
 		return x.MayBeSuperseded
+	}
+	return false
+}
+
+func (x *NodeDirective) GetRequestsUploadProbe() bool {
+	if x != nil {
+		return x.RequestsUploadProbe
 	}
 	return false
 }
@@ -1978,7 +1996,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\x9c\a\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xd5\a\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -2001,11 +2019,13 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"used_cores\x18\x1e \x01(\x02R\tusedCores\x12,\n" +
 	"\x12memory_limit_bytes\x18\x1f \x01(\x04R\x10memoryLimitBytes\x124\n" +
 	"\x16memory_available_bytes\x18  \x01(\x04R\x14memoryAvailableBytes\x12-\n" +
-	"\x10cache_free_bytes\x18! \x01(\x04H\x00R\x0ecacheFreeBytes\x88\x01\x01\x1aP\n" +
+	"\x10cache_free_bytes\x18! \x01(\x04H\x00R\x0ecacheFreeBytes\x88\x01\x01\x12&\n" +
+	"\fbucket_error\x18\" \x01(\tH\x01R\vbucketError\x88\x01\x01\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +
-	"\x11_cache_free_bytesJ\x04\b\f\x10\r\"\xdd\x03\n" +
+	"\x11_cache_free_bytesB\x0f\n" +
+	"\r_bucket_errorJ\x04\b\f\x10\r\"\xdd\x03\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -2020,7 +2040,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	" \x01(\bR\alagging\x1a@\n" +
 	"\x12DeadRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x81\x04\n" +
 	"\rNodeDirective\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -2032,7 +2052,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x10replica_ordinals\x18\x14 \x03(\rR\x0freplicaOrdinals\x12(\n" +
 	"\arouting\x18\b \x01(\v2\x0e.segue.RoutingR\arouting\x12+\n" +
 	"\x11routing_unchanged\x18\t \x01(\bR\x10routingUnchanged\x12*\n" +
-	"\x11may_be_superseded\x18\x15 \x01(\bR\x0fmayBeSuperseded\"\x91\x02\n" +
+	"\x11may_be_superseded\x18\x15 \x01(\bR\x0fmayBeSuperseded\x122\n" +
+	"\x15requests_upload_probe\x18\x16 \x01(\bR\x13requestsUploadProbe\"\x91\x02\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +

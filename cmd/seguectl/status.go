@@ -113,5 +113,8 @@ func formatNodeState(node admin.NodeReport) string {
 	} else if node.DrainRequested {
 		states = append(states, strings.TrimSuffix("draining: "+node.DrainBlocker, ": "))
 	}
+	if node.Fault != "" {
+		states = append(states, node.Fault)
+	}
 	return strings.Join(states, ", ")
 }

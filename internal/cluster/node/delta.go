@@ -46,6 +46,7 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 		Epoch: next.GetEpoch(), Revision: next.GetRevision(), Cluster: next.GetCluster(), Logs: next.GetLogs(),
 		DrainPermitted: next.GetDrainPermitted(), DrainBlocker: next.GetDrainBlocker(),
 		ReplicaOrdinals: next.GetReplicaOrdinals(), MayBeSuperseded: next.GetMayBeSuperseded(),
+		RequestsUploadProbe: next.GetRequestsUploadProbe(),
 	}
 	assignments := indexAssignments(previous)
 	for _, assignment := range next.GetReplicas() {

@@ -142,7 +142,10 @@ func (p *process) pollCluster(ctx context.Context) error {
 		case <-notAdmitted:
 		case <-time.After(syncutil.GetTickDelay(interval)):
 		}
-		err := p.checkGate(ctx)
+		pollContext, cancel := context.WithTimeout(ctx, bucketFaultTimeout)
+		err := p.checkGate(pollContext)
+		cancel()
+		p.bucketHealth.recordRead(err)
 		if err == nil {
 			err = p.binding.reviewClaim(ctx)
 		}

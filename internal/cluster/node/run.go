@@ -77,6 +77,7 @@ type process struct {
 	leaderChanges chan struct{}
 	drainChanges  chan struct{}
 	components    atomic.Pointer[[]Component]
+	bucketHealth  bucketHealth
 }
 
 // Run runs a node until it has drained after drainRequested is closed, or until ctx ends. It returns
@@ -233,6 +234,7 @@ func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) e
 	select {
 	case <-joined:
 		background.Go(func() { p.fail(p.pollCluster(ctx)) })
+		background.Go(func() { p.probeUploads(ctx) })
 		if p.env.HasCapability(CapabilityCoordinate) {
 			background.Go(func() { p.collectProbes(ctx) })
 		}
@@ -303,6 +305,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	coordinatorSession := &session{
 		env: p.env, components: components, gateChecked: &p.gateChecked, leaderChanges: p.leaderChanges,
 		drainChanges: p.drainChanges, getRequestCounts: p.store.GetRequestCounts, resolveDuplicate: p.resolveDuplicate,
+		bucketHealth: &p.bucketHealth,
 	}
 	background.Go(func() { coordinatorSession.run(ctx) })
 	p.env.Logger.Info("node started", "generation", p.config.Generation, "address", p.config.AdvertiseAddress)

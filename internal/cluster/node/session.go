@@ -29,6 +29,7 @@ type session struct {
 	env           *Env
 	components    []Component
 	gateChecked   *atomic.Bool
+	bucketHealth  *bucketHealth
 	leaderChanges <-chan struct{}
 	// drainChanges is notified after the components have applied a directive.
 	drainChanges     chan<- struct{}
@@ -180,6 +181,7 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 		WriteGeneration:   s.env.Gate.GetWriteGeneration(),
 		StoreRequestCount: requestCount - s.requestCount,
 		StoreErrorCount:   errorCount - s.errorCount,
+		BucketError:       new(s.bucketHealth.formatError()),
 		UsedCores:         float32(s.cpuMeter.addSample(ReadCPUTime(), time.Now())),
 	}
 	s.requestCount, s.errorCount, s.reportTime = requestCount, errorCount, time.Now()

@@ -23,7 +23,7 @@ const (
 	refusalDelay = 500 * time.Millisecond
 )
 
-var errNodeLost = errors.New("the node has stopped reporting")
+var errNodeLost = errors.New("the node has stopped reporting, or cannot use the bucket")
 
 // slotKey names a node's task slots. Flushes have their own, so no compaction delays them.
 type slotKey struct {
@@ -55,8 +55,10 @@ func newPool() Pool {
 	return Pool{Nodes: map[string]state.Node{}, usedSlots: map[slotKey]int{}, refusedAt: map[string]time.Time{}, calls: map[*call]bool{}}
 }
 
+// isResponsive reports whether candidate can finish a call. Without the bucket, it would retry until the timeout.
 func (p *Pool) isResponsive(candidate state.Node) bool {
-	return candidate.Report != nil && p.now.Sub(candidate.ReportTime) < ReportTimeout
+	return candidate.Report != nil && candidate.Report.GetBucketError() == "" &&
+		p.now.Sub(candidate.ReportTime) < ReportTimeout
 }
 
 // refresh keeps the previous generation under an armed gate, because a task may find nothing to write, and must

@@ -75,7 +75,9 @@ func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []str
 		capacity.stopNode(node)
 		plan.Granted = append(plan.Granted, node.ID)
 		for _, margin := range planner.marginsByNode[node.ID] {
-			margin.servingCount--
+			if node.Serving[margin.key] {
+				margin.servingCount--
+			}
 		}
 		planner.addReadyCounts(node, -1)
 	}
@@ -125,9 +127,13 @@ func newDrainPlanner(nodes []Node, shards []Shard, replicas Replicas) *drainPlan
 		replicaCount := min(shard.ReplicaCount, len(nodeIDs))
 		margin := &shardMargin{key: shard.Key, requiredCount: max(1, replicaCount-max(1, replicaCount/4))}
 		for _, nodeID := range nodeIDs {
-			if node := availableNodes[nodeID]; node != nil && node.Serving[shard.Key] {
+			node := availableNodes[nodeID]
+			if node == nil || !node.Serving[shard.Key] && !node.Stale[shard.Key] {
+				continue
+			}
+			planner.marginsByNode[nodeID] = append(planner.marginsByNode[nodeID], margin)
+			if node.Serving[shard.Key] {
 				margin.servingCount++
-				planner.marginsByNode[nodeID] = append(planner.marginsByNode[nodeID], margin)
 			}
 		}
 	}
@@ -135,7 +141,7 @@ func newDrainPlanner(nodes []Node, shards []Shard, replicas Replicas) *drainPlan
 }
 
 func (p *drainPlanner) addReadyCounts(node *Node, delta int) {
-	if node.Ready && !node.WarmingUp {
+	if node.Ready && !node.WarmingUp && !node.Faulty {
 		for _, capability := range node.Capabilities {
 			p.readyCounts[capability] += delta
 		}
@@ -150,7 +156,10 @@ func (p *drainPlanner) findBlocker(node *Node) string {
 			"(`segue --help` lists the capabilities of each role)", node.Capabilities[index])
 	}
 	for _, margin := range p.marginsByNode[node.ID] {
-		if margin.servingCount <= margin.requiredCount {
+		if margin.servingCount == 0 {
+			return fmt.Sprintf("%s has no serving replica, and this node's is loaded", margin.key)
+		}
+		if node.Serving[margin.key] && margin.servingCount <= margin.requiredCount {
 			return fmt.Sprintf("%s has %d other serving replicas and needs %d", margin.key, margin.servingCount-1, margin.requiredCount)
 		}
 	}

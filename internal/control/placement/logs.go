@@ -30,6 +30,9 @@ func PlanLogs(nodes []Node, current []string, rebalance bool) []string {
 	}
 	findTarget := func() *Node {
 		return slices.MinFunc(candidates, func(left, right *Node) int {
+			if order := compareBooleans(left.Faulty, right.Faulty); order != 0 {
+				return order
+			}
 			if order := compareBooleans(left.DrainRequested, right.DrainRequested); order != 0 {
 				return order
 			}
@@ -40,7 +43,7 @@ func PlanLogs(nodes []Node, current []string, rebalance bool) []string {
 		})
 	}
 	for log, ownerID := range next {
-		if ownerID == "" {
+		if ownerID == "" && !findTarget().Faulty {
 			next[log] = findTarget().ID
 			logCounts[next[log]]++
 		}
@@ -48,7 +51,7 @@ func PlanLogs(nodes []Node, current []string, rebalance bool) []string {
 	for rebalance {
 		source := slices.MaxFunc(candidates, func(left, right *Node) int { return logCounts[left.ID] - logCounts[right.ID] })
 		target := findTarget()
-		if !target.Ready || logCounts[source.ID] <= logCounts[target.ID]+1 {
+		if !target.Ready || target.Faulty || logCounts[source.ID] <= logCounts[target.ID]+1 {
 			break
 		}
 		next[slices.Index(next, source.ID)] = target.ID

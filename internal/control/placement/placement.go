@@ -46,9 +46,12 @@ type Node struct {
 	// Reconnecting marks a node that is not live and is expected to connect within moments.
 	Reconnecting bool
 	Ready        bool
-	// WarmingUp marks a ready node that cannot replace another yet, because its clients may not have found it.
+	// WarmingUp marks a ready node that cannot replace another yet, because its clients may not have found it, or
+	// because its readiness has lapsed for a moment.
 	WarmingUp bool
-	Leader    bool
+	// Faulty marks a node that cannot use the bucket, or accepts no connection. It gets no new replica or log.
+	Faulty bool
+	Leader bool
 	// DrainRequested is set from the request until the process exits.
 	DrainRequested bool
 	// Leaving marks a drain request for good. The node gets its permit once its replicas have moved.
@@ -57,6 +60,8 @@ type Node struct {
 	Permitted bool
 	// Serving holds the replicas that answer reads, and Failed those that cannot load.
 	Serving, Failed map[ShardKey]bool
+	// Stale holds the loaded replicas that serve again as soon as they have caught up with the log.
+	Stale map[ShardKey]bool
 	// UsedCores is the recent CPU use of the process, which has CoreCount cores.
 	UsedCores, CoreCount float64
 	// Host is equal for nodes that share a machine's cores.

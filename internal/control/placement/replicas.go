@@ -34,7 +34,8 @@ func (s *shardPlan) getPermanentHolders() []*queryNode {
 }
 
 func (s *shardPlan) canAssign(node *queryNode) bool {
-	return node.IsAvailable() && !node.Leaving && node.Reads.Covers(&s.Versions) && !slices.Contains(s.holders, node)
+	return node.IsAvailable() && !node.Leaving && !node.Faulty &&
+		node.Reads.Covers(&s.Versions) && !slices.Contains(s.holders, node)
 }
 
 type replicaPlanner struct {

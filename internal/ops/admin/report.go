@@ -46,6 +46,7 @@ type NodeReport struct {
 	DrainBlocker   string                  `json:"drain_blocker,omitempty"`
 	ReplicaCount   uint32                  `json:"replica_count"`
 	Logs           []uint32                `json:"logs"`
+	Fault          string                  `json:"fault,omitempty"`
 }
 
 // VersionRange is an inclusive range of format versions.
@@ -122,6 +123,7 @@ func NewReport(cluster *seguepb.ClusterStatus) Report {
 			DrainBlocker:   node.GetDrainBlocker(),
 			ReplicaCount:   node.GetReplicaCount(),
 			Logs:           append([]uint32{}, node.GetLogs()...),
+			Fault:          node.GetFault(),
 		})
 	}
 	return report

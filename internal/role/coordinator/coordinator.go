@@ -24,6 +24,7 @@ import (
 	"github.com/segue-db/segue/internal/control/maintenance"
 	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // campaignDelay lets a standby win the election after this node has stopped leading.
@@ -101,6 +102,8 @@ type coordinator struct {
 	catalog      *catalog.Catalog
 	keeper       *gate.Keeper
 	registry     registry
+	store        objstore.Store
+	canReachPort func(ctx context.Context, address string) bool
 	// newMaintainer creates the maintenance loop of one term.
 	newMaintainer  func(*catalog.Mirror, state.Host) (maintainer, error)
 	runLogBarrier  logBarrierFunc
@@ -121,6 +124,7 @@ func New(env *node.Env, config Config) (node.Component, error) {
 	c := newCoordinator(env, config, env.Membership)
 	c.runLogBarrier = env.Log.RunBarrier
 	c.repairLog = env.Log.RepairLog
+	c.canReachPort = func(ctx context.Context, address string) bool { return canReachPort(ctx, env.Peers, address) }
 	c.newMaintainer = func(mirror *catalog.Mirror, host state.Host) (maintainer, error) {
 		return maintenance.New(env, mirror, host, config.Maintenance)
 	}
@@ -140,6 +144,7 @@ func newCoordinator(env *node.Env, config Config, registry registry) *coordinato
 		catalog:        env.Catalog,
 		keeper:         env.Gate,
 		registry:       registry,
+		store:          env.Store,
 		clusterChanges: make(chan struct{}, 1),
 	}
 	c.keeper.Subscribe(func() { syncutil.Notify(c.clusterChanges) })

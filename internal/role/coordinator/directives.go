@@ -145,6 +145,9 @@ func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 		if node.hasCapability(placement.CapabilityProxy) {
 			directive.Routing = s.routing
 		}
+		if node.hasCapability(placement.CapabilityCoordinate) {
+			directive.RequestsUploadProbe = s.getLeaderBucketErrorLocked() != ""
+		}
 		if !hasSameContent(directive, node.session.lastDirective) {
 			node.session.queueDirective(directive)
 		}
@@ -164,5 +167,6 @@ func hasSameContent(next, last *seguepb.NodeDirective) bool {
 		next.GetDrainPermitted() == last.GetDrainPermitted() && next.GetDrainBlocker() == last.GetDrainBlocker() &&
 		slices.Equal(next.GetLogs(), last.GetLogs()) && slices.Equal(next.GetReplicas(), last.GetReplicas()) &&
 		slices.Equal(next.GetReplicaOrdinals(), last.GetReplicaOrdinals()) &&
-		next.GetMayBeSuperseded() == last.GetMayBeSuperseded()
+		next.GetMayBeSuperseded() == last.GetMayBeSuperseded() &&
+		next.GetRequestsUploadProbe() == last.GetRequestsUploadProbe()
 }

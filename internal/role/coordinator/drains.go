@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -96,13 +97,11 @@ func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placemen
 	}
 	for _, id := range plan.Granted {
 		node := s.nodes[id]
-		switch {
+		switch outage := s.describeOutageLocked(); {
 		// A node that stops now cannot start again, since it needs both etcd and the bucket for that.
-		case s.isEtcdDownLocked():
-			node.drain.blocker = "etcd is unavailable"
-		case !s.bucketReachable:
-			node.drain.blocker = "the bucket is unavailable"
-		default:
+		case outage != "":
+			node.drain.blocker = outage
+		case s.confirmWritesLocked(s.firstDrainRequestTime):
 			s.logger.Info("granting drain permit", "node_id", id)
 			node.drain = drainState{operatorRequested: node.drain.operatorRequested, granted: true, grantTime: now, grantRevision: s.revision}
 			s.recordDisruptionLocked(node, now)
@@ -153,6 +152,10 @@ func (s *scheduler) findHandoverBlockerLocked(node *nodeState, proxiesApplied bo
 		return "the permit is being stored"
 	}
 	if now.Sub(node.drain.grantTime) > handoverTimeout {
+		// An outage that began after the grant may be what delays the handover.
+		if !s.confirmWritesLocked(node.drain.grantTime) {
+			return cmp.Or(s.describeOutageLocked(), "etcd and the bucket are being tested")
+		}
 		return ""
 	}
 	if node.hasCapability(placement.CapabilityLog) {
@@ -179,7 +182,7 @@ func (s *scheduler) requestHandoverLocked(leader *nodeState, pendingCount int) {
 		return
 	}
 	for _, node := range s.nodes {
-		if node.live && !node.drain.granted && node.hasCapability(placement.CapabilityCoordinate) {
+		if node.canLead() {
 			select {
 			case <-s.handoverRequested:
 			default:

@@ -22,6 +22,8 @@ const (
 	replicaFailureTimeout = 20 * time.Second
 	// proxyWarmupPeriod lets load balancers find a new proxy before it counts towards a drain permit.
 	proxyWarmupPeriod = time.Second
+	// readinessLapseTimeout is how long the drain rules still protect a node that is no longer ready.
+	readinessLapseTimeout = 20 * time.Second
 )
 
 // session is one Sync stream.
@@ -59,10 +61,16 @@ type nodeState struct {
 	// downSince is when live became false.
 	downSince  time.Time
 	readySince time.Time
+	// lastReadyTime is when the node last reported that it is ready, or has just stopped being so.
+	lastReadyTime time.Time
+	// portFailureCount counts the consecutive failed probes of the node's internal port.
+	portFailureCount int
 	// adopted is false until the first report of the session has been merged into the assignment.
 	adopted  bool
 	replicas map[placement.ShardKey]*seguepb.ReplicaReport
 	serving  map[placement.ShardKey]bool
+	// stale has the loaded replicas that neither serve nor report an error.
+	stale map[placement.ShardKey]bool
 	// failedSince holds the time of the first error of each replica that reports one.
 	failedSince map[placement.ShardKey]time.Time
 	drain       drainState
@@ -204,6 +212,9 @@ func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
 	if report.GetReady() && !previous.GetReady() {
 		node.readySince = now
 	}
+	if report.GetReady() || previous.GetReady() {
+		node.lastReadyTime = now
+	}
 	if report.GetDrainRequested() && !previous.GetDrainRequested() {
 		s.recordDrainRequestLocked(now)
 	}
@@ -232,6 +243,7 @@ func (s *scheduler) indexReplicasLocked(node *nodeState, reports []*seguepb.Repl
 	replicas := make(map[placement.ShardKey]*seguepb.ReplicaReport, len(reports))
 	serving := make(map[placement.ShardKey]bool, len(reports))
 	failedSince := map[placement.ShardKey]time.Time{}
+	stale := map[placement.ShardKey]bool{}
 	lagChanged := false
 	for _, report := range reports {
 		key := placement.ShardKey{CollectionID: report.GetCollectionId(), ShardID: report.GetShardId()}
@@ -246,6 +258,8 @@ func (s *scheduler) indexReplicasLocked(node *nodeState, reports []*seguepb.Repl
 			if failedSince[key] = node.failedSince[key]; failedSince[key].IsZero() {
 				failedSince[key] = node.reportTime
 			}
+		} else if report.GetServingRevision() > 0 {
+			stale[key] = true
 		}
 	}
 	for key := range node.replicas {
@@ -257,7 +271,7 @@ func (s *scheduler) indexReplicasLocked(node *nodeState, reports []*seguepb.Repl
 		}
 	}
 	changed := lagChanged || !maps.Equal(serving, node.serving)
-	node.replicas, node.serving, node.failedSince = replicas, serving, failedSince
+	node.replicas, node.serving, node.stale, node.failedSince = replicas, serving, stale, failedSince
 	return changed
 }
 
@@ -313,6 +327,8 @@ func (s *scheduler) isExpired(node *nodeState, now time.Time) bool {
 func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 	nodes := make([]placement.Node, 0, len(s.nodeIDs))
 	var goneIDs []string
+	// During an outage, no fault distinguishes one node from another.
+	hasOutage := s.describeOutageLocked() != ""
 	for _, id := range s.nodeIDs {
 		node := s.nodes[id]
 		if s.isExpired(node, now) {
@@ -334,12 +350,17 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 			Leaving:        node.isLeaving,
 			Permitted:      node.drain.granted,
 			Serving:        node.serving,
+			Stale:          node.stale,
+			Faulty:         !hasOutage && node.describeFault() != "",
 			UsedCores:      node.estimateUsedCores(now),
 			CoreCount:      float64(node.registration.GetCoreCount()),
 		}
 		planned.Host, _, _ = net.SplitHostPort(node.registration.GetAddress())
 		if node.hasCapability(placement.CapabilityProxy) && now.Sub(node.readySince) < proxyWarmupPeriod {
 			planned.WarmingUp, s.timerPending = true, true
+		}
+		if !planned.Ready && now.Sub(node.lastReadyTime) < readinessLapseTimeout {
+			planned.Ready, planned.WarmingUp = true, true
 		}
 		for key, since := range node.failedSince {
 			if now.Sub(since) > replicaFailureTimeout && s.bucketReachable {

@@ -60,7 +60,8 @@ type scheduler struct {
 	passRequested  chan struct{}
 	catalogChanged atomic.Bool
 	// listingRequested asks for an early listing of etcd.
-	listingRequested chan struct{}
+	listingRequested    chan struct{}
+	writeProbeRequested chan struct{}
 	// assignmentChanged receives a value when getAssignment has a new result.
 	assignmentChanged chan struct{}
 	// handoverRequested is closed when the leader should resign, because it holds a drain permit.
@@ -79,9 +80,7 @@ type scheduler struct {
 	bucketReachable bool
 	// listingFailed is set while the nodes cannot be listed in etcd.
 	listingFailed bool
-	// listingTime is the start of the latest successful listing. awaitsListing is set while a log needs a later one.
-	listingTime   time.Time
-	awaitsListing bool
+	writeProbe    writeProbe
 	directory     *seguepb.Directory
 	collections   map[uint64]*collectionState
 	collectionIDs []uint64
@@ -134,6 +133,7 @@ func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *c
 		logs:              make([]logState, cluster.GetLogCount()),
 
 		coordinatorLossTimes: map[string]time.Time{},
+		writeProbeRequested:  make(chan struct{}, 1),
 	}
 	mirror.Subscribe(func(uint64) {
 		s.catalogChanged.Store(true)
@@ -163,14 +163,11 @@ func (s *scheduler) setBucketReachable(reachable bool) {
 }
 
 // recordListing records the result of the latest listing of etcd.
-func (s *scheduler) recordListing(startTime time.Time, failed bool) {
+func (s *scheduler) recordListing(failed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !failed {
-		s.listingTime = startTime
-	}
-	if s.listingFailed != failed || s.awaitsListing {
-		s.listingFailed, s.awaitsListing = failed, false
+	if s.listingFailed != failed {
+		s.listingFailed = failed
 		s.requestPass()
 	}
 }
@@ -325,7 +322,7 @@ func (s *scheduler) listLogOwnersLocked() []string {
 }
 
 // excludeFailedOwnersLocked returns nodes without the owners that report to the coordinator and cannot write a fence
-// or a chunk, since their bucket connection may be down. Such a node is not Ready for logFailureBackoff afterwards.
+// or a chunk, or receive one. Such a node is not Ready for logFailureBackoff afterwards.
 func (s *scheduler) excludeFailedOwnersLocked(
 	nodes []placement.Node, canTakeOver bool, now time.Time,
 ) []placement.Node {
@@ -333,7 +330,7 @@ func (s *scheduler) excludeFailedOwnersLocked(
 	for log := range s.logs {
 		state := &s.logs[log]
 		owner := s.nodes[state.ownerID]
-		isWritable := s.isLogActiveLocked(log) && !owner.findLogReport(log).GetStalled()
+		isWritable := s.isLogActiveLocked(log) && !owner.findLogReport(log).GetStalled() && owner.describeFault() == ""
 		if isWritable || !canTakeOver || state.activeTime.IsZero() {
 			state.activeTime = now
 		} else if owner != nil && owner.live && now.Sub(state.activeTime) > logActivationTimeout {
@@ -351,21 +348,18 @@ func (s *scheduler) excludeFailedOwnersLocked(
 
 func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardState, now time.Time) {
 	// A takeover needs both the bucket and etcd. Without them it would only stop an owner that may still work.
-	canTakeOver := s.bucketReachable && !s.isEtcdDownLocked()
+	canTakeOver := s.describeOutageLocked() == ""
 	nodes = s.excludeFailedOwnersLocked(nodes, canTakeOver, now)
 	rebalance := canTakeOver && now.Sub(s.logDisruptionTime) > rebalanceDelay && s.areLogsActiveLocked()
 	laggingLogs := s.findLaggingLogsLocked(shards)
 	for log, ownerID := range placement.PlanLogs(nodes, s.listLogOwnersLocked(), rebalance) {
 		state := &s.logs[log]
 		previous := s.nodes[state.ownerID]
-		// A broken stream does not show that the owner has stopped, and no successor could acknowledge a write.
-		if !canTakeOver && previous != nil && !previous.drain.granted {
+		// A broken stream does not show that the owner has stopped, so it is fenced only if its successor can finish.
+		// The partition that hides the owner may also hide etcd, which only a later probe shows.
+		isTakeover := ownerID != "" && ownerID != state.ownerID && previous != nil && !previous.drain.granted
+		if isTakeover && (!canTakeOver || !s.confirmWritesLocked(previous.downSince)) {
 			ownerID = state.ownerID
-		}
-		// The partition that hides the owner may also hide etcd, which only a later listing shows.
-		if previous != nil && !previous.live && !previous.drain.granted && s.listingTime.Before(previous.downSince) {
-			ownerID, s.awaitsListing = state.ownerID, true
-			syncutil.Notify(s.listingRequested)
 		}
 		// Without a successor the previous owner stays: it may be cut off from the coordinator alone.
 		if ownerID != "" && ownerID != state.ownerID {

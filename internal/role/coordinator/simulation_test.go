@@ -48,6 +48,7 @@ type testCluster struct {
 	leaderID    string
 	values      map[string][]byte
 	etcdDown    bool
+	etcdFull    bool
 	barrierLogs []uint32
 	// extraRegistrations are in etcd and have no stream.
 	extraRegistrations []*seguepb.NodeRegistration
@@ -129,7 +130,7 @@ func (c *testCluster) GetValue(_ context.Context, name string) ([]byte, error) {
 func (c *testCluster) PutValue(_ context.Context, name string, value []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.etcdDown {
+	if c.etcdDown || c.etcdFull {
 		return errOutage
 	}
 	c.values[name] = value
@@ -163,8 +164,12 @@ type testNode struct {
 	lagging bool
 	// neverLoads keeps new replicas from serving.
 	neverLoads bool
-	usedCores  float32
-	filterUses map[uint64]*seguepb.FilterUses
+	// isStale reports the node as not ready, and its replicas as loaded and not serving.
+	isStale            bool
+	refusesConnections bool
+	bucketError        string
+	usedCores          float32
+	filterUses         map[uint64]*seguepb.FilterUses
 }
 
 func newRegistration(id string, generation format.Generation, capabilities ...string) *seguepb.NodeRegistration {
@@ -184,7 +189,9 @@ func (c *testCluster) startNode(id string, generation format.Generation, capabil
 	if capabilities[0] == node.CapabilityCoordinate {
 		records := catalog.New(member.bucket)
 		env := &node.Env{Registration: member.registration, Logger: slog.New(slog.DiscardHandler), Catalog: records, Gate: gate.NewKeeper(records, generation)}
+		env.Store = member.bucket
 		member.coordinator = newCoordinator(env, c.config, c)
+		member.coordinator.canReachPort = c.canReachPort
 		member.coordinator.newMaintainer = func(*catalog.Mirror, state.Host) (maintainer, error) { return idleMaintainer{}, nil }
 		member.coordinator.runLogBarrier = func(_ context.Context, log uint32) (wal.BarrierResult, error) {
 			c.runLocked(func() { c.barrierLogs = append(c.barrierLogs, log) })
@@ -201,7 +208,7 @@ func (c *testCluster) startNode(id string, generation format.Generation, capabil
 	}
 	c.running.Go(func() {
 		for ctx.Err() == nil {
-			if leader := c.findLeader(); leader != nil {
+			if leader := c.findLeader(); leader != nil && c.canReachPort(ctx, leader.registration.GetAddress()) {
 				streamContext, cancel := context.WithCancel(ctx)
 				_ = leader.Sync(&testStream{ctx: streamContext, cluster: c, node: member, applied: make(chan uint64, 1)})
 				cancel()
@@ -225,6 +232,12 @@ func (c *testCluster) startNodes(generation format.Generation, queryCount int) {
 		ownerIDs := c.listLogOwners()
 		return len(ownerIDs) == testLogCount && !slices.Contains(ownerIDs, "")
 	})
+}
+
+func (c *testCluster) canReachPort(_ context.Context, address string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.nodes[address] != nil && !c.nodes[address].refusesConnections
 }
 
 func (c *testCluster) stopNode(id string) {
@@ -351,7 +364,7 @@ func (c *testCluster) createCollection(name string, shardCount uint32) uint64 {
 
 func (n *testNode) isServing(key placement.ShardKey) bool {
 	loadTime, held := n.loadTimes[key]
-	return held && !n.neverLoads && time.Since(loadTime) >= replicaLoadTime
+	return held && !n.neverLoads && !n.isStale && time.Since(loadTime) >= replicaLoadTime
 }
 
 // testStream is the coordinator's end of a node's Sync stream.
@@ -416,13 +429,15 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 	s.cluster.mutex.Lock()
 	defer s.cluster.mutex.Unlock()
 	report := &seguepb.NodeReport{
-		Registration: s.node.registration, DirectiveRevision: s.revision, Ready: s.node.directive != nil,
+		Registration: s.node.registration, DirectiveRevision: s.revision,
+		Ready: s.node.directive != nil && !s.node.isStale, BucketError: new(s.node.bucketError),
 		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(), UsedCores: s.node.usedCores,
 		FilterUses: s.node.filterUses,
 	}
 	for key := range s.node.loadTimes {
 		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{
 			CollectionId: key.CollectionID, ShardId: key.ShardID, Serving: s.node.isServing(key), Lagging: s.node.lagging,
+			ServingRevision: map[bool]uint64{true: 1}[s.node.isStale || s.node.isServing(key)],
 		})
 	}
 	for _, log := range s.node.directive.GetLogs() {

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/control/placement"
@@ -45,6 +47,10 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 		id := node.registration.GetId()
 		// The gate of the previous upgrade is still committed while the nodes of the next one start.
 		result.RollbackAllowed = result.RollbackAllowed || node.registration.GetGeneration() > result.WriteGeneration
+		fault := node.describeFault()
+		if id == s.leaderID {
+			fault = cmp.Or(fault, s.describeOutageLocked())
+		}
 		result.Nodes = append(result.Nodes, &seguepb.NodeStatus{
 			Registration:          node.registration,
 			Ready:                 node.live && node.report.GetReady(),
@@ -55,6 +61,7 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 			DecommissionRequested: node.isLeaving,
 			ReplicaCount:          replicaCounts[id],
 			Logs:                  logsByOwner[id],
+			Fault:                 fault,
 		})
 	}
 	s.visitRoutedShardsLocked(func(key placement.ShardKey, servingCount, expectedCount int) {

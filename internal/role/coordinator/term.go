@@ -98,6 +98,9 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.running.Go(func() { t.end(t.waitForSuccessor()) })
 	t.running.Go(func() { t.editor.runPurges(t.ctx) })
 	t.running.Go(func() { t.editor.runMissingBarriers(t.ctx) })
+	t.running.Go(func() { t.end(t.waitForLeaderFault()) })
+	t.running.Go(t.probeWrites)
+	t.running.Go(t.probePorts)
 	t.running.Go(t.pollCluster)
 	t.running.Go(t.pollRegistrations)
 	t.running.Go(t.storeAssignments)
@@ -179,7 +182,6 @@ func (t *term) pollCluster() {
 func (t *term) pollRegistrations() {
 	failed := false
 	for t.waitForHint(t.scheduler.listingRequested, registrationPollInterval) {
-		startTime := time.Now()
 		registrations, err := t.registry.ListNodes(t.ctx)
 		if err == nil {
 			t.scheduler.setRegistrations(registrations)
@@ -192,7 +194,7 @@ func (t *term) pollRegistrations() {
 			// Logs wait for the end of the outage.
 			syncutil.Notify(t.scheduler.listingRequested)
 		}
-		t.scheduler.recordListing(startTime, failed)
+		t.scheduler.recordListing(failed)
 		syncutil.Sleep(t.ctx, minRegistrationPollInterval)
 	}
 }

@@ -30,6 +30,16 @@ func RunProbe(ctx context.Context, store Store, probe func(ctx context.Context, 
 	return err
 }
 
+// ProbeUpload uploads a small object with retries, and passes the outcome to report before it deletes the object.
+func ProbeUpload(ctx context.Context, store Store, timeout time.Duration, report func(error)) {
+	_ = RunProbe(ctx, store, func(ctx context.Context, key string) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		report(Create(ctx, store, key, []byte(key), nil))
+		return nil
+	})
+}
+
 // ProbeCollector deletes the probes of processes that were killed or lost the store.
 type ProbeCollector struct {
 	Store        Store

@@ -57,7 +57,8 @@ type S3 struct {
 	rejectionCount           atomic.Uint64
 	multipart                multipartSupport
 	// verifiesCRC32C is set by Check, and cleared by a response without the expected CRC-32C.
-	verifiesCRC32C atomic.Bool
+	verifiesCRC32C  atomic.Bool
+	hasFailedUpload atomic.Bool
 }
 
 // NewS3 returns a client. It sends no request.
@@ -118,6 +119,9 @@ func (s *S3) GetRequestCounts() (requestCount, errorCount uint64) {
 
 // GetRejectionCount returns the requests so far that failed with ErrRejected.
 func (s *S3) GetRejectionCount() uint64 { return s.rejectionCount.Load() }
+
+// HasFailedUpload reports whether the last finished PUT has failed, other than by its condition.
+func (s *S3) HasFailedUpload() bool { return s.hasFailedUpload.Load() }
 
 // finishRequest counts a request and classifies its error.
 func (s *S3) finishRequest(method, key string, err error) error {
@@ -212,7 +216,9 @@ func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOption
 	if err == nil {
 		err = s.checkReceipt(sums, output.ETag, output.ChecksumCRC32C)
 	}
-	if err = s.finishRequest(http.MethodPut, key, err); err != nil {
+	err = s.finishRequest(http.MethodPut, key, err)
+	s.hasFailedUpload.Store(err != nil && !errors.Is(err, ErrPreconditionFailed))
+	if err != nil {
 		return "", err
 	}
 	return *output.ETag, nil

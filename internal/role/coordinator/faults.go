@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/control/placement"
+)
+
+const (
+	// maxPortFailureCount consecutive failed probes make a node faulty.
+	maxPortFailureCount = 2
+	// leaderFaultTimeout is how long a leader keeps a role that a standby could perform better. It exceeds the time
+	// after which a standby reports that it has lost the bucket too.
+	leaderFaultTimeout = 20 * time.Second
+)
+
+// describeFault returns what prevents a running node from performing its role, or "".
+func (n *nodeState) describeFault() string {
+	if bucketError := n.report.GetBucketError(); bucketError != "" {
+		return "cannot use the bucket: " + bucketError
+	}
+	if n.portFailureCount >= maxPortFailureCount {
+		return "the leader cannot connect to " + n.registration.GetAddress()
+	}
+	return ""
+}
+
+// canLead reports whether the node is a coordinator that may be given the leadership.
+func (n *nodeState) canLead() bool {
+	return n.live && !n.drain.granted && n.hasCapability(placement.CapabilityCoordinate) && n.describeFault() == ""
+}
+
+// describeOutageLocked names the service without which no node can start or take over a log, or returns "".
+func (s *scheduler) describeOutageLocked() string {
+	switch {
+	case s.isEtcdDownLocked():
+		return "etcd is unavailable"
+	case !s.bucketReachable:
+		return "the bucket is unavailable"
+	}
+	return s.writeProbe.failure
+}
+
+func (s *scheduler) getLeaderBucketErrorLocked() string {
+	if leader := s.nodes[s.leaderID]; leader != nil {
+		return leader.report.GetBucketError()
+	}
+	return ""
+}
+
+// findLeaderFault returns why another coordinator should lead, or nil.
+func (s *scheduler) findLeaderFault() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var hasStandby, hasStandbyWithBucket bool
+	var registeredCount, liveCount int
+	for _, node := range s.listMembersLocked() {
+		if node.registration.GetId() == s.leaderID || !node.registration.GetGateChecked() {
+			continue
+		}
+		registeredCount++
+		if node.live {
+			liveCount++
+		}
+		hasStandby = hasStandby || node.hasCapability(placement.CapabilityCoordinate)
+		hasStandbyWithBucket = hasStandbyWithBucket || node.canLead() && node.report.BucketError != nil
+	}
+	switch bucketError := s.getLeaderBucketErrorLocked(); {
+	case s.isEtcdDownLocked():
+		// No successor can be elected.
+		return nil
+	case bucketError != "" && hasStandbyWithBucket:
+		return errors.New("this coordinator alone cannot use the bucket: " + bucketError)
+	case 2*liveCount < registeredCount && hasStandby && s.describeOutageLocked() == "":
+		return fmt.Errorf("only %d of %d other registered nodes reach this coordinator", liveCount, registeredCount)
+	}
+	return nil
+}
+
+// waitForLeaderFault returns when the term ends, or when findLeaderFault has failed for leaderFaultTimeout.
+func (t *term) waitForLeaderFault() error {
+	for faultDuration := time.Duration(0); syncutil.Sleep(t.ctx, clusterPollInterval); {
+		faultDuration += clusterPollInterval
+		if fault := t.scheduler.findLeaderFault(); fault == nil {
+			faultDuration = 0
+		} else if faultDuration > leaderFaultTimeout {
+			return fault
+		}
+	}
+	return t.ctx.Err()
+}
