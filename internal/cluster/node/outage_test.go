@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -32,4 +33,17 @@ func TestARunningNodeRegistersAgainAfterTheStoreHasRejectedIt(t *testing.T) {
 		nodes, _ := f.registry.ListNodes(t.Context())
 		return len(nodes) == 1 && nodes[0].GetGateChecked()
 	}, waitTimeout, 10*time.Millisecond)
+}
+
+func TestANodeStartsAlthoughItsOnlyWitnessIsUnreachable(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	first := newFixture(t)
+	second := first.addNode("query-2")
+	first.config.AdvertiseAddress = silent.Addr().String()
+	for _, node := range []*fixture{first, second} {
+		node.startNode()
+		node.waitForStart()
+	}
 }

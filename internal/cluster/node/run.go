@@ -69,8 +69,10 @@ type process struct {
 	env     *Env
 	store   *objstore.S3
 	binding *binding
-	// hasProvenBucket is used only by the registration's goroutine.
+	// hasProvenBucket and witnessFailureTime are used only by the registration's goroutine.
 	hasProvenBucket bool
+	// witnessFailureTime is when no witness answered for the first time.
+	witnessFailureTime time.Time
 	// fail ends the process without draining.
 	fail          context.CancelCauseFunc
 	gateChecked   atomic.Bool
@@ -235,6 +237,7 @@ func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) e
 	case <-joined:
 		background.Go(func() { p.fail(p.pollCluster(ctx)) })
 		background.Go(func() { p.probeUploads(ctx) })
+		background.Go(func() { p.answerRelayedProbes(ctx) })
 		if p.env.HasCapability(CapabilityCoordinate) {
 			background.Go(func() { p.collectProbes(ctx) })
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,6 +91,15 @@ func (p *process) confirmProbe(ctx context.Context, key string, witnesses []*seg
 		return err
 	}
 	witness, isFound, err := p.findProbe(ctx, key, witnesses)
+	witnessID := witness.GetId()
+	if err != nil {
+		p.witnessFailureTime = cmp.Or(p.witnessFailureTime, time.Now())
+	}
+	if err != nil && time.Since(p.witnessFailureTime) > probeRelayDelay {
+		if answer, isAnswered := p.relayProbe(ctx, key); isAnswered {
+			witnessID, isFound, err = answer.WitnessID, answer.IsFound, nil
+		}
+	}
 	if err != nil || isFound {
 		return err
 	}
@@ -98,7 +108,7 @@ func (p *process) confirmProbe(ctx context.Context, key string, witnesses []*seg
 		return err
 	}
 	return fmt.Errorf("%w: node %s does not find %s, which this node has written to %q; "+
-		"check --s3-bucket and --s3-endpoint", ErrBucketCopy, witness.GetId(), key, p.config.S3.Bucket)
+		"check --s3-bucket and --s3-endpoint", ErrBucketCopy, witnessID, key, p.config.S3.Bucket)
 }
 
 // findProbe returns the first answer of a witness.
