@@ -285,9 +285,11 @@ type NodeReport struct {
 	MemoryAvailableBytes uint64  `protobuf:"varint,32,opt,name=memory_available_bytes,json=memoryAvailableBytes,proto3" json:"memory_available_bytes,omitempty"`
 	CacheFreeBytes       *uint64 `protobuf:"varint,33,opt,name=cache_free_bytes,json=cacheFreeBytes,proto3,oneof" json:"cache_free_bytes,omitempty"`
 	// Why the node cannot use the bucket, or empty if it can. Earlier releases do not report it.
-	BucketError   *string `protobuf:"bytes,34,opt,name=bucket_error,json=bucketError,proto3,oneof" json:"bucket_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BucketError *string `protobuf:"bytes,34,opt,name=bucket_error,json=bucketError,proto3,oneof" json:"bucket_error,omitempty"`
+	// Until the stream's first directive: the shards of the node's last directive, without node_indexes.
+	AssignedShards []*ShardAssignment `protobuf:"bytes,35,rep,name=assigned_shards,json=assignedShards,proto3" json:"assigned_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -451,6 +453,13 @@ func (x *NodeReport) GetBucketError() string {
 		return *x.BucketError
 	}
 	return ""
+}
+
+func (x *NodeReport) GetAssignedShards() []*ShardAssignment {
+	if x != nil {
+		return x.AssignedShards
+	}
+	return nil
 }
 
 type ReplicaReport struct {
@@ -1996,7 +2005,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xd5\a\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\x96\b\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -2020,7 +2029,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x12memory_limit_bytes\x18\x1f \x01(\x04R\x10memoryLimitBytes\x124\n" +
 	"\x16memory_available_bytes\x18  \x01(\x04R\x14memoryAvailableBytes\x12-\n" +
 	"\x10cache_free_bytes\x18! \x01(\x04H\x00R\x0ecacheFreeBytes\x88\x01\x01\x12&\n" +
-	"\fbucket_error\x18\" \x01(\tH\x01R\vbucketError\x88\x01\x01\x1aP\n" +
+	"\fbucket_error\x18\" \x01(\tH\x01R\vbucketError\x88\x01\x01\x12?\n" +
+	"\x0fassigned_shards\x18# \x03(\v2\x16.segue.ShardAssignmentR\x0eassignedShards\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +
@@ -2262,60 +2272,61 @@ var file_seguepb_control_proto_depIdxs = []int32{
 	4,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
 	36, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
 	28, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	29, // 6: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	37, // 7: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	38, // 8: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	6,  // 9: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	9,  // 10: segue.NodeDirective.routing:type_name -> segue.Routing
-	39, // 11: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	40, // 12: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	7,  // 13: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	8,  // 14: segue.FilterUses.uses:type_name -> segue.FilterUse
-	0,  // 15: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	41, // 16: segue.FilterUse.path:type_name -> segue.PathStep
-	10, // 17: segue.Routing.collections:type_name -> segue.CollectionRoute
-	30, // 18: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	39, // 19: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	11, // 20: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	42, // 21: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	31, // 22: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	32, // 23: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	33, // 24: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	43, // 25: segue.CollectionState.segments:type_name -> segue.Segment
-	24, // 26: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	25, // 27: segue.Assignment.drains:type_name -> segue.DrainRecord
-	34, // 28: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	35, // 29: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	44, // 30: segue.ShardAssignment.shard:type_name -> segue.Shard
-	2,  // 31: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	1,  // 32: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	1,  // 33: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	7,  // 34: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	45, // 35: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	23, // 36: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	3,  // 37: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	12, // 38: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	14, // 39: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	15, // 40: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	16, // 41: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	17, // 42: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	19, // 43: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	19, // 44: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	19, // 45: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	5,  // 46: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	13, // 47: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	18, // 48: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	18, // 49: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	18, // 50: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	18, // 51: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	20, // 52: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	20, // 53: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	20, // 54: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	46, // [46:55] is the sub-list for method output_type
-	37, // [37:46] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	24, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	29, // 7: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	37, // 8: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	38, // 9: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	6,  // 10: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	9,  // 11: segue.NodeDirective.routing:type_name -> segue.Routing
+	39, // 12: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	40, // 13: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	7,  // 14: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	8,  // 15: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 16: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	41, // 17: segue.FilterUse.path:type_name -> segue.PathStep
+	10, // 18: segue.Routing.collections:type_name -> segue.CollectionRoute
+	30, // 19: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	39, // 20: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	11, // 21: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	42, // 22: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	31, // 23: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	32, // 24: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	33, // 25: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	43, // 26: segue.CollectionState.segments:type_name -> segue.Segment
+	24, // 27: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	25, // 28: segue.Assignment.drains:type_name -> segue.DrainRecord
+	34, // 29: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	35, // 30: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	44, // 31: segue.ShardAssignment.shard:type_name -> segue.Shard
+	2,  // 32: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	1,  // 33: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	1,  // 34: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 35: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	45, // 36: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	23, // 37: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	3,  // 38: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	12, // 39: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	14, // 40: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	15, // 41: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	16, // 42: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	17, // 43: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	19, // 44: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	19, // 45: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	19, // 46: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	5,  // 47: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	13, // 48: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	18, // 49: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	18, // 50: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	18, // 51: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	18, // 52: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	20, // 53: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	20, // 54: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	20, // 55: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	47, // [47:56] is the sub-list for method output_type
+	38, // [38:47] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }

@@ -14,6 +14,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 const (
@@ -185,11 +186,24 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 		UsedCores:         float32(s.cpuMeter.addSample(ReadCPUTime(), time.Now())),
 	}
 	s.requestCount, s.errorCount, s.reportTime = requestCount, errorCount, time.Now()
+	if directiveRevision == 0 {
+		report.AssignedShards = ListAssignedShards(s.env.GetDirective())
+	}
 	s.fillHeadroom(report)
 	for _, component := range s.components {
 		component.FillReport(report)
 	}
 	return report
+}
+
+// ListAssignedShards returns the value of NodeReport.assigned_shards for a node whose last directive is directive.
+func ListAssignedShards(directive *seguepb.NodeDirective) (shards []*seguepb.ShardAssignment) {
+	for _, replica := range directive.GetReplicas() {
+		collection := replica.GetCollection()
+		shard := schema.FindShard(collection, replica.GetShardId())
+		shards = append(shards, &seguepb.ShardAssignment{CollectionId: collection.GetId(), Shard: shard})
+	}
+	return shards
 }
 
 // fillHeadroom reports what the coordinator needs to admit a conversion.

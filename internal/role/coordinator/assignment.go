@@ -83,8 +83,8 @@ func (s *scheduler) recordStoreResult(revision uint64, err error) (firstFailure 
 }
 
 // restoreAssignment continues from a predecessor's assignment. Call it after setRegistrations and before
-// the first session. readManifest returns the manifest of a split's parent, or nil.
-func (s *scheduler) restoreAssignment(stored *seguepb.Assignment, readManifest func(placement.ShardKey) *seguepb.Manifest) {
+// the first session.
+func (s *scheduler) restoreAssignment(stored *seguepb.Assignment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
@@ -115,13 +115,11 @@ func (s *scheduler) restoreAssignment(stored *seguepb.Assignment, readManifest f
 			if collection.findParent(parent) != nil {
 				continue
 			}
-			manifest := readManifest(key)
+			manifest := s.readManifest(key)
 			if manifest == nil {
 				continue
 			}
-			parent.setRecords(collection.record, manifest)
-			collection.parents = append(collection.parents, parent)
-			collection.updateRoutedShards()
+			collection.addParent(parent, manifest)
 		}
 		for _, index := range entry.GetNodeIndexes() {
 			if int(index) < len(stored.GetNodeIds()) {

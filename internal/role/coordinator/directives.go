@@ -84,9 +84,13 @@ func (s *scheduler) updateShardRouteLocked(shard *shardState) {
 			fallbackAddresses = append(fallbackAddresses, address)
 		}
 	}
-	if len(addresses) == 0 && len(fallbackAddresses) == 0 {
+	if len(addresses) == 0 {
 		// The nodes may be cut off from the coordinator alone, so their last addresses remain worth a try.
-		fallbackAddresses = slices.Concat(shard.route.GetAddresses(), shard.route.GetFallbackAddresses())
+		for _, address := range slices.Concat(shard.route.GetAddresses(), shard.route.GetFallbackAddresses()) {
+			if !slices.Contains(fallbackAddresses, address) {
+				fallbackAddresses = append(fallbackAddresses, address)
+			}
+		}
 	}
 	if shard.route == nil || !slices.Equal(addresses, shard.route.GetAddresses()) || !slices.Equal(fallbackAddresses, shard.route.GetFallbackAddresses()) {
 		shard.route = &seguepb.ShardRoute{Addresses: addresses, FallbackAddresses: fallbackAddresses}

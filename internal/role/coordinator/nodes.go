@@ -193,6 +193,7 @@ func (s *scheduler) recordDisruptionLocked(node *nodeState, now time.Time) {
 
 // applyReport records a report. It requests a pass only if a decision can depend on what has changed.
 func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
+	parents := s.loadReportedParents(report)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	node := s.nodes[sender.nodeID]
@@ -223,6 +224,9 @@ func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
 	s.setLiveLocked(node, node.gateChecked, now)
 	servingChanged := s.indexReplicasLocked(node, report.GetReplicas())
 	awaited := report.GetDirectiveRevision() != previous.GetDirectiveRevision() && node.hasCapability(placement.CapabilityProxy)
+	if !node.adopted {
+		s.adoptParentsLocked(sender.nodeID, parents, now)
+	}
 	usesChanged := s.mergeFilterUsesLocked(report, now)
 	if servingChanged || usesChanged || awaited || !node.adopted || report.GetReady() != previous.GetReady() ||
 		report.GetDrainRequested() != previous.GetDrainRequested() ||
@@ -320,13 +324,26 @@ func (s *scheduler) isExpired(node *nodeState, now time.Time) bool {
 	if node.drain.granted {
 		return node.isLeaving && node.drain.delivered || now.Sub(node.drain.grantTime) > s.config.RestartTimeout
 	}
-	return !node.live && now.Sub(node.downSince) > s.config.CrashGracePeriod
+	return !node.live && s.measureDowntime(node, now) > s.config.CrashGracePeriod
+}
+
+// measureDowntime omits the time without any query node, because the first to return must not get every shard.
+func (s *scheduler) measureDowntime(node *nodeState, now time.Time) time.Duration {
+	if node.hasCapability(placement.CapabilityQuery) {
+		return min(now.Sub(node.downSince), now.Sub(s.queryAbsenceTime))
+	}
+	return now.Sub(node.downSince)
 }
 
 // listPlacementNodesLocked returns the planners' nodes in ID order, and forgets those that are gone.
 func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 	nodes := make([]placement.Node, 0, len(s.nodeIDs))
 	var goneIDs []string
+	if !slices.ContainsFunc(s.nodeIDs, func(id string) bool {
+		return s.nodes[id].live && s.nodes[id].hasCapability(placement.CapabilityQuery)
+	}) {
+		s.queryAbsenceTime = now
+	}
 	// During an outage, no fault distinguishes one node from another.
 	hasOutage := s.describeOutageLocked() != ""
 	for _, id := range s.nodeIDs {
@@ -343,7 +360,7 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 			Reads:        node.reads,
 			Live:         node.live,
 			// After a restart of the whole cluster, the first node to report must not get every shard.
-			Reconnecting:   !node.drain.granted && (node.report == nil || now.Sub(node.downSince) < reconnectTimeout),
+			Reconnecting:   !node.drain.granted && (node.report == nil || s.measureDowntime(node, now) < reconnectTimeout),
 			Ready:          node.report.GetReady() || len(node.serving) > 0,
 			Leader:         id == s.leaderID,
 			DrainRequested: node.isDrainRequested(),

@@ -56,6 +56,8 @@ type scheduler struct {
 	leaderID  string
 	mirror    *catalog.Mirror
 	startTime time.Time
+	// readManifest returns the manifest of a split's parent from the bucket, or nil.
+	readManifest func(placement.ShardKey) *seguepb.Manifest
 
 	passRequested  chan struct{}
 	catalogChanged atomic.Bool
@@ -107,6 +109,8 @@ type scheduler struct {
 	queryDisruptionTime, logDisruptionTime      time.Time
 	livenessCheckTime, resumeTime, sessionTime  time.Time
 	firstDrainRequestTime, lastDrainRequestTime time.Time
+	// queryAbsenceTime is the time of the latest pass without a live query node.
+	queryAbsenceTime time.Time
 	// capacityWaitTime is since when a drain has waited for capacity without a permit for any query node, or zero.
 	capacityWaitTime time.Time
 }

@@ -434,6 +434,9 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(), UsedCores: s.node.usedCores,
 		FilterUses: s.node.filterUses,
 	}
+	if s.revision == 0 {
+		report.AssignedShards = node.ListAssignedShards(s.node.directive)
+	}
 	for key := range s.node.loadTimes {
 		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{
 			CollectionId: key.CollectionID, ShardId: key.ShardID, Serving: s.node.isServing(key), Lagging: s.node.lagging,

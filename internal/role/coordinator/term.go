@@ -85,6 +85,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 		scheduler:   newScheduler(c.config, c.logger, c.registration.GetId(), mirror, cluster),
 		gateHints:   make(chan struct{}, 1),
 	}
+	t.scheduler.readManifest = func(key placement.ShardKey) *seguepb.Manifest { return c.readParentManifest(ctx, key) }
 	t.restoreState(loadContext)
 	if t.maintainer, err = c.newMaintainer(mirror, t.scheduler); err != nil {
 		return nil, err
@@ -122,13 +123,7 @@ func (t *term) restoreState(ctx context.Context) {
 	if err != nil {
 		t.logger.Warn("cannot read the assignment from etcd; rebuilding it from reports", "error", err)
 	} else if len(data) > 0 {
-		t.scheduler.restoreAssignment(stored, func(key placement.ShardKey) *seguepb.Manifest {
-			manifest, err := t.catalog.ReadManifest(ctx, key.CollectionID, key.ShardID)
-			if err != nil {
-				return nil
-			}
-			return manifest
-		})
+		t.scheduler.restoreAssignment(stored)
 	}
 }
 

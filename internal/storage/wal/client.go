@@ -87,6 +87,10 @@ func (c *Client) SetAssignments(assignments []*seguepb.LogAssignment) {
 	c.assignmentMutex.Lock()
 	defer c.assignmentMutex.Unlock()
 	for _, assignment := range assignments {
+		// A new leader that knows no log node yet names no owner, although the previous one may still work.
+		if assignment.GetOwnerAddress() == "" {
+			continue
+		}
 		log := c.getLog(assignment.GetLog())
 		if previous := log.route.Load(); previous.address != assignment.GetOwnerAddress() {
 			next := newRoute(c.ctx, assignment.GetOwnerAddress())
