@@ -1673,10 +1673,12 @@ type Assignment struct {
 	NodeIds []string               `protobuf:"bytes,1,rep,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	Shards  []*ShardAssignment     `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Node IDs, indexed by log number.
-	LogOwners     []string       `protobuf:"bytes,3,rep,name=log_owners,json=logOwners,proto3" json:"log_owners,omitempty"`
-	Drains        []*DrainRecord `protobuf:"bytes,4,rep,name=drains,proto3" json:"drains,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogOwners []string       `protobuf:"bytes,3,rep,name=log_owners,json=logOwners,proto3" json:"log_owners,omitempty"`
+	Drains    []*DrainRecord `protobuf:"bytes,4,rep,name=drains,proto3" json:"drains,omitempty"`
+	// The nodes that may still report a permit which an operator has cancelled.
+	WithdrawnPermitIds []string `protobuf:"bytes,5,rep,name=withdrawn_permit_ids,json=withdrawnPermitIds,proto3" json:"withdrawn_permit_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -1733,6 +1735,13 @@ func (x *Assignment) GetLogOwners() []string {
 func (x *Assignment) GetDrains() []*DrainRecord {
 	if x != nil {
 		return x.Drains
+	}
+	return nil
+}
+
+func (x *Assignment) GetWithdrawnPermitIds() []string {
+	if x != nil {
+		return x.WithdrawnPermitIds
 	}
 	return nil
 }
@@ -2158,14 +2167,15 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x17pending_index_row_count\x18\x02 \x01(\x04R\x14pendingIndexRowCount\x12\x1e\n" +
 	"\n" +
 	"compacting\x18\x03 \x01(\bR\n" +
-	"compacting\"\xa2\x01\n" +
+	"compacting\"\xd4\x01\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\tR\anodeIds\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.segue.ShardAssignmentR\x06shards\x12\x1d\n" +
 	"\n" +
 	"log_owners\x18\x03 \x03(\tR\tlogOwners\x12*\n" +
-	"\x06drains\x18\x04 \x03(\v2\x12.segue.DrainRecordR\x06drains\"\xaf\x01\n" +
+	"\x06drains\x18\x04 \x03(\v2\x12.segue.DrainRecordR\x06drains\x120\n" +
+	"\x14withdrawn_permit_ids\x18\x05 \x03(\tR\x12withdrawnPermitIds\"\xaf\x01\n" +
 	"\n" +
 	"GraceTimes\x12D\n" +
 	"\vcollections\x18\x01 \x03(\v2\".segue.GraceTimes.CollectionsEntryR\vcollections\x1a[\n" +

@@ -38,8 +38,10 @@ func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 			})
 		}
 	}
+	next.WithdrawnPermitIds = slices.Sorted(maps.Keys(s.withdrawnPermits))
 	if s.assignment != nil && slices.Equal(next.GetLogOwners(), s.assignment.GetLogOwners()) &&
 		slices.EqualFunc(next.GetDrains(), s.assignment.GetDrains(), func(left, right *seguepb.DrainRecord) bool { return proto.Equal(left, right) }) &&
+		slices.Equal(next.GetWithdrawnPermitIds(), s.assignment.GetWithdrawnPermitIds()) &&
 		maps.EqualFunc(s.replicas, s.savedReplicas, slices.Equal) {
 		if s.storedRevision >= s.assignmentRevision {
 			s.storedRevision = s.revision
@@ -89,6 +91,9 @@ func (s *scheduler) restoreAssignment(stored *seguepb.Assignment) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.restored = true
+	for _, id := range stored.GetWithdrawnPermitIds() {
+		s.withdrawnPermits[id] = true
+	}
 	for _, record := range stored.GetDrains() {
 		if s.nodes[record.GetRegistration().GetId()] == nil {
 			node := newNodeState(record.GetRegistration(), now)

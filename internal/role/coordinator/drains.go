@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -41,6 +42,15 @@ func (s *scheduler) recordDrainRequestLocked(now time.Time) {
 	s.lastDrainRequestTime = now
 }
 
+// waitForStoredDrains returns when a successor would know the drain requests, or when etcd has refused them.
+func (s *scheduler) waitForStoredDrains(ctx context.Context) error {
+	var revision uint64
+	return s.waitUntil(ctx, func() bool {
+		revision = cmp.Or(revision, s.revision)
+		return s.storedRevision >= revision || s.storeFailed
+	})
+}
+
 // setDrainRequests adds or withdraws an operator's requests. It changes nothing if a node is unknown.
 func (s *scheduler) setDrainRequests(request *seguepb.DrainNodesRequest) error {
 	nodeIDs, requested := request.GetNodeIds(), !request.GetCancel()
@@ -63,6 +73,9 @@ func (s *scheduler) setDrainRequests(request *seguepb.DrainNodesRequest) error {
 		// The permit for a restart does not cover a removal. A node that has received SIGTERM keeps its permit,
 		// because it may be exiting already.
 		if (!requested || startsLeaving) && !node.report.GetDrainRequested() {
+			if node.drain.granted {
+				s.withdrawnPermits[id] = true
+			}
 			node.drain = drainState{}
 		}
 		node.drain.operatorRequested, node.isLeaving = requested, requested && (node.isLeaving || startsLeaving)
@@ -104,6 +117,7 @@ func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placemen
 		case s.confirmWritesLocked(s.firstDrainRequestTime):
 			s.logger.Info("granting drain permit", "node_id", id)
 			node.drain = drainState{operatorRequested: node.drain.operatorRequested, granted: true, grantTime: now, grantRevision: s.revision}
+			delete(s.withdrawnPermits, id)
 			s.recordDisruptionLocked(node, now)
 			if node.hasCapability(placement.CapabilityQuery) {
 				s.capacityWaitTime = time.Time{}

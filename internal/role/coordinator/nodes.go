@@ -216,6 +216,9 @@ func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
 	if report.GetReady() || previous.GetReady() {
 		node.lastReadyTime = now
 	}
+	if !report.GetDrainPermitted() && node.hasApplied(s.revision) {
+		delete(s.withdrawnPermits, sender.nodeID)
+	}
 	if report.GetDrainRequested() && !previous.GetDrainRequested() {
 		s.recordDrainRequestLocked(now)
 	}
@@ -322,7 +325,9 @@ func (s *scheduler) checkLiveness() {
 // isExpired reports whether placement has stopped waiting for the node.
 func (s *scheduler) isExpired(node *nodeState, now time.Time) bool {
 	if node.drain.granted {
-		return node.isLeaving && node.drain.delivered || now.Sub(node.drain.grantTime) > s.config.RestartTimeout
+		// A new leader does not know whether its predecessor has delivered the permit.
+		hasLeft := node.isLeaving && (node.drain.delivered || !node.live)
+		return hasLeft || now.Sub(node.drain.grantTime) > s.config.RestartTimeout
 	}
 	return !node.live && s.measureDowntime(node, now) > s.config.CrashGracePeriod
 }

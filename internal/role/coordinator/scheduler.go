@@ -96,6 +96,8 @@ type scheduler struct {
 	nodeIDs []string
 	// reporters lists the nodes whose latest report names a shard.
 	reporters map[placement.ShardKey][]string
+	// withdrawnPermits has the ID of each node that may not know yet that its permit was cancelled.
+	withdrawnPermits map[string]bool
 	// coordinatorLossTimes has, by node ID, when each coordinator stopped being live without a permit.
 	coordinatorLossTimes map[string]time.Time
 
@@ -137,6 +139,7 @@ func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *c
 		logs:              make([]logState, cluster.GetLogCount()),
 
 		coordinatorLossTimes: map[string]time.Time{},
+		withdrawnPermits:     map[string]bool{},
 		writeProbeRequested:  make(chan struct{}, 1),
 	}
 	mirror.Subscribe(func(uint64) {
@@ -274,7 +277,8 @@ func (s *scheduler) adoptReportsLocked(shards []placement.Shard, now time.Time) 
 			continue
 		}
 		node.adopted = true
-		if node.report.GetDrainPermitted() && !node.drain.delivered {
+		isWithdrawn := s.withdrawnPermits[id] && !node.report.GetDrainRequested()
+		if node.report.GetDrainPermitted() && !node.drain.delivered && !isWithdrawn {
 			node.drain = drainState{operatorRequested: !node.report.GetDrainRequested(), granted: true, delivered: true, grantTime: now}
 		}
 		if known == nil {
