@@ -36,7 +36,10 @@ func (c *Client) KeepRegistered(ctx context.Context, node *seguepb.NodeRegistrat
 	var lastWarning time.Time
 	for {
 		granted, err := c.grantLease(ctx, registrationTTLSeconds, registrationRenewalInterval)
-		if err == nil {
+		if err != nil {
+			// The member may have lost its quorum, and a new connection can reach another.
+			c.connections.closeAll()
+		} else {
 			if err = c.putRegistration(granted, node, false); err == nil {
 				err = hooks.Check(granted.ctx)
 				if err != nil && granted.ctx.Err() == nil && !errors.Is(err, ErrOtherEtcd) {

@@ -1,0 +1,15 @@
+# BUG-308: one isolated etcd member stopped writes
+
+**Finder.** An independent tester (a model) of outside services.
+
+**Symptom.** Behind one endpoint for three members, the nodes that were connected to an isolated follower stayed unregistered. A proxy
+among them missed the election, kept its old routing, and failed every write.
+
+**Cause.** The member answered keepalive pings, so gRPC kept the connection although every call timed out.
+
+**Fix.** A node that cannot obtain a lease closes its connections to etcd, and dials again.
+
+**Test.** `TestANodeLeavesAMemberThatAnswersOnlyPings`.
+
+**Limit.** The node reconnects only after its lease has expired and a new one has timed out, which takes about 10 s. A node that reaches
+no member at all learns of no new leader.
