@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +46,7 @@ type Config struct {
 	Generation   format.Generation
 	Capabilities []string
 	Codecs       codec.Set
-	// NewComponents creates the role's components.
+	// NewComponents creates the role's components. A proxy must be the last.
 	NewComponents func(env *Env) ([]Component, error)
 
 	ListenAddress string
@@ -61,6 +62,10 @@ type Config struct {
 	Security *security.Policy
 	// LogCount applies if this node creates the cluster.
 	LogCount uint32
+	// DrainDelay is how long a stopping proxy still accepts requests. It is added to stopTimeout.
+	DrainDelay time.Duration
+	// IsStandalone lets the node stop without a permit if no other nodes can take its work.
+	IsStandalone bool
 }
 
 // process is the state of a running node.
@@ -76,6 +81,7 @@ type process struct {
 	// fail ends the process without draining.
 	fail          context.CancelCauseFunc
 	gateChecked   atomic.Bool
+	skipsPermit   atomic.Bool
 	leaderChanges chan struct{}
 	drainChanges  chan struct{}
 	components    atomic.Pointer[[]Component]
@@ -120,7 +126,7 @@ func Run(ctx context.Context, config Config, drainRequested <-chan struct{}, log
 	go func() {
 		select {
 		case <-drainRequested:
-			p.requestDrain()
+			p.requestDrain(processContext)
 		case <-processContext.Done():
 		}
 	}()
@@ -193,14 +199,28 @@ func (p *process) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 }
 
 // requestDrain stops at once a node that has not yet received any work.
-func (p *process) requestDrain() {
-	p.env.drainRequested.Store(true)
+func (p *process) requestDrain(ctx context.Context) {
+	if p.config.IsStandalone && !p.hasSubstitutes(ctx) {
+		p.skipsPermit.Store(true)
+	} else {
+		p.env.drainRequested.Store(true)
+	}
 	p.env.Logger.Info("drain requested")
 	if p.env.GetDirective() == nil {
 		p.fail(nil)
 	}
 	syncutil.Notify(p.drainChanges)
 	p.env.NotifyChange()
+}
+
+// hasSubstitutes reports whether other registered nodes are known to have each capability of this one.
+func (p *process) hasSubstitutes(ctx context.Context) bool {
+	nodes, _ := p.env.Membership.ListNodes(ctx) // Without etcd, no permit is granted.
+	return !slices.ContainsFunc(p.config.Capabilities, func(capability string) bool {
+		return !slices.ContainsFunc(nodes, func(other *seguepb.NodeRegistration) bool {
+			return other.GetId() != p.config.ID && slices.Contains(other.GetCapabilities(), capability)
+		})
+	})
 }
 
 // joinCluster returns when the node is registered and has passed its checks.
@@ -286,9 +306,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 		defer timer.Stop()
 		server.GracefulStop()
 	}()
-	workContext, stopWork := context.WithCancel(ctx)
-	defer stopWork()
-	var running sync.WaitGroup
+	var running []runningComponent
 	for _, component := range components {
 		component.Register(server)
 		if reads, isReadServer := component.(ReadServer); isReadServer {
@@ -297,11 +315,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 		if indexes, isReadIndexServer := component.(ReadIndexServer); isReadIndexServer {
 			listener = p.serveFrames(listener, framed.ReadIndexes, indexes.ServeReadIndexes)
 		}
-		running.Go(func() {
-			if err := component.Run(workContext); err != nil && workContext.Err() == nil {
-				p.fail(err)
-			}
-		})
+		running = append(running, startComponent(ctx, component, p.fail))
 	}
 	p.components.Store(&components)
 	go func() { _ = server.Serve(rawListener{listener}) }()
@@ -314,17 +328,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	p.env.Logger.Info("node started", "generation", p.config.Generation, "address", p.config.AdvertiseAddress)
 
 	p.waitForPermit(ctx)
-	stopWork()
-	stopped := make(chan struct{})
-	go func() {
-		running.Wait()
-		close(stopped)
-	}()
-	select {
-	case <-stopped:
-	case <-time.After(stopTimeout):
-		p.env.Logger.Warn("a component did not stop in time", "timeout", stopTimeout)
-	}
+	p.stopComponents(running)
 	return nil
 }
 
@@ -344,7 +348,7 @@ func (p *process) waitForPermit(ctx context.Context) {
 	cleanup := time.NewTicker(time.Minute)
 	defer cleanup.Stop()
 	loggedBlocker := ""
-	for !p.env.IsDrainRequested() || !p.env.GetDirective().GetDrainPermitted() {
+	for !p.skipsPermit.Load() && (!p.env.IsDrainRequested() || !p.env.GetDirective().GetDrainPermitted()) {
 		if blocker := p.env.GetDirective().GetDrainBlocker(); blocker != loggedBlocker && blocker != "" {
 			loggedBlocker = blocker
 			p.env.Logger.Info("waiting for a drain permit", "blocker", blocker)

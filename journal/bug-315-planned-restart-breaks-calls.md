@@ -1,0 +1,14 @@
+# BUG-315: a planned restart broke calls
+
+**Finder.** An independent tester (a model) of the upgrade.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| With `--drain-delay=15s`, a proxy exited after 10 s and reset its requests. | The delay counted against the timeout for stopping. | It is added to that timeout. |
+| SIGTERM to a standalone node stalled its writes for 8 s, and then broke them. | It requested no permit, and closed its logs while its proxy still ran. | It requests a permit if other registered nodes have its capabilities. Its proxy stops first. |
+
+**Tests.** `TestAProxyGetsItsDrainDelayBeforeOtherComponentsStop` and `TestAStandaloneNodeRequestsAPermitOnlyIfItHasASubstitute`.
+
+**Cost.** After SIGTERM to all of several standalone nodes, the last one needs a second signal, like the last node of any role.
+
+**Not changed.** `finalize` under a standalone leader expects only the assigned replicas, so it ignores a peer that has been dead for the grace period.
