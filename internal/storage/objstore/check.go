@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -48,11 +49,11 @@ func CheckConsistency(ctx context.Context, store Store) error {
 		putIf := func(etag string) writeFunc {
 			return func(data []byte) (string, error) { return store.Put(ctx, key, data, PutOptions{IfMatch: etag}) }
 		}
-		first, err := raceWrites("If-None-Match: *", putIf(""))
+		first, err := raceWrites(ctx, store, key, "If-None-Match: *", putIf(""))
 		if err != nil {
 			return err
 		}
-		second, err := raceWrites("the same If-Match", putIf(first.etag))
+		second, err := raceWrites(ctx, store, key, "the same If-Match", putIf(first.etag))
 		if err != nil {
 			return err
 		}
@@ -85,7 +86,9 @@ type writeResult struct {
 }
 
 // raceWrites runs concurrent writes of which the condition admits one, and returns that one.
-func raceWrites(condition string, write writeFunc) (winner writeResult, err error) {
+func raceWrites(
+	ctx context.Context, store Store, key, condition string, write writeFunc,
+) (winner writeResult, err error) {
 	results := make([]writeResult, racingWriteCount)
 	var writers sync.WaitGroup
 	for index := range results {
@@ -108,6 +111,14 @@ func raceWrites(condition string, write writeFunc) (winner writeResult, err erro
 	}
 	switch successCount {
 	case 0:
+		if errors.Is(err, ErrPreconditionFailed) {
+			// A gateway that repeats an applied PUT returns the repetition's rejection.
+			winner.data, winner.etag, winner.err = Read(ctx, store, key)
+			isStored := func(result writeResult) bool { return bytes.Equal(result.data, winner.data) }
+			if winner.err == nil && slices.ContainsFunc(results, isStored) {
+				return winner, nil
+			}
+		}
 		return winner, fmt.Errorf("none of %d PUTs with %s succeeded: %w", racingWriteCount, condition, err)
 	case 1:
 		return winner, nil

@@ -45,7 +45,7 @@ func (s *S3) probeMultipart(ctx context.Context) (isEnforced bool, err error) {
 	err = RunProbe(ctx, s, func(ctx context.Context, key string) error {
 		const condition = "If-None-Match: * in a multipart upload"
 		create := func(data []byte) (string, error) { return s.createInParts(ctx, key, data) }
-		if _, err := raceWrites(condition, create); err != nil {
+		if _, err := raceWrites(ctx, s, key, condition, create); err != nil {
 			return err
 		}
 		return expectPreconditionFailure(ctx, condition, create)

@@ -86,17 +86,16 @@ func Delete(ctx context.Context, store Store, key string) error {
 }
 
 // Write retries a conditional PUT with identical bytes. After a rejection it reads the object back,
-// because an earlier attempt may have been applied. It returns ErrPreconditionFailed only if the object
+// because an earlier attempt, also a gateway's, may have been applied.
+// It returns ErrPreconditionFailed only if the object
 // does not hold data now; no attempt can then be applied while the object keeps existing. Any other
 // error leaves the outcome unknown.
 func Write(ctx context.Context, store Store, key string, data []byte, options PutOptions) (etag string, err error) {
-	attemptCount := 0
 	err = Retry(ctx, func(ctx context.Context) error {
-		attemptCount++
 		etag, err = store.Put(ctx, key, data, options)
 		return err
 	})
-	if !errors.Is(err, ErrPreconditionFailed) || attemptCount == 1 {
+	if !errors.Is(err, ErrPreconditionFailed) {
 		return etag, err
 	}
 	stored, etag, readErr := Read(ctx, store, key)
