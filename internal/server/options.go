@@ -45,7 +45,8 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.node.Etcd.Endpoints, "etcd", []string{"127.0.0.1:2379"}, "etcd endpoints")
 	flags.StringVar(&o.node.S3.Endpoint, "s3-endpoint", "", "URL of the object store (default: Amazon S3)")
 	flags.StringVar(&o.node.S3.Bucket, "s3-bucket", "", "bucket that holds the cluster (required)")
-	flags.StringVar(&o.node.S3.Region, "s3-region", "us-east-1", "region of the bucket")
+	flags.StringVar(&o.node.S3.Region, "s3-region", "",
+		"region of the bucket (default: AWS_REGION on Amazon S3, else us-east-1)")
 	flags.StringVar(&o.node.S3.AccessKey, "s3-access-key", "", "access key (default: the AWS credential chain)")
 	flags.StringVar(&o.node.S3.SecretKey, "s3-secret-key", "", "secret key; prefer the variable, since flags are visible to other users")
 	flags.Uint32Var(&o.node.LogCount, "log-count", 4, "number of write logs; applies only when the cluster is created")

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,13 +11,13 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
@@ -33,14 +34,21 @@ const (
 
 // rejectionCodes are the error codes with status 400 or 404 that a retry cannot fix. The first two mean a
 // wrong region. Other codes with status 400, such as RequestTimeout and ExpiredToken, are transient.
-var rejectionCodes = []string{"AuthorizationHeaderMalformed", "IllegalLocationConstraintException", "InvalidBucketName", "NoSuchBucket", "EntityTooLarge"}
+var rejectionCodes = []string{
+	"AuthorizationHeaderMalformed", "IllegalLocationConstraintException", "InvalidBucketName", "NoSuchBucket",
+	"EntityTooLarge", "InvalidToken",
+}
+
+var rejectionStatuses = []int{
+	http.StatusUnauthorized, http.StatusForbidden, http.StatusMovedPermanently, http.StatusNotImplemented,
+}
 
 // S3Config locates a bucket.
 type S3Config struct {
 	// Endpoint is a URL; empty selects Amazon S3.
 	Endpoint string
 	Bucket   string
-	// Region defaults to us-east-1.
+	// Region defaults to AWS_REGION on Amazon S3, and otherwise to us-east-1.
 	Region string
 	// Without an AccessKey, the AWS SDK's default credential chain applies.
 	AccessKey, SecretKey string
@@ -89,9 +97,10 @@ func NewS3(config S3Config) (*S3, error) {
 			DisableCompression:    true,
 		}},
 	}
-	if options.Region == "" {
-		options.Region = "us-east-1"
+	if config.Endpoint == "" {
+		options.Region = cmp.Or(options.Region, os.Getenv("AWS_REGION"))
 	}
+	options.Region = cmp.Or(options.Region, "us-east-1")
 	if config.Endpoint != "" {
 		options.BaseEndpoint, options.UsePathStyle = aws.String(config.Endpoint), true
 	}
@@ -99,7 +108,7 @@ func NewS3(config S3Config) (*S3, error) {
 		return nil, errors.New("--s3-secret-key has no effect without --s3-access-key")
 	}
 	if config.AccessKey == "" {
-		defaults, err := awsconfig.LoadDefaultConfig(context.Background(), awsconfig.WithRegion(options.Region))
+		defaults, err := loadAWSConfig(options.Region, responseTimeout)
 		if err != nil {
 			return nil, fmt.Errorf("load AWS credentials: %w", err)
 		}
@@ -133,7 +142,7 @@ func (s *S3) finishRequest(method, key string, err error) error {
 	switch {
 	case code == "RequestTimeTooSkewed":
 		// This host's clock has jumped. The SDK signs the next request with the time of the response.
-	case slices.Contains(rejectionCodes, code) || status == http.StatusForbidden || status == http.StatusMovedPermanently || status == http.StatusNotImplemented:
+	case slices.Contains(rejectionCodes, code) || slices.Contains(rejectionStatuses, status):
 		s.rejectionCount.Add(1)
 		err = fmt.Errorf("%w: %w", ErrRejected, err)
 	case status == http.StatusPreconditionFailed, code == "NoSuchKey" && method == http.MethodPut:

@@ -60,6 +60,8 @@ func TestErrorCodesAreClassifiedAsPermanentOrTransient(t *testing.T) {
 	}{
 		"AuthorizationHeaderMalformed": {400, ErrRejected},
 		"EntityTooLarge":               {400, ErrRejected},
+		"InvalidToken":                 {400, ErrRejected},
+		"Unauthorized":                 {401, ErrRejected},
 		"AccessDenied":                 {403, ErrRejected},
 		"NoSuchBucket":                 {404, ErrRejected},
 		"PermanentRedirect":            {301, ErrRejected},
