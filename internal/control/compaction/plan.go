@@ -189,6 +189,13 @@ func (p *planner) listTombstoneFiles(segments ...*seguepb.Segment) []*seguepb.To
 
 func (p *planner) planManualMerge() {
 	if len(p.Running) > 0 {
+		// New runs must not pile up behind a slow task. Their merges start no further one, so the wait ends.
+		if !p.Training && slices.ContainsFunc(p.Running, func(task *Task) bool {
+			return task.Trigger != TriggerRunCount && task.Trigger != TriggerDeadRows
+		}) {
+			p.planDeadRowMerge()
+			p.planRunMerge()
+		}
 		return
 	}
 	segments := slices.DeleteFunc(slices.Clone(p.listSegments()), func(segment *seguepb.Segment) bool { return !p.isMergeable(segment) })

@@ -34,3 +34,17 @@ func TestAStoredRequestMergesUntilItsDeletesAreApplied(t *testing.T) {
 	}
 	require.Empty(t, input.ListRequestedSegments(), "later deletes do not prolong the request")
 }
+
+func TestNewRunsAreMergedWhileARequestWaitsForAConversion(t *testing.T) {
+	input := newInput()
+	running := &Task{Trigger: TriggerConversion, RunID: "r", Inputs: &seguepb.ShardContents{}}
+	running.Inputs.Segments = input.listSegments()[:1]
+	input.Manual, input.Running = true, []*Task{running}
+	input.addRuns(10, 10)
+	tasks := Plan(input)
+	require.Len(t, tasks, 1)
+	require.Equal(t, []string{"s0", "s1"}, tasks[0].ListInputIDs())
+
+	running.Trigger = TriggerRunCount
+	require.Empty(t, Plan(input), "merges of new runs do not delay the request")
+}

@@ -49,6 +49,10 @@ func (m *Manager) applyDebtLocked(now time.Time) {
 			if collection.training.loading {
 				shard.flush.byteRate = rateMeter{}
 			}
+			// Writes that are refused for the debt must not lower the rate that repays it.
+			if shard.isOverloaded() {
+				shard.flush.byteRate.sampleTime = now
+			}
 			shard.flush.byteRate.addAmount(0, now, flushRateTimeConstant)
 			requiredRate += compaction.ComputeRequiredRate(shard.debt, shard.flush.byteRate.perSecond, shard.flush.replicaCount)
 			if shard.isOverloaded() {
