@@ -68,7 +68,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 // A field that EncodeDirective does not copy would reach a node only in a stream's first directive.
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
-		&seguepb.NodeDirective{}: 11, &seguepb.ReplicaAssignment{}: 6, &seguepb.Routing{}: 3,
+		&seguepb.NodeDirective{}: 12, &seguepb.ReplicaAssignment{}: 6, &seguepb.Routing{}: 3,
 		// CollectionRoute.alias is never sent.
 		&seguepb.CollectionRoute{}: 8,
 	} {

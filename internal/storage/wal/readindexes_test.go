@@ -140,7 +140,7 @@ func TestIndexChannelIsDialedAgainAndClosedWithTheOwnersLastLog(t *testing.T) {
 		c.waitUntil("the second owner answers", func() bool { return c.tryReadIndexes()[testLog] == 2 })
 
 		for log, expectedCount := range []int64{1, 0} {
-			c.client.SetAssignments([]*seguepb.LogAssignment{{Log: uint32(log)}})
+			c.client.SetAssignments([]*seguepb.LogAssignment{{Log: uint32(log), OwnerAddress: second.name}})
 			time.Sleep(time.Millisecond)
 			assert.Equal(c, expectedCount, first.streamCount.Load())
 		}
