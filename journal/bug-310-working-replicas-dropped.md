@@ -12,5 +12,6 @@
 | Of 8 query nodes that started 20 s after the coordinators, the first two got every shard. | The grace period counts only while a query node is live. | `TestQueryNodesKeepTheirReplicasWhileAllAreDown` |
 
 A previous address cannot cause a wrong answer, because replicas and owners prove their own freshness.
+`TestIndexChannelIsDialedAgainAndClosedWithTheOwnersLastLog` now moves its logs to another owner instead of to none.
 
 **Cost.** If all query nodes are replaced by nodes with new IDs, loading starts up to `--crash-grace-period` later. Released nodes do not list their shards.

@@ -8,4 +8,5 @@
 
 **Fix.** Both read the object back. That costs one GET per conflict.
 
-**Test.** `TestPutThatAGatewayRepeatsIsRecognized`.
+**Test.** `TestPutThatAGatewayRepeatsIsRecognized`. `TestAFailedOrAmbiguousUploadIsNeverASuccess` expected a conflict from an
+upload of the stored bytes, which is now a success. It uploads other bytes instead.

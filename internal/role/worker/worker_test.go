@@ -137,6 +137,8 @@ func TestAFailedOrAmbiguousUploadIsNeverASuccess(t *testing.T) {
 				cancel()
 			}
 		}
+		// The attempt's keys hold other bytes than this task writes.
+		task.TargetSegmentBytes *= 2
 		f.requireFailure(t.Context(), task, objstore.ErrPreconditionFailed, codes.AlreadyExists)
 	})
 }
