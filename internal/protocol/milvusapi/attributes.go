@@ -24,6 +24,8 @@ const (
 	propertyPrefix = "milvus.property."
 	// indexPrefix precedes an index name. The value is an indexDefinition in JSON.
 	indexPrefix = "milvus.index."
+	// fieldSettingsPrefix precedes a field name. The value is a partial schemapb.FieldSchema.
+	fieldSettingsPrefix = "milvus.field."
 	// exactPrefix precedes the name of a vector field whose index type promises exact results.
 	exactPrefix = "milvus.exact."
 )

@@ -1,6 +1,7 @@
 package milvusapi
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -155,6 +156,9 @@ func decodeVectors(field *seguepb.Field, data *schemapb.FieldData, rowCount int)
 	return decoded, nil
 }
 
+var errEmptyJSON = errors.New(`the value is not valid JSON, but empty. The Node SDK sends null, false, 0 and "" so; ` +
+	"omit the field to store null")
+
 // valueSource gives access to the values of a request that have the type of a field.
 type valueSource struct {
 	count int
@@ -190,7 +194,14 @@ func newValueSource(field *seguepb.Field, scalars *schemapb.ScalarField) (valueS
 			target.Append([]byte(value))
 		}), nil
 	case schema.TypeJSON:
-		return newSource(scalars.GetJsonData().GetData(), (*column.Column).Append), nil
+		values := scalars.GetJsonData().GetData()
+		return valueSource{len(values), func(target *column.Column, index int) error {
+			if len(values[index]) == 0 {
+				return errEmptyJSON
+			}
+			target.Append(values[index])
+			return nil
+		}}, nil
 	case schema.TypeArray:
 		arrays := scalars.GetArrayData().GetData()
 		return valueSource{len(arrays), func(target *column.Column, index int) error {

@@ -150,6 +150,9 @@ func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
 		return nil, newInvalidError("a primary or partition key must be Int64 or VarChar, not %s", source.GetDataType())
 	case field.PrimaryKey && (field.Nullable || hasDefault):
 		return nil, newInvalidError("a primary key cannot be nullable or have a default value")
+	case source.GetDefaultValue() != nil && !hasDefault && (dataType == schema.TypeJSON || dataType == schema.TypeArray):
+		return nil, newInvalidError("default_value has no data; the Node SDK cannot send one of type %s, so omit it",
+			source.GetDataType())
 	case field.AutoId && !field.PrimaryKey:
 		return nil, newInvalidError("only the primary key can have auto_id")
 	case len(source.GetIndexParams()) > 0:
@@ -293,18 +296,24 @@ func encodeSchema(collection *Collection) *schemapb.CollectionSchema {
 			encoded.EnableDynamicField = true
 			continue
 		}
-		parameters := map[string]string{}
-		for name, size := range map[string]uint32{"dim": field.GetDimension(), "max_length": field.GetMaxLength(), "max_capacity": field.GetMaxCapacity()} {
-			if size > 0 {
-				parameters[name] = strconv.Itoa(int(size))
-			}
-		}
-		encoded.Fields = append(encoded.Fields, &schemapb.FieldSchema{
-			FieldID: int64(field.GetId()), Name: field.GetName(), Description: field.GetDescription(),
-			DataType: milvusTypes[field.GetType()], ElementType: milvusTypes[field.GetElementType()], TypeParams: toPairs(parameters),
-			IsPrimaryKey: field.GetPrimaryKey(), AutoID: field.GetAutoId(), IsPartitionKey: field.GetPartitionKey(),
-			Nullable: field.GetNullable(), DefaultValue: encodeDefaultValue(field),
-		})
+		described := encodeField(field)
+		mergeFieldSettings(described, collection)
+		encoded.Fields = append(encoded.Fields, described)
 	}
 	return encoded
+}
+
+func encodeField(field *seguepb.Field) *schemapb.FieldSchema {
+	parameters := map[string]string{}
+	for name, size := range map[string]uint32{"dim": field.GetDimension(), "max_length": field.GetMaxLength(), "max_capacity": field.GetMaxCapacity()} {
+		if size > 0 {
+			parameters[name] = strconv.Itoa(int(size))
+		}
+	}
+	return &schemapb.FieldSchema{
+		FieldID: int64(field.GetId()), Name: field.GetName(), Description: field.GetDescription(),
+		DataType: milvusTypes[field.GetType()], ElementType: milvusTypes[field.GetElementType()], TypeParams: toPairs(parameters),
+		IsPrimaryKey: field.GetPrimaryKey(), AutoID: field.GetAutoId(), IsPartitionKey: field.GetPartitionKey(),
+		Nullable: field.GetNullable(), DefaultValue: encodeDefaultValue(field),
+	}
 }

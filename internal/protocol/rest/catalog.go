@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -85,12 +86,22 @@ func (c *call) renameCollection(ctx context.Context, parameters *renameParameter
 type propertyParameters struct {
 	CollectionName string
 	Properties     jsonValues
-	PropertyKeys   []string
 }
 
 func (c *call) alterProperties(ctx context.Context, parameters *propertyParameters) (memberWriter, error) {
 	return returnEmpty(c.server.AlterCollection(ctx, &milvuspb.AlterCollectionRequest{
-		CollectionName: parameters.CollectionName, Properties: parameters.Properties.listPairs(), DeleteKeys: parameters.PropertyKeys,
+		CollectionName: parameters.CollectionName, Properties: parameters.Properties.listPairs(),
+	}))
+}
+
+type propertyKeyParameters struct {
+	CollectionName string
+	PropertyKeys   []string
+}
+
+func (c *call) dropProperties(ctx context.Context, parameters *propertyKeyParameters) (memberWriter, error) {
+	return returnEmpty(c.server.AlterCollection(ctx, &milvuspb.AlterCollectionRequest{
+		CollectionName: parameters.CollectionName, DeleteKeys: parameters.PropertyKeys,
 	}))
 }
 
@@ -144,10 +155,14 @@ func (c *call) compactCollection(ctx context.Context, parameters *compactParamet
 	return returnData(object{"compactionID": response.GetCompactionID()}, err)
 }
 
-func (c *call) getCompactionState(ctx context.Context, parameters *struct{ JobID int64 }) (memberWriter, error) {
-	response, err := c.server.GetCompactionState(ctx, &milvuspb.GetCompactionStateRequest{CompactionID: parameters.JobID})
+// compactionStateParameters has the ID under the name of the Milvus manual, and under that of the Node SDK.
+type compactionStateParameters struct{ JobID, CompactionID int64 }
+
+func (c *call) getCompactionState(ctx context.Context, parameters *compactionStateParameters) (memberWriter, error) {
+	compactionID := cmp.Or(parameters.JobID, parameters.CompactionID)
+	response, err := c.server.GetCompactionState(ctx, &milvuspb.GetCompactionStateRequest{CompactionID: compactionID})
 	return returnData(object{
-		"compactionID": parameters.JobID, "state": response.GetState().String(), "timeoutPlanNumber": 0,
+		"compactionID": compactionID, "state": response.GetState().String(), "timeoutPlanNumber": 0,
 		"executingPlanNumber": response.GetExecutingPlanNo(), "completedPlanNumber": response.GetCompletedPlanNo(),
 	}, err)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -40,6 +41,8 @@ type createParameters struct {
 	IndexParams                 []indexDefinition
 	ConsistencyLevel            consistencyLevel
 	Params, Properties          jsonValues
+	// EnableDynamicField is declared so that false is refused too: the quick setup would not apply it.
+	EnableDynamicField *bool
 	// The following define a collection that has no Schema.
 	Dimension                                                              int
 	IDType, MetricType, PrimaryFieldName, VectorFieldName, VectorFieldType string
@@ -63,17 +66,22 @@ func (p *createParameters) applyQuickSetup() {
 	}
 }
 
-// checkQuickSetup refuses a member of the quick setup that the schema or indexParams would override.
+// checkQuickSetup refuses a member of the quick setup that the schema or indexParams would override. It accepts
+// the three defaults that the Node SDK adds to every creation.
 func (p *createParameters) checkQuickSetup() error {
-	if p.MetricType != "" && len(p.Schema.Fields)+len(p.IndexParams) > 0 {
+	if cmp.Or(p.MetricType, "COSINE") != "COSINE" && len(p.Schema.Fields)+len(p.IndexParams) > 0 {
 		return newInvalidError("metricType has no effect beside schema or indexParams; set it in indexParams")
+	}
+	if p.EnableDynamicField != nil {
+		return newInvalidError("enableDynamicField has no effect here; set it in schema or params")
 	}
 	if len(p.Schema.Fields) == 0 {
 		return nil
 	}
 	for name, isSet := range map[string]bool{
-		"dimension": p.Dimension != 0, "idType": p.IDType != "", "primaryFieldName": p.PrimaryFieldName != "",
-		"vectorFieldName": p.VectorFieldName != "", "vectorFieldType": p.VectorFieldType != "",
+		"dimension": p.Dimension != 0, "idType": p.IDType != "", "vectorFieldType": p.VectorFieldType != "",
+		"primaryFieldName":  cmp.Or(p.PrimaryFieldName, "id") != "id",
+		"vectorFieldName":   cmp.Or(p.VectorFieldName, "vector") != "vector",
 		"params.max_length": p.Params["max_length"] != nil,
 	} {
 		if isSet {
@@ -162,9 +170,20 @@ func (c *call) createCollection(ctx context.Context, parameters *createParameter
 		return returnEmpty(nil, err)
 	}
 	if _, err := c.createIndexes(ctx, &createIndexParameters{parameters.CollectionName, parameters.IndexParams}); err != nil {
-		return nil, fmt.Errorf("the collection was created, but not its index: %w", err)
+		return nil, newPartialError("the collection was created, but not its index", err)
 	}
-	return c.loadCollection(ctx, &collectionParameters{parameters.CollectionName})
+	if _, err := c.loadCollection(ctx, &collectionParameters{parameters.CollectionName}); err != nil {
+		return nil, newPartialError("the collection was created, but not loaded", err)
+	}
+	return returnEmpty(nil, nil)
+}
+
+// newPartialError returns the failure of a step that follows one with an effect.
+func newPartialError(progress string, err error) error {
+	if errors.Is(err, milvusapi.ErrUnavailable) {
+		return milvusapi.NewError(milvusapi.ErrOutcomeUnknown, "%s; repeat the call: %v", progress, err)
+	}
+	return fmt.Errorf("%s: %w", progress, err)
 }
 
 type createIndexParameters struct {
@@ -176,7 +195,7 @@ func (c *call) createIndexes(ctx context.Context, parameters *createIndexParamet
 	if len(parameters.IndexParams) == 0 {
 		return nil, newInvalidError("indexParams is empty")
 	}
-	for _, index := range parameters.IndexParams {
+	for createdCount, index := range parameters.IndexParams {
 		pairs := index.Params.listPairs()
 		for _, pair := range []*commonpb.KeyValuePair{newPair("metric_type", index.MetricType), newPair("index_type", index.IndexType)} {
 			if pair.Value != "" {
@@ -184,7 +203,11 @@ func (c *call) createIndexes(ctx context.Context, parameters *createIndexParamet
 			}
 		}
 		request := &milvuspb.CreateIndexRequest{CollectionName: parameters.CollectionName, FieldName: index.FieldName, IndexName: index.IndexName, ExtraParams: pairs}
-		if _, err := c.server.CreateIndex(ctx, request); err != nil {
+		_, err := c.server.CreateIndex(ctx, request)
+		if err != nil && createdCount > 0 {
+			err = newPartialError(fmt.Sprintf("only the first %d of indexParams were created", createdCount), err)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -262,40 +263,62 @@ type writeParameters struct {
 
 func (*writeParameters) acceptData() {}
 
-func (c *call) decodeInsert(ctx context.Context, parameters *writeParameters) (*milvuspb.InsertRequest, error) {
+// maxSchemaAttempts bounds the attempts of one write whose collection name keeps moving.
+const maxSchemaAttempts = 5
+
+// writeFunc sends decoded rows as an insert or an upsert.
+type writeFunc func(context.Context, *milvuspb.InsertRequest) (*milvuspb.MutationResult, error)
+
+// writeRows decodes the rows for the schema of the named collection, and repeats write if the name has moved since.
+func (c *call) writeRows(
+	ctx context.Context, parameters *writeParameters, write writeFunc,
+) (*milvuspb.MutationResult, error) {
 	if parameters.PartialUpdate {
 		return nil, milvusapi.NewError(milvusapi.ErrUnsupported, "partial upsert (partialUpdate)")
 	}
-	description, err := c.server.DescribeCollection(ctx, &milvuspb.DescribeCollectionRequest{CollectionName: parameters.CollectionName})
-	if err != nil {
-		return nil, err
+	request := &milvuspb.InsertRequest{CollectionName: parameters.CollectionName, PartitionName: parameters.PartitionName}
+	var decodedSchema *schemapb.CollectionSchema
+	for attemptCount := 1; ; attemptCount++ {
+		description, err := c.server.DescribeCollection(ctx, &milvuspb.DescribeCollectionRequest{CollectionName: parameters.CollectionName})
+		if err != nil {
+			return nil, err
+		}
+		rowSchema := &schemapb.CollectionSchema{
+			Fields: description.GetSchema().GetFields(), EnableDynamicField: description.GetSchema().GetEnableDynamicField(),
+		}
+		if !proto.Equal(rowSchema, decodedSchema) {
+			columns, rowCount, err := decodeRows(rowSchema, c.data, &c.reservation)
+			if err != nil {
+				return nil, err
+			}
+			request.FieldsData, request.NumRows, decodedSchema = columns, uint32(rowCount), rowSchema
+		}
+		request.SchemaTimestamp = description.GetUpdateTimestamp()
+		result, err := write(ctx, request)
+		if !errors.Is(err, milvusapi.ErrSchemaMismatch) {
+			return result, err
+		}
+		if attemptCount == maxSchemaAttempts {
+			return nil, milvusapi.NewError(milvusapi.ErrStaleName, "%q", parameters.CollectionName)
+		}
 	}
-	columns, rowCount, err := decodeRows(description.GetSchema(), c.data, &c.reservation)
-	return &milvuspb.InsertRequest{
-		CollectionName: parameters.CollectionName, PartitionName: parameters.PartitionName,
-		FieldsData: columns, NumRows: uint32(rowCount), SchemaTimestamp: description.GetUpdateTimestamp(),
-	}, err
 }
 
 func (c *call) insertRows(ctx context.Context, parameters *writeParameters) (memberWriter, error) {
-	request, err := c.decodeInsert(ctx, parameters)
-	if err != nil {
-		return nil, err
-	}
-	result, err := c.server.Insert(ctx, request)
+	result, err := c.writeRows(ctx, parameters, c.server.Insert)
 	return newMutationWriter("insert", result), err
 }
 
 func (c *call) upsertRows(ctx context.Context, parameters *writeParameters) (memberWriter, error) {
-	request, err := c.decodeInsert(ctx, parameters)
-	if err != nil {
-		return nil, err
-	}
-	result, err := c.server.Upsert(ctx, &milvuspb.UpsertRequest{
+	result, err := c.writeRows(ctx, parameters, c.sendUpsert)
+	return newMutationWriter("upsert", result), err
+}
+
+func (c *call) sendUpsert(ctx context.Context, request *milvuspb.InsertRequest) (*milvuspb.MutationResult, error) {
+	return c.server.Upsert(ctx, &milvuspb.UpsertRequest{
 		CollectionName: request.CollectionName, PartitionName: request.PartitionName,
 		FieldsData: request.FieldsData, NumRows: request.NumRows, SchemaTimestamp: request.SchemaTimestamp,
 	})
-	return newMutationWriter("upsert", result), err
 }
 
 func newMutationWriter(operation string, result *milvuspb.MutationResult) memberWriter {

@@ -3,18 +3,19 @@
 package rest
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"reflect"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/tidwall/gjson"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/segue-db/segue/internal/model/jsonvalue"
@@ -76,20 +77,18 @@ type endpoint func(context.Context, *call) (memberWriter, error)
 // dataReader marks the parameters of the calls that have the member "data".
 type dataReader interface{ acceptData() }
 
-// bindParameters returns an endpoint that refuses any member which Parameters does not declare.
+// bindParameters returns an endpoint that refuses a member which Parameters does not declare, unless it is empty.
 func bindParameters[Parameters any](handle func(*call, context.Context, *Parameters) (memberWriter, error)) endpoint {
 	return func(ctx context.Context, c *call) (memberWriter, error) {
 		parameters := new(Parameters)
 		if _, readsData := any(parameters).(dataReader); c.data != nil && !readsData {
 			return nil, milvusapi.NewError(milvusapi.ErrUnsupported, `the parameter "data"`)
 		}
-		decoder := json.NewDecoder(bytes.NewReader(c.parameters))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(parameters); err != nil {
-			if name, isUnknown := strings.CutPrefix(err.Error(), "json: unknown field "); isUnknown {
-				return nil, milvusapi.NewError(milvusapi.ErrUnsupported, "the parameter %.255s", name)
-			}
+		if err := json.Unmarshal(c.parameters, parameters); err != nil {
 			return nil, fmt.Errorf("%w: %.512s", errMalformed, err.Error())
+		}
+		if err := checkKnownMembers(gjson.ParseBytes(c.parameters), reflect.TypeFor[Parameters]()); err != nil {
+			return nil, err
 		}
 		return handle(c, ctx, parameters)
 	}
@@ -135,6 +134,8 @@ func classifyError(err error) (httpStatus, code int) {
 		return http.StatusNotFound, code
 	case errors.Is(err, errTooLarge):
 		return http.StatusRequestEntityTooLarge, code
+	case errors.Is(err, milvusapi.ErrChangeUnconfirmed):
+		return classifyError(milvusapi.ErrOutcomeUnknown)
 	case errors.Is(err, milvusapi.ErrUnavailable):
 		return http.StatusServiceUnavailable, code
 	}
@@ -301,7 +302,7 @@ func listEndpoints() map[string]endpoint {
 		"collections/drop":                 bindParameters((*call).dropCollection),
 		"collections/rename":               bindParameters((*call).renameCollection),
 		"collections/alter_properties":     bindParameters((*call).alterProperties),
-		"collections/drop_properties":      bindParameters((*call).alterProperties),
+		"collections/drop_properties":      bindParameters((*call).dropProperties),
 		"collections/load":                 bindParameters((*call).loadCollection),
 		"collections/refresh_load":         bindParameters((*call).loadCollection),
 		"collections/release":              bindParameters((*call).releaseCollection),

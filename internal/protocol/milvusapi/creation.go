@@ -1,0 +1,40 @@
+package milvusapi
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// checkCreationIsSatisfied returns ErrAlreadyExists unless existing has the schema and each setting of creation.
+func checkCreationIsSatisfied(creation *seguepb.CreateCollectionRequest, existing *Collection) error {
+	existingSchema := proto.CloneOf(getSchema(existing))
+	for _, field := range existingSchema.GetFields() {
+		field.Metric = seguepb.Metric_METRIC_UNSPECIFIED
+	}
+	if !proto.Equal(existingSchema, creation.GetSchema()) {
+		return NewError(ErrAlreadyExists, "collection %q has a different schema", creation.GetName())
+	}
+	if shardCount := max(len(existing.GetCollection().GetShards()), 1); int(creation.GetShardCount()) > shardCount {
+		return NewError(ErrAlreadyExists, "collection %q has %d shards, but shards_num is %d",
+			creation.GetName(), shardCount, creation.GetShardCount())
+	}
+	for _, key := range slices.Sorted(maps.Keys(creation.GetAttributes())) {
+		requested, stored := creation.GetAttributes()[key], getAttribute(existing, key)
+		name := strings.TrimPrefix(strings.TrimPrefix(key, propertyPrefix), "milvus.")
+		// The SDKs send Bounded if the application gives no level.
+		isDefaultLevel := key == consistencyKey && string(requested) == commonpb.ConsistencyLevel_Bounded.String()
+		hasNoEffect := ignoredProperties[name] || strings.HasPrefix(key, fieldSettingsPrefix)
+		if !isDefaultLevel && !hasNoEffect && !bytes.Equal(requested, stored) {
+			return NewError(ErrAlreadyExists, "collection %q has another value of %.255q; alter its properties instead",
+				creation.GetName(), name)
+		}
+	}
+	return nil
+}

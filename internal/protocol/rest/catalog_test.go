@@ -1,0 +1,104 @@
+package rest
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+)
+
+// changingBackend fails the alteration that follows successCount others, and calls moveName before a write's lookup.
+type changingBackend struct {
+	memoryBackend
+	successCount int
+	alterError   error
+	moveName     func(*seguepb.CollectionRecord)
+}
+
+func (b *changingBackend) AlterCollection(context.Context, *seguepb.AlterCollectionRequest) error {
+	if b.successCount--; b.successCount >= 0 {
+		return nil
+	}
+	return b.alterError
+}
+
+func (b *changingBackend) FindCachedCollection(ctx context.Context, name string) (*milvusapi.Collection, error) {
+	b.moveName(b.collection.GetCollection())
+	return b.FindCollection(ctx, name)
+}
+
+func newChangingFixture(backend *changingBackend) fixture {
+	authorize := func(string) error { return nil }
+	handler := NewHandler(milvusapi.NewServer(backend), milvusapi.NewMemoryBudget(1<<20), authorize)
+	return fixture{&backend.memoryBackend, handler}
+}
+
+func TestCallWithAnEffectDoesNotReturnStatus503(t *testing.T) {
+	const indexes = `{"collectionName":"c","indexParams":[{"fieldName":"vector"},{"fieldName":"id"}]`
+	unconfirmed := errors.Join(milvusapi.ErrUnavailable, milvusapi.ErrChangeUnconfirmed)
+	for _, test := range []struct {
+		path, body     string
+		successCount   int
+		alterError     error
+		expectedStatus int
+	}{
+		{"collections/create", indexes + `,"dimension":2}`, 0, milvusapi.ErrUnavailable, http.StatusOK},
+		{"collections/create", indexes + `,"dimension":2}`, 2, milvusapi.ErrUnavailable, http.StatusOK},
+		{"indexes/create", indexes + "}", 0, milvusapi.ErrUnavailable, http.StatusServiceUnavailable},
+		{"indexes/create", indexes + "}", 1, milvusapi.ErrUnavailable, http.StatusOK},
+		{"collections/release", `{"collectionName":"c"}`, 0, unconfirmed, http.StatusOK},
+	} {
+		f := newChangingFixture(&changingBackend{successCount: test.successCount, alterError: test.alterError})
+		if test.path != "collections/create" {
+			f.sendText("collections/create", creationBody)
+		}
+		response := f.sendRequest(test.path, strings.NewReader(test.body))
+		require.Equal(t, test.expectedStatus, response.Code, test)
+		require.Equal(t, response.Code == http.StatusOK, strings.Contains(response.Body.String(), `"code":10001`), test)
+	}
+}
+
+func TestPropertyCallRefusesTheMemberOfItsOpposite(t *testing.T) {
+	f := newChangingFixture(&changingBackend{})
+	f.sendText("collections/create", creationBody)
+	const alteration, drop = `{"collectionName":"c","properties":{"a":1}}`, `{"collectionName":"c","propertyKeys":["a"]}`
+	require.Contains(t, f.sendText("collections/drop_properties", alteration), `the parameter \"properties\"`)
+	require.Contains(t, f.sendText("collections/alter_properties", drop), `the parameter \"propertyKeys\"`)
+	require.Contains(t, f.sendText("collections/alter_properties", alteration), `"code":0`)
+	require.Contains(t, f.sendText("collections/drop_properties", drop), `"code":0`)
+}
+
+func TestEmptyMembersAndTheDefaultsOfTheNodeSDKAreAccepted(t *testing.T) {
+	for _, test := range []struct{ nextMember, added, expected string }{
+		{`"schema"`, `"metricType":"COSINE","primaryFieldName":"id","vectorFieldName":"vector"`, `"code":0`},
+		{`"schema"`, `"a":null,"b":"","c":{ }`, `"code":0`},
+		{`"fields"`, `"functions":[]`, `"code":0`},
+		{`"isPrimary"`, `"isFunctionOutput":false`, `"code":0`},
+		{`"fields"`, `"functions":[{}]`, `the parameter \"functions\"`},
+		{`"isPrimary"`, `"isFunctionOutput":true`, `the parameter \"isFunctionOutput\"`},
+		{`"schema"`, `"a":0`, `the parameter \"a\"`},
+	} {
+		body := strings.Replace(creationBody, test.nextMember, test.added+","+test.nextMember, 1)
+		require.Contains(t, newChangingFixture(&changingBackend{}).sendText("collections/create", body), test.expected)
+	}
+}
+
+func TestWriteFollowsANameThatMovesWhileItsRowsAreDecoded(t *testing.T) {
+	for _, fieldName := range []string{"stock", "count"} {
+		f := newChangingFixture(&changingBackend{moveName: func(record *seguepb.CollectionRecord) {
+			record.Id, record.Schema.Fields[2].Name = 2, fieldName
+		}})
+		f.sendText("collections/create", creationBody)
+		body := `{"collectionName":"c","data":[{"id":1,"vector":[1,2],"` + fieldName + `":3}]}`
+		require.Contains(t, f.sendText("entities/upsert", body), `"code":0`)
+		require.EqualValues(t, schema.FirstFieldID+2, f.rows[2].FieldID)
+		require.EqualValues(t, 3, f.rows[2].Int64(0))
+	}
+}
