@@ -21,7 +21,8 @@ const (
 // Server implements the Milvus service on a Backend.
 type Server struct {
 	milvuspb.UnimplementedMilvusServiceServer
-	backend Backend
+	backend         Backend
+	schemaRefreshes schemaRefreshes
 }
 
 // NewServer returns a Server. A gRPC server that registers it needs NewTransportConfig.

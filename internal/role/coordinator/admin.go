@@ -152,15 +152,18 @@ func (c *coordinator) RestoreSnapshot(ctx context.Context, request *seguepb.Snap
 // confirmRestore returns when the collection with name is served, and every proxy can find it.
 func (e *catalogEditor) confirmRestore(ctx context.Context, name string) error {
 	var changeNumber uint64
-	err := e.runExclusively(ctx, func(context.Context) error {
-		e.lastNameChange++
-		changeNumber = e.lastNameChange
-		return nil
+	collectionID := e.mirror.GetDirectory().GetCollections()[name]
+	err := e.runExclusively(ctx, func(ctx context.Context) error {
+		defer func() { changeNumber = e.lastNameChange }()
+		if err := e.storePredecessors(ctx, collectionID, name); err != nil {
+			return err
+		}
+		return e.publishSettings(ctx, collectionID)
 	})
 	if err != nil {
 		return err
 	}
-	if err := e.waitForServing(ctx, e.mirror.GetDirectory().GetCollections()[name], restoreServingTimeout); err != nil {
+	if err := e.waitForServing(ctx, collectionID, restoreServingTimeout); err != nil {
 		return err
 	}
 	if err := e.confirmChanges(ctx, changeNumber); err != nil {

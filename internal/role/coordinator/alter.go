@@ -87,6 +87,10 @@ func (e *catalogEditor) applyAlteration(
 	if err := e.prepareNameReuse(ctx, newName); err != nil {
 		return err
 	}
+	if err := e.storePredecessors(ctx, collectionID, newName); err != nil {
+		return err
+	}
+	e.recordNameRelease(name, collectionID)
 	e.lastNameChange++
 	if err := e.setCollectionName(ctx, collectionID, newName); err != nil {
 		return err

@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
+)
+
+// The SDKs cache a schema by name. When a name or alias passes to a collection, these attributes of its record list,
+// between spaces, the fields that such a cache has wrong. Each prefix precedes that name.
+const (
+	previousKeysPrefix = "catalog.previous_keys."
+	addedFieldsPrefix  = "catalog.added_fields."
+	// maxListedFieldCount bounds each list, which a successor inherits.
+	maxListedFieldCount = 64
+)
+
+// ListPreviousKeys returns the other names that the primary key had in the earlier collections of name.
+func ListPreviousKeys(record *seguepb.CollectionRecord, name string) []string {
+	return strings.Fields(string(record.GetAttributes()[previousKeysPrefix+name]))
+}
+
+// ListAddedFields returns the fields that a write may omit, and that an earlier collection of name lacked.
+func ListAddedFields(record *seguepb.CollectionRecord, name string) []string {
+	return strings.Fields(string(record.GetAttributes()[addedFieldsPrefix+name]))
+}
+
+// AddPredecessors stores in record that it takes name after predecessors. It returns ErrUnchanged if that adds nothing.
+func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors []*seguepb.CollectionRecord) error {
+	var keyNames, addedNames []string
+	for _, previous := range predecessors {
+		keyNames = append(keyNames, schema.FindPrimaryKey(previous.GetSchema()).GetName())
+		keyNames = append(keyNames, ListPreviousKeys(previous, name)...)
+		inheritedNames := ListAddedFields(previous, name)
+		for _, field := range record.GetSchema().GetFields() {
+			isAdded := schema.FindFieldByName(previous.GetSchema(), field.GetName()) == nil ||
+				slices.Contains(inheritedNames, field.GetName())
+			if isAdded && (field.GetNullable() || field.DefaultValue != nil) {
+				addedNames = append(addedNames, field.GetName())
+			}
+		}
+	}
+	keyName := schema.FindPrimaryKey(record.GetSchema()).GetName()
+	keyNames = slices.DeleteFunc(keyNames, func(previousName string) bool { return previousName == keyName })
+	hasNewKey := extendFieldList(record, previousKeysPrefix+name, keyNames)
+	hasNewField := extendFieldList(record, addedFieldsPrefix+name, addedNames)
+	if !hasNewKey && !hasNewField {
+		return ErrUnchanged
+	}
+	return nil
+}
+
+func extendFieldList(record *seguepb.CollectionRecord, attribute string, fieldNames []string) (isChanged bool) {
+	stored := string(record.GetAttributes()[attribute])
+	fieldNames = slices.Compact(slices.Sorted(slices.Values(append(fieldNames, strings.Fields(stored)...))))
+	extended := strings.Join(fieldNames[:min(len(fieldNames), maxListedFieldCount)], " ")
+	if extended == stored {
+		return false
+	}
+	if record.Attributes == nil {
+		record.Attributes = map[string][]byte{}
+	}
+	record.Attributes[attribute] = []byte(extended)
+	return true
+}
