@@ -88,3 +88,17 @@ func TestEmptyJSONValueIsRefusedWithItsWorkaround(t *testing.T) {
 	_, err := server.Insert(t.Context(), request)
 	require.ErrorContains(t, err, "omit the field to store null")
 }
+
+func TestDroppedDescriptionAndLevelReturnToTheirDefaults(t *testing.T) {
+	server, backend := newTestServer(t, makeSchema())
+	for _, request := range []*milvuspb.AlterCollectionRequest{
+		{Properties: makePairs(descriptionProperty, "temporary", consistencyProperty, "Eventually")},
+		{DeleteKeys: []string{descriptionProperty, consistencyProperty}},
+	} {
+		request.CollectionName = testCollectionName
+		_, err := server.AlterCollection(t.Context(), request)
+		require.NoError(t, err)
+	}
+	require.Empty(t, encodeSchema(backend.collection).GetDescription())
+	require.Equal(t, commonpb.ConsistencyLevel_Bounded, getConsistencyLevel(backend.collection))
+}

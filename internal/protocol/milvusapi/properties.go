@@ -54,6 +54,26 @@ func addProperties(
 	return nil
 }
 
+// removeProperties stores the removal of each named property in attributes.
+func removeProperties(attributes map[string][]byte, names []string) {
+	for _, name := range names {
+		attributes[propertyPrefix+name] = nil
+		switch name {
+		case descriptionProperty:
+			attributes[descriptionKey] = nil
+		case consistencyProperty:
+			attributes[consistencyKey] = nil
+		}
+	}
+}
+
+// IsLabelProperty reports whether neither Milvus nor Segue interprets the property with name.
+func IsLabelProperty(name string) bool {
+	isPrefix := func(prefix string) bool { return strings.HasPrefix(strings.ToLower(name), prefix) }
+	return name != consistencyProperty && !ignoredProperties[name] &&
+		!slices.ContainsFunc(slices.Concat(switchPrefixes, reservedPrefixes), isPrefix)
+}
+
 // encodeConsistencyLevel converts the name or the number of a level to the value of consistencyKey.
 func encodeConsistencyLevel(value string) ([]byte, error) {
 	for number, name := range commonpb.ConsistencyLevel_name {
@@ -83,7 +103,7 @@ func checkProperty(collectionSchema *seguepb.Schema, name, value string) error {
 	case slices.ContainsFunc(switchPrefixes, isPrefix):
 		isSupported = isOff(value) || value == "0" || value == "-1"
 	default:
-		isSupported = ignoredProperties[name] || !slices.ContainsFunc(reservedPrefixes, isPrefix)
+		isSupported = ignoredProperties[name] || IsLabelProperty(name)
 	}
 	if !isSupported {
 		return newUnsupportedError("the collection property %.255q with the value %.64q", name, value)

@@ -216,6 +216,16 @@ func (c *call) alterAlias(ctx context.Context, parameters *aliasParameters) (mem
 }
 
 func (c *call) dropAlias(ctx context.Context, parameters *aliasParameters) (memberWriter, error) {
+	if parameters.CollectionName != "" {
+		target, err := c.server.DescribeAlias(ctx, &milvuspb.DescribeAliasRequest{Alias: parameters.AliasName})
+		if err == nil && target.GetCollection() != parameters.CollectionName {
+			err = newInvalidError("alias %q names %q, but collectionName is %.255q",
+				parameters.AliasName, target.GetCollection(), parameters.CollectionName)
+		}
+		if err != nil && !errors.Is(err, milvusapi.ErrAliasNotFound) {
+			return nil, err
+		}
+	}
 	return returnEmpty(c.server.DropAlias(ctx, &milvuspb.DropAliasRequest{Alias: parameters.AliasName}))
 }
 

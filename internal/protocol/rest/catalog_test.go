@@ -102,3 +102,28 @@ func TestWriteFollowsANameThatMovesWhileItsRowsAreDecoded(t *testing.T) {
 		require.EqualValues(t, 3, f.rows[2].Int64(0))
 	}
 }
+
+func TestCreationAppliesOrRefusesEachMember(t *testing.T) {
+	for member, expected := range map[string]string{
+		`"params":{"shardNum":4}`:              `the parameter \"shardNum\" in params`,
+		`"params":{"shardsNum":-4}`:            "shards_num is -4",
+		`"params":{"enableDynamicField":"no"}`: "expected true or false",
+		`"enableDynamicField":false`:           "set it in schema or params",
+		`"Dimension":3`:                        "occurs twice",
+		`"params":{"enableDynamicField":"False","mmap.enabled":true,"other":null}`: `"code":0`,
+		`"schema":{"enableDynamicField":false}`:                                    `"code":0`,
+	} {
+		f := newChangingFixture(&changingBackend{})
+		require.Contains(t, f.sendText("collections/create", `{"collectionName":"c","dimension":2,`+member+"}"), expected)
+		require.Nil(t, schema.FindDynamicField(f.collection.GetCollection().GetSchema()), member)
+	}
+}
+
+func TestAliasOfAnotherCollectionIsNotDropped(t *testing.T) {
+	f := newChangingFixture(&changingBackend{})
+	f.collection = &milvusapi.Collection{Name: "green", Alias: "c"}
+	require.Contains(t, f.sendText("aliases/drop", `{"aliasName":"c","collectionName":"blue"}`), `names \"green\"`)
+	require.Contains(t, f.sendText("aliases/drop", `{"aliasName":"c","collectionName":"green"}`), `"code":0`)
+}
+
+func (*changingBackend) SetAlias(context.Context, *seguepb.SetAliasRequest) error { return nil }

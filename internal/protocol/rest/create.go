@@ -11,6 +11,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
@@ -24,10 +25,10 @@ type fieldDefinition struct {
 }
 
 type schemaDefinition struct {
-	Fields                     []fieldDefinition
-	AutoID, EnableDynamicField bool
+	Fields []fieldDefinition
+	AutoID bool
 	// EnabledDynamicField is the spelling in the Milvus manual's examples.
-	EnabledDynamicField bool
+	EnableDynamicField, EnabledDynamicField *bool
 }
 
 type indexDefinition struct {
@@ -60,10 +61,17 @@ func (p *createParameters) applyQuickSetup() {
 		ElementTypeParams: jsonValues{"dim": json.RawMessage(strconv.Itoa(p.Dimension))},
 	}
 	p.Schema.Fields = []fieldDefinition{key, vector}
-	p.Schema.EnableDynamicField = formatValue(p.Params["enableDynamicField"]) != "false"
+	if cmp.Or(p.Schema.EnableDynamicField, p.Schema.EnabledDynamicField) == nil && !p.hasDynamicFieldParameter() {
+		p.Schema.EnableDynamicField = new(true)
+	}
 	if len(p.IndexParams) == 0 {
 		p.IndexParams = []indexDefinition{{FieldName: vector.FieldName, MetricType: p.MetricType}}
 	}
+}
+
+func (p *createParameters) hasDynamicFieldParameter() bool {
+	value := gjson.ParseBytes(p.Params["enableDynamicField"])
+	return value.IsBool() || !isEmptyMember(value)
 }
 
 // checkQuickSetup refuses a member of the quick setup that the schema or indexParams would override. It accepts
@@ -115,8 +123,9 @@ func (d *fieldDefinition) convertToSchema(hasAutoID bool) (field *schemapb.Field
 }
 
 func (p *createParameters) buildRequest() (request *milvuspb.CreateCollectionRequest, err error) {
-	schema := &schemapb.CollectionSchema{
-		Name: p.CollectionName, Description: p.Description, EnableDynamicField: p.Schema.EnableDynamicField || p.Schema.EnabledDynamicField,
+	schema := &schemapb.CollectionSchema{Name: p.CollectionName, Description: p.Description}
+	for _, isEnabled := range []*bool{p.Schema.EnableDynamicField, p.Schema.EnabledDynamicField} {
+		schema.EnableDynamicField = schema.EnableDynamicField || isEnabled != nil && *isEnabled
 	}
 	for _, definition := range p.Schema.Fields {
 		field, err := definition.convertToSchema(p.AutoID || p.Schema.AutoID)
@@ -141,10 +150,19 @@ func (p *createParameters) buildRequest() (request *milvuspb.CreateCollectionReq
 		case "partitionKeyIsolation":
 			request.Properties = append(request.Properties, newPair("partitionkey.isolation", pair.Value))
 		case "enableDynamicField":
-			schema.EnableDynamicField = schema.EnableDynamicField || pair.Value == "true"
+			isEnabled, err := strconv.ParseBool(pair.Value)
+			if err != nil && p.hasDynamicFieldParameter() {
+				return nil, newInvalidError("enableDynamicField is %.64q, expected true or false", pair.Value)
+			}
+			schema.EnableDynamicField = schema.EnableDynamicField || isEnabled
 		case "max_length", "partitionsNum":
 		default:
-			request.Properties = append(request.Properties, pair)
+			if !milvusapi.IsLabelProperty(pair.Key) {
+				request.Properties = append(request.Properties, pair)
+			} else if !isEmptyMember(gjson.ParseBytes(p.Params[pair.Key])) {
+				return nil, milvusapi.NewError(milvusapi.ErrUnsupported,
+					"the parameter %.255q in params; a label belongs in properties", pair.Key)
+			}
 		}
 	}
 	if request.ConsistencyLevel, err = p.ConsistencyLevel.decodeLevel(); err != nil {

@@ -9,19 +9,24 @@ import (
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
-// checkKnownMembers refuses a member of value, at any depth, that target does not declare and that is not empty.
+// checkKnownMembers refuses a member of value, at any depth, that is repeated, or neither in target nor empty.
 // value has been decoded into target without an error.
 func checkKnownMembers(value gjson.Result, target reflect.Type) error {
 	isStructList := target.Kind() == reflect.Slice && target.Elem().Kind() == reflect.Struct
 	if value.Type != gjson.JSON || target.Kind() != reflect.Struct && !isStructList {
 		return nil
 	}
+	isSeen := map[string]bool{}
 	for key, member := range value.ForEach {
 		var err error
 		hasName := func(name string) bool { return strings.EqualFold(name, key.Str) }
 		if isStructList {
 			err = checkKnownMembers(member, target.Elem())
 		} else if field, isDeclared := target.FieldByNameFunc(hasName); isDeclared && field.IsExported() {
+			if isSeen[field.Name] {
+				return newInvalidError("the parameter %.255q occurs twice", key.Str)
+			}
+			isSeen[field.Name] = true
 			err = checkKnownMembers(member, field.Type)
 		} else if !isEmptyMember(member) {
 			err = milvusapi.NewError(milvusapi.ErrUnsupported, "the parameter %.255q", key.Str)
