@@ -12,7 +12,7 @@
   nothing, and refuses a token that precedes the start of an admitted call, or its own term (`callorder.go`). This covers snapshots, undrop and purge too.
 - A refusal delays new calls on the name for at most 2 s, so that a loop of loads cannot starve a slow caller.
 - A drop carries the ID that the proxy has resolved. The proxy no longer answers a load or an index call from its own copy.
-- After an attempt with an unknown outcome, an alias change, rename or alteration proceeds only if its effect is present or no other call can have intervened.
+- After an attempt with an unknown outcome, an alias change, rename, alteration or reuse of a dropped name proceeds only if its effect is present or no other call can have intervened.
   Otherwise its outcome is unknown. Across a failover, any swap of the directory counts as such a call.
 
 **Failed attempts.** None. Refusing a token after every admission, whenever that call began, was rejected because n concurrent calls need n rounds.
@@ -22,4 +22,4 @@
 **Cost.** Each call takes one more round trip to the leader and one to the client (not measured). A load of a loaded collection needs the leader and the bucket.
 
 **Remains.** An SDK's or `seguectl`'s own resend is a new call. REST has no PING, so a request that is delayed before it has a token is stopped only by a noticed
-cancellation. A repeated creation can recreate an empty collection that another client has just dropped. The rules need a fixed proxy and leader.
+cancellation. `TestKnownBugDelayedRESTDropRemovesTheNextCollection` shows that. The rules need a fixed proxy and leader.

@@ -8,6 +8,6 @@
 
 **Fix.** `undrop` needs `--id` if one of several candidates has no time. A repeated drop stores the time only if every other drop of the name precedes that collection's creation.
 
-**Tests.** `TestLatestDropIsNotGuessedIfADropTimeIsUnknown` and `TestRepeatedDropStoresTheTimeOfOnlyTheLatestDropOfItsName`; both fail without the fix.
+**Tests.** `TestLatestDropIsNotGuessedIfADropTimeIsUnknown` and `TestRepeatedDropStoresTheTimeOfOnlyTheLatestDropOfItsName`; both fail without the fix. The case and its control pass.
 
 **Cost.** An interrupted drop that another one has followed is never purged automatically. No attempt failed, and nothing remains.

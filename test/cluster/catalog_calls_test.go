@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"sync"
 	"testing"
 
@@ -11,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 func TestConcurrentAndRepeatedCatalogCalls(t *testing.T) {
@@ -66,4 +71,32 @@ func TestConcurrentAndRepeatedCatalogCalls(t *testing.T) {
 		}
 		require.ElementsMatch(t, []string{"vector0", "vector1", "vector2", "vector3"}, fieldNames)
 	})
+}
+
+// The connection stands for one whose request and FIN the network has delayed beyond the client's timeout.
+func TestKnownBugDelayedRESTDropRemovesTheNextCollection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, makeMinimalConfig())
+	items := c.createCollection("items", 1)
+	connection, err := net.Dial("tcp", c.readState().Proxies[0])
+	require.NoError(t, err)
+	defer connection.Close()
+	const body = `{"collectionName":"items"}`
+	_, err = fmt.Fprintf(connection, "POST /v2/vectordb/collections/drop HTTP/1.1\r\nHost: segue\r\n"+
+		"Connection: close\r\nContent-Length: %d\r\n\r\n", len(body))
+	require.NoError(t, err)
+	items.drop()
+	c.createCollection("items", 1)
+	_, err = io.WriteString(connection, body)
+	require.NoError(t, err)
+	_, err = io.ReadAll(connection)
+	require.NoError(t, err)
+
+	exists, err := items.client.HasCollection(c.ctx, &milvuspb.HasCollectionRequest{CollectionName: "items"})
+	items.requireSuccess(exists.GetStatus(), err)
+	var violation error
+	if !exists.GetValue() {
+		violation = errors.New("a delayed REST drop removed a collection that was created after it was sent")
+	}
+	knownbug.ExpectFailure(t, "BUG-103", violation)
 }

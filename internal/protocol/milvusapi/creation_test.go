@@ -7,6 +7,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 func TestRepeatedCreationIsRefusedIfASettingWouldNotApply(t *testing.T) {
@@ -81,11 +83,12 @@ func TestDescriptionHasTheFieldSettingsOfTheCreation(t *testing.T) {
 	}
 }
 
-func TestEmptyJSONValueIsRefusedWithItsWorkaround(t *testing.T) {
+func TestKnownBugNullJSONOfTheNodeSDKIsRefused(t *testing.T) {
 	server, _ := newTestServer(t, makeSchema())
 	request := makeInsert()
 	request.FieldsData = append(request.FieldsData, makeJSON("details", "{}", ""))
 	_, err := server.Insert(t.Context(), request)
+	knownbug.ExpectFailure(t, "BUG-402", err)
 	require.ErrorContains(t, err, "omit the field to store null")
 }
 

@@ -151,6 +151,17 @@ func TestRepeatedDropKeepsTheNextCollectionOfThatName(t *testing.T) {
 	})
 }
 
+func TestRepeatedCreationDoesNotUndoADrop(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		attempted := c.acquireToken(c.createItems)
+		c.requireAttempt(codes.OK, c.createItems, precondition.TokenKey, attempted)
+		c.requireAttempt(codes.OK, c.dropItems)
+		c.requireAttempt(codes.Unknown, c.createItems,
+			precondition.TokenKey, c.acquireToken(c.createItems), precondition.AttemptedTokenKey, attempted)
+	})
+}
+
 func TestRepetitionDoesNotReplaceTheChangeOfAnotherCall(t *testing.T) {
 	for _, hasFailover := range []bool{false, true} {
 		for _, steps := range []struct {

@@ -1,0 +1,22 @@
+# BUG-119: an SDK's cached schema deleted other rows or stored null
+
+**Finder.** Independent testers (models) of the clients and of earlier leads.
+
+**Symptom.** After an alias change, `delete(ids=[1])` of pymilvus removed other rows, and a row-based Go upsert stored null in an added field.
+
+**Cause.** Both requests are built from a cached schema, and have no schema timestamp. By the SDKs' source, pymilvus 3.0.5 sends the filter `id in [1]`, and the Go client 2.6.2
+omits the column. An application can send the same requests on purpose. No requests were captured.
+
+**Fix.** When a name or alias passes to a collection, the leader stores the earlier key names and the added optional fields in its record. A gRPC delete or query of the form
+`KEY in [...]` on such a key gets status 109; parentheses state that it is intended. A Go write without a timestamp that omits such a field gets status 109 until that client has
+described the collection again, which it does by itself.
+
+**Rejected designs.** Refusing the alias change misses renames and new collections, and forbids adding a field. Always refusing the omission breaks rows that lack a nullable field.
+
+**Tests.** `TestRequestFromTheSchemaOfAnEarlierCollectionIsRefused`, which fails without the checks. The delete case and both controls pass. The Go case stores the right value, but took
+the SDK's retry warning on standard output for an error; it passes once it reads only the program's own error.
+
+**Cost.** An intended filter of that form needs parentheses. A Go client repeats one write per proxy.
+
+**Remains.** The earlier schema is unknown after a purge (`TestKnownBugKeyFilterOfAPurgedCollectionIsAccepted`), and after a failover between a rename or `drop_alias` and the reuse.
+A Go request that was built before the client's refresh and arrives after it is accepted.
