@@ -12,7 +12,7 @@ import (
 )
 
 // pymilvus compares an application's schema with the described one, so a collection keeps what decodeSchema omits or
-// converts: the field settings without effect, and a default in the type that it was sent in.
+// converts: the field settings without effect, and a numeric default in the type that it was sent in.
 
 // addFieldSettings stores those parts of source, which has been decoded to decoded, in attributes.
 func addFieldSettings(attributes map[string][]byte, source *schemapb.CollectionSchema, decoded *seguepb.Schema) error {
@@ -27,7 +27,8 @@ func addFieldSettings(attributes map[string][]byte, source *schemapb.CollectionS
 		}
 		maps.DeleteFunc(parameters, isUnparsableParameter)
 		settings := &schemapb.FieldSchema{TypeParams: toPairs(parameters), IsClusteringKey: sent.GetIsClusteringKey()}
-		if described.GetDefaultValue() != nil && !proto.Equal(described.GetDefaultValue(), sent.GetDefaultValue()) {
+		isComparable := described.GetDefaultValue() != nil && sent.GetDataType() != schemapb.DataType_JSON
+		if isComparable && !proto.Equal(described.GetDefaultValue(), sent.GetDefaultValue()) {
 			settings.DefaultValue = sent.GetDefaultValue()
 		}
 		encoded, err := proto.Marshal(settings)

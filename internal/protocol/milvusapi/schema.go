@@ -245,7 +245,10 @@ func decodeDefaultValue(field *seguepb.Field, value *schemapb.ValueField) ([]byt
 			scalars = wrapFloat32s([]float32{float32(data.DoubleData)})
 		}
 	case *schemapb.ValueField_StringData:
-		scalars = wrapStrings([]string{data.StringData})
+		// The Java SDK sends the text of a JSON default as a string.
+		if scalars = wrapStrings([]string{data.StringData}); field.GetType() == schema.TypeJSON {
+			scalars = wrapJSON([][]byte{[]byte(data.StringData)})
+		}
 	case *schemapb.ValueField_BytesData:
 		scalars = wrapJSON([][]byte{data.BytesData})
 	}
