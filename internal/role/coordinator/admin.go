@@ -60,8 +60,11 @@ func (c *coordinator) DrainNodes(ctx context.Context, request *seguepb.DrainNode
 	if len(request.GetNodeIds()) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "node_ids is empty")
 	}
-	return c.callOperator(ctx, func(_ context.Context, t *term) error {
-		return t.scheduler.setDrainRequests(request)
+	return c.callOperator(ctx, func(ctx context.Context, t *term) error {
+		if err := t.scheduler.setDrainRequests(request); err != nil || !request.GetCancel() {
+			return err
+		}
+		return t.scheduler.waitForStoredDrains(ctx)
 	})
 }
 
