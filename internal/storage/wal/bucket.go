@@ -26,6 +26,8 @@ const (
 	hedgeBytesPerSecond = 16 << 20
 	putAttemptTimeout   = 5 * time.Second
 	minBytesPerSecond   = 1 << 20
+	// Each timeout of a PUT halves the rate that it assumes, from minBytesPerSecond down to slowestBytesPerSecond.
+	slowestBytesPerSecond = 64 << 10
 )
 
 // errFenced reports that another owner has written to the log.
@@ -92,8 +94,9 @@ func (b bucketLog) listChunks(ctx context.Context, from uint64) ([]objstore.Obje
 // holds other bytes. An earlier attempt may then have been applied and trimmed.
 func (b bucketLog) createChunk(ctx context.Context, sequence uint64, data []byte) error {
 	key := catalog.FormatChunkKey(b.log, sequence)
+	timeoutRate, hedgeRate := minBytesPerSecond, hedgeBytesPerSecond
 	put := func(ctx context.Context) (created bool, err error) {
-		ctx, cancel := context.WithTimeout(ctx, putAttemptTimeout+getTransferDuration(len(data), minBytesPerSecond))
+		ctx, cancel := context.WithTimeout(ctx, putAttemptTimeout+getTransferDuration(len(data), timeoutRate))
 		defer cancel()
 		if _, err = b.store.Put(ctx, key, data, objstore.PutOptions{Parallel: true}); !errors.Is(err, objstore.ErrPreconditionFailed) {
 			return err == nil, err
@@ -103,7 +106,7 @@ func (b bucketLog) createChunk(ctx context.Context, sequence uint64, data []byte
 		return bytes.Equal(prefix, data[:chunk.FenceSize]), err
 	}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		created, err := runHedged(ctx, hedgeDelay+getTransferDuration(len(data), hedgeBytesPerSecond), put, put)
+		created, err := runHedged(ctx, hedgeDelay+getTransferDuration(len(data), hedgeRate), put, put)
 		switch {
 		case err == nil && created:
 			return nil
@@ -111,6 +114,10 @@ func (b bucketLog) createChunk(ctx context.Context, sequence uint64, data []byte
 			return errFenced
 		case errors.Is(err, objstore.ErrRejected) && b.isReadable(ctx, sequence) || !syncutil.Sleep(ctx, delay):
 			return fmt.Errorf("create chunk %d of log %d: %w", sequence, b.log, errors.Join(err, ctx.Err()))
+		case errors.Is(err, context.DeadlineExceeded):
+			// On a slow link, an early hedge would take half of the bandwidth.
+			timeoutRate = max(timeoutRate/2, slowestBytesPerSecond)
+			hedgeRate = timeoutRate
 		}
 	}
 }
