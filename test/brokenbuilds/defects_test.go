@@ -130,10 +130,10 @@ var defects = []defect{
 	},
 	{
 		name: "unknown-outcome-reported-as-refusal", path: "internal/role/proxy/writer.go",
-		original: "	err := operation.classifyError(run(ctx))\n",
+		original: "	err := operation.classifyError(operation.runWrite(ctx))\n",
 		replacement: `	limited, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	err := run(limited)
+	err := operation.runWrite(limited)
 	if err != nil {
 		err = milvusapi.NewError(milvusapi.ErrUnavailable, "no row was written: %v", err)
 	}

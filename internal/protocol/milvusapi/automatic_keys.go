@@ -4,15 +4,27 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"strconv"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 )
+
+const (
+	// An insert that finds one of its keys in use skips IDs: first minSkippedIDCount, and then ever more.
+	minSkippedIDCount, maxSkippedIDCount = 1 << 10, 1 << 34
+	skipGrowthFactor                     = 16
+	// maxLookupKeyCount bounds the keys of one read of checkKeysUnused.
+	maxLookupKeyCount = 1 << 16
+)
+
+var errKeyInUse = NewError(ErrUnavailable, "an automatic key belongs to an existing row")
 
 // keyGenerator turns ascending IDs into the automatic keys of one insert.
 type keyGenerator struct {
@@ -81,14 +93,47 @@ func (s *Server) insertWithAutomaticKeys(
 		shards := collection.GetCollection().GetShards()
 		generator.hashRanges = listLogRanges(shards, schema.HashKey(request.ResendID[:]))
 	}
-	firstID, err := s.allocateKeys(ctx, &generator, rows.Keys())
+	request.CheckKeys = func(ctx context.Context, keys *column.Column) error {
+		return s.checkKeysUnused(ctx, collection, keys)
+	}
+	for skippedIDCount := minSkippedIDCount; ; skippedIDCount *= skipGrowthFactor {
+		err := s.insertWithNewKeys(ctx, &generator, request)
+		if !errors.Is(err, errKeyInUse) || skippedIDCount > maxSkippedIDCount {
+			return err
+		}
+		if _, err := s.backend.AllocateIDs(ctx, skippedIDCount); err != nil {
+			return err
+		}
+	}
+}
+
+// checkKeysUnused returns errKeyInUse if a row has one of keys. An upsert or an import may have supplied it.
+func (s *Server) checkKeysUnused(ctx context.Context, collection *Collection, keys *column.Column) error {
+	for rows := range slices.Chunk(listRowIndexes(keys.Len()), maxLookupKeyCount) {
+		page := keys.Select(rows)
+		options := makeKeyLookup(collection, &page)
+		options.Limit = 1
+		stored, err := s.backend.Query(ctx, collection, options)
+		if err != nil {
+			return err
+		}
+		if stored.Len() > 0 {
+			return errKeyInUse
+		}
+	}
+	return nil
+}
+
+func (s *Server) insertWithNewKeys(ctx context.Context, generator *keyGenerator, request *WriteRequest) error {
+	rows := request.Rows
+	firstID, err := s.allocateKeys(ctx, generator, rows.Keys())
 	if err != nil {
 		return err
 	}
-	if callKey != "" {
+	if request.ResendID != (chunk.RequestID{}) {
 		request.FirstAutomaticID = firstID
 	}
-	result, err := s.backend.Write(ctx, request)
+	result, err := s.writeUnlessEqual(ctx, *request, record.Mutation{Operation: record.Insert, Rows: rows[1:]})
 	if err != nil || result.FirstAutomaticID == request.FirstAutomaticID {
 		return err
 	}

@@ -44,7 +44,8 @@ func interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 	if err := checkRequest(ctx, request); err != nil {
 		return encodeError(method, err)
 	}
-	response, err := handler(ctx, request)
+	recordCall(ctx, method)
+	response, err := runHandler(ctx, method, request, handler)
 	if err != nil {
 		return encodeError(method, err)
 	}

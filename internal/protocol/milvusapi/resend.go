@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -55,6 +56,33 @@ func findNodeCallKey(ctx context.Context) string {
 		return ""
 	}
 	return "node:" + identifier + ":" + timestamp
+}
+
+// writeResendable writes a mutation whose keys the client has supplied, unless it is a resend.
+func (s *Server) writeResendable(ctx context.Context, collection *Collection, mutation record.Mutation) error {
+	request := &WriteRequest{Collection: collection, Mutation: mutation}
+	if callKey := findIdempotencyKey(ctx, collection); callKey != "" {
+		request.ResendID = deriveResendID(callKey, collection, mutation)
+	} else if callKey := findNodeCallKey(ctx); callKey != "" {
+		return s.writeForNode(ctx, callKey, request)
+	}
+	_, err := s.writeUnlessEqual(ctx, *request, mutation)
+	if errors.Is(err, ErrEqualWrite) && s.isMutationInEffect(ctx, collection, mutation) {
+		return nil
+	}
+	return err
+}
+
+func (s *Server) writeForNode(ctx context.Context, callKey string, request *WriteRequest) error {
+	history, id := getConnectionHistory(ctx), deriveResendID(callKey, request.Collection, request.Mutation)
+	if reusesID := history.recordNodeWrite(callKey, id); !reusesID {
+		request.ResendID = id
+	}
+	_, err := s.backend.Write(ctx, request)
+	if err == nil {
+		history.recordNodeSuccess(id)
+	}
+	return err
 }
 
 // deriveResendID returns the ResendID of a write, which is zero for an empty callKey.

@@ -61,11 +61,12 @@ func (q *connectionQueue) addConnection(connection net.Conn) {
 func splitConnections(listener net.Listener, http2 *unary.Server, http1 *connectionQueue, logger *slog.Logger) {
 	rawsocket.AcceptConnections(listener, logger, func(connection net.Conn) {
 		cancelClose := context.AfterFunc(http1.ctx, func() { connection.Close() })
-		_ = connection.SetDeadline(time.Now().Add(firstBytesTimeout))
+		acceptTime := time.Now()
+		_ = connection.SetDeadline(acceptTime.Add(firstBytesTimeout))
 		prefix := make([]byte, len(http2Prefix))
 		_, err := io.ReadFull(connection, prefix)
 		_ = connection.SetDeadline(time.Time{})
-		switch unread := (&prefixedConnection{connection, prefix}); {
+		switch unread := (&prefixedConnection{connection, prefix, acceptTime}); {
 		case !cancelClose() || err != nil:
 			connection.Close()
 		case string(prefix) == http2Prefix:
@@ -87,7 +88,8 @@ func getSocket(connection net.Conn) unary.Socket {
 // prefixedConnection returns prefix before the input of its connection.
 type prefixedConnection struct {
 	net.Conn
-	prefix []byte
+	prefix     []byte
+	acceptTime time.Time
 }
 
 func (c *prefixedConnection) Read(buffer []byte) (int, error) {

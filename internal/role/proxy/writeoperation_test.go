@@ -185,8 +185,9 @@ func TestAbandonedAttemptThatArrivesDuringALaterDeleteDoesNotReplaceIt(t *testin
 	delayed, deleter := f.addWriter(), f.addWriter()
 	require.NoError(t, f.upsertRows(delayed, 1, 1))
 	confirmed, released, result := make(chan struct{}), make(chan struct{}), make(chan error)
+	reportConfirmation := sync.OnceFunc(func() { close(confirmed) })
 	delayed.confirmCaller = func(context.Context) error {
-		close(confirmed)
+		reportConfirmation()
 		<-released
 		return nil
 	}

@@ -16,10 +16,12 @@ const (
 )
 
 // keyReservation delays later writes of a request's keys while its sender takes a new token, so that they cannot
-// starve it. Safety does not depend on it.
+// starve it.
 type keyReservation struct {
 	requestID chunk.RequestID
 	keyHashes []byte
+	// lastRevocation is that of the table when the reservation began. Later revocations wait for its end.
+	lastRevocation uint64
 	// timer is nil while an attempt waits in the owner.
 	timer *time.Timer
 	ended chan struct{}
@@ -37,6 +39,17 @@ type reservationTable struct {
 	byRequest map[chunk.RequestID]*keyReservation
 	// queues has the reservations of each key, in the order of their creation.
 	queues map[keyHash][]*keyReservation
+	// lastRevocation is the admission number of the last revokeTokens.
+	lastRevocation uint64
+}
+
+// isTokenRevoked reports whether a revocation that does not wait for request has followed its token.
+func (r *reservationTable) isTokenRevoked(request *seguepb.AppendIfRequest) bool {
+	lastRevocation := r.lastRevocation
+	if reservation := r.findReservation(request); reservation != nil {
+		lastRevocation = reservation.lastRevocation
+	}
+	return lastRevocation > request.Token.AdmittedCount && !request.DependsOnRead
 }
 
 // findReservation returns nil if request has none.
@@ -54,9 +67,10 @@ func (r *reservationTable) reserveKeys(request *seguepb.AppendIfRequest) *keyRes
 		r.byRequest, r.queues = map[chunk.RequestID]*keyReservation{}, map[keyHash][]*keyReservation{}
 	}
 	reservation := &keyReservation{
-		requestID: chunk.RequestID(request.Append.RequestId),
-		keyHashes: slices.Clone(request.KeyHashes),
-		ended:     make(chan struct{}),
+		requestID:      chunk.RequestID(request.Append.RequestId),
+		keyHashes:      slices.Clone(request.KeyHashes),
+		lastRevocation: r.lastRevocation,
+		ended:          make(chan struct{}),
 	}
 	r.byRequest[reservation.requestID] = reservation
 	for hash := range slices.Chunk(reservation.keyHashes, keyHashBytes) {
@@ -91,7 +105,7 @@ func (r *reservationTable) endReservation(reservation *keyReservation) {
 	delete(r.byRequest, reservation.requestID)
 	if len(r.byRequest) == 0 {
 		// A map keeps the memory of its deleted entries.
-		*r = reservationTable{}
+		r.byRequest, r.queues = nil, nil
 	}
 	reservation.stopTimer()
 	close(reservation.ended)

@@ -3,7 +3,12 @@ package rawsocket
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
+
+// hangupEvent is the poll event of a received FIN.
+const hangupEvent = unix.POLLRDHUP
 
 func readSocket(descriptor uintptr, buffer []byte) (int, error) {
 	return callSocket(syscall.SYS_RECVFROM, descriptor, buffer, 0)

@@ -5,7 +5,12 @@ package rawsocket
 import (
 	"errors"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
+
+// hangupEvent is the poll event of a received FIN.
+const hangupEvent = unix.POLLHUP
 
 func readSocket(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)

@@ -8,12 +8,22 @@ type confirmations struct {
 	current, next chan struct{}
 }
 
+type callerCheckKey struct{}
+
+// WithCallerCheck gives the calls of another server a check that fails if their client is known to have left.
+func WithCallerCheck(ctx context.Context, check func() error) context.Context {
+	return context.WithValue(ctx, callerCheckKey{}, check)
+}
+
 // ConfirmCaller returns nil if the client had not abandoned the call of ctx at some time after ConfirmCaller
 // began. It sends a PING: frames are handled in order, so a reset that precedes the ACK has canceled ctx by then.
-// For a call of another server, it returns ctx.Err().
+// For a call of another server, it returns ctx.Err(), or the result of the check from WithCallerCheck.
 func ConfirmCaller(ctx context.Context) error {
 	call, isCall := ctx.Value(callKey{}).(*Call)
 	if !isCall {
+		if check, hasCheck := ctx.Value(callerCheckKey{}).(func() error); hasCheck && ctx.Err() == nil {
+			return check()
+		}
 		return ctx.Err()
 	}
 	var acknowledged chan struct{}

@@ -2,6 +2,7 @@ package unary
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -53,9 +54,27 @@ type session struct {
 	lastStreamID, highestResetID uint32
 	// unacknowledgedBytes have been received since the last update of the session's window.
 	unacknowledgedBytes uint32
+	// handlerState belongs to GetConnectionState.
+	handlerState any
 	output
 	lifetime
 	confirmations
+}
+
+// GetConnectionState returns a value that the calls of one connection share. A server's handlers use one State type.
+// For a call of another server, it returns a new value.
+func GetConnectionState[State any](ctx context.Context) *State {
+	call, isCall := ctx.Value(callKey{}).(*Call)
+	if !isCall {
+		return new(State)
+	}
+	s := call.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.handlerState == nil {
+		s.handlerState = new(State)
+	}
+	return s.handlerState.(*State)
 }
 
 func newSession(server *Server, socket Socket, stream net.Conn) *session {

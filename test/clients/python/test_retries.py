@@ -127,6 +127,20 @@ def test_resend_of_the_node_sdk_needs_no_request_id(
     assert read_labels(client, name) == {1: "newer"}
 
 
+def test_resend_of_pymilvus_without_a_request_id_writes_nothing(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    create_collection(client, name, auto_id=True)
+    row = {"vector": [1, 2], "label": LABEL}
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        interrupted = MilvusClient(f"http://{relay.get_address()}", dedicated=True)
+        relay.fault = Fault(BreakPoint.RESPONSE, LABEL.encode())
+        with pytest.raises(Exception, match="may be the resend"):
+            interrupted.insert(name, [row] * 3)
+        interrupted.close()
+    assert len(read_labels(client, name)) == 3
+
+
 def test_equal_calls_with_one_trace_id_all_apply(
     client: MilvusClient, name: str, writer: Writer
 ) -> None:

@@ -1,0 +1,95 @@
+package milvusapi
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/transport/unary"
+)
+
+// reconnectWindow covers the longest backoff of pymilvus, 3 s, and the encoding and transfer of its resend.
+const reconnectWindow = 10 * time.Second
+
+// connectionHistory is what the earlier calls of one gRPC connection show about whether a write is a resend.
+type connectionHistory struct {
+	mutex sync.Mutex
+	// reconnectTime is that of a Connect, unless the client has proved to be new.
+	reconnectTime time.Time
+	// hasSentRows is set by the first insert or upsert after that Connect.
+	hasSentRows bool
+	// answeredHashes has the content hashes of the writes that were answered within reconnectWindow.
+	answeredHashes map[uint64]bool
+
+	// nodeCallKey is that of the latest write of the Node SDK. The next fields describe the writes that share it.
+	nodeCallKey string
+	// nodeCallCount counts those that are no resends.
+	nodeCallCount int
+	// nodeCallCountsAtSuccess has, by ResendID, nodeCallCount at the write's success, or 0 before that.
+	nodeCallCountsAtSuccess map[chunk.RequestID]int
+}
+
+func getConnectionHistory(ctx context.Context) *connectionHistory {
+	return unary.GetConnectionState[connectionHistory](ctx)
+}
+
+// recordCall tells a new pymilvus client from one that reconnects, as it does before each resend. Both call Connect,
+// but only a new one needs the schema before its first insert or upsert.
+func recordCall(ctx context.Context, method string) {
+	if method != "Connect" && method != "DescribeCollection" {
+		return
+	}
+	h := getConnectionHistory(ctx)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if method == "Connect" {
+		h.reconnectTime, h.hasSentRows, h.answeredHashes = time.Now(), false, map[uint64]bool{}
+	} else if !h.hasSentRows {
+		h.reconnectTime = time.Time{}
+	}
+}
+
+// recordPythonWrite reports whether a write of pymilvus may be a resend, and whether to log its hash. Up to its first
+// rows, a connection that follows a reconnect logs none. Otherwise a program that connects anew for each of its equal
+// writes would be refused every time.
+func (h *connectionHistory) recordPythonWrite(hash uint64, sendsRows bool) (mayBeResend, logsHash bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	followsReconnect := time.Since(h.reconnectTime) < reconnectWindow
+	logsHash = h.hasSentRows || !followsReconnect
+	h.hasSentRows = h.hasSentRows || sendsRows
+	return followsReconnect && !h.answeredHashes[hash], logsHash
+}
+
+// recordPythonAnswer lets the later equal calls of this connection apply: a resend would use a new connection.
+func (h *connectionHistory) recordPythonAnswer(hash uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.answeredHashes[hash] = true
+}
+
+// recordNodeWrite reports whether a write is a new call although an earlier one had its ID. That is so if the earlier
+// one has succeeded, and another call has begun since under the same timestamp: the client's clock stands still.
+func (h *connectionHistory) recordNodeWrite(callKey string, id chunk.RequestID) (reusesID bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.nodeCallKey != callKey {
+		h.nodeCallKey, h.nodeCallCountsAtSuccess = callKey, map[chunk.RequestID]int{}
+	}
+	countAtSuccess, isKnown := h.nodeCallCountsAtSuccess[id]
+	reusesID = countAtSuccess != 0 && countAtSuccess < h.nodeCallCount
+	if !isKnown || reusesID {
+		h.nodeCallCount++
+	}
+	h.nodeCallCountsAtSuccess[id] = countAtSuccess
+	return reusesID
+}
+
+func (h *connectionHistory) recordNodeSuccess(id chunk.RequestID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if countAtSuccess, isKnown := h.nodeCallCountsAtSuccess[id]; isKnown && countAtSuccess == 0 {
+		h.nodeCallCountsAtSuccess[id] = h.nodeCallCount
+	}
+}

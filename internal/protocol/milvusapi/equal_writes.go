@@ -1,0 +1,119 @@
+package milvusapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+)
+
+// Some calls may be resends, but cannot be dropped as such: they may also be new, or their first attempt may be
+// incomplete. If a log has an equal write, such a call writes nothing. It succeeds if a strong read shows that it
+// would change nothing, and fails with ErrEqualWrite otherwise.
+
+// contentHashPeriod exceeds the 210 s for which pymilvus retries. Equal writes of one period share their hash.
+const contentHashPeriod = 5 * time.Minute
+
+// ErrEqualWrite is an ErrOutcomeUnknown: a log has a write with one of WriteRequest.ExcludedContentHashes.
+var ErrEqualWrite = NewError(ErrOutcomeUnknown,
+	"this call wrote nothing, because it may be the resend of an equal write that was applied in whole or in part")
+
+func hashContent(callKey string, collection *Collection, mutation record.Mutation) uint64 {
+	id := deriveResendID("content:"+callKey, collection, mutation)
+	return binary.LittleEndian.Uint64(id[:])
+}
+
+// writeUnlessEqual is Backend.Write, but returns ErrEqualWrite for what may be an unkeyed resend of pymilvus.
+// content is the mutation as the client has sent it.
+func (s *Server) writeUnlessEqual(
+	ctx context.Context, request WriteRequest, content record.Mutation,
+) (WriteResult, error) {
+	if request.ResendID != (chunk.RequestID{}) || !strings.Contains(getHeader(ctx, "user-agent"), "grpc-python") {
+		return s.backend.Write(ctx, &request)
+	}
+	history, hash := getConnectionHistory(ctx), hashContent("", request.Collection, content)
+	mayBeResend, logsHash := history.recordPythonWrite(hash, content.Operation != record.Delete)
+	periodHash := hash + uint64(time.Now().UnixNano()/int64(contentHashPeriod))
+	if logsHash {
+		request.ContentHash = periodHash
+	}
+	if !mayBeResend {
+		return s.backend.Write(ctx, &request)
+	}
+	// The clock of the first attempt's proxy can be ahead.
+	request.ExcludedContentHashes = []uint64{periodHash, periodHash - 1, periodHash + 1}
+	result, err := s.backend.Write(ctx, &request)
+	if err == nil || errors.Is(err, ErrEqualWrite) {
+		history.recordPythonAnswer(hash)
+	}
+	return result, err
+}
+
+// isMutationInEffect reports whether a strong read shows that mutation would change no row.
+func (s *Server) isMutationInEffect(ctx context.Context, collection *Collection, mutation record.Mutation) bool {
+	keys := mutation.Rows.Keys()
+	options := makeKeyLookup(collection, keys)
+	for _, values := range mutation.Rows[1:] {
+		options.OutputFieldIDs = append(options.OutputFieldIDs, values.FieldID)
+	}
+	stored, err := s.backend.Query(ctx, collection, options)
+	if err != nil || mutation.Operation == record.Delete {
+		return err == nil && stored.Len() == 0
+	}
+	lastRows := make(map[string]int, keys.Len())
+	for row := range keys.Len() {
+		lastRows[string(keys.Bytes(row))] = row
+	}
+	for storedRow := range stored.Len() {
+		row := lastRows[string(stored.Keys().Bytes(storedRow))]
+		for index := range stored {
+			actual, expected := &stored[index], &mutation.Rows[index]
+			isEqual := bytes.Equal(actual.Bytes(storedRow), expected.Bytes(row))
+			if !isEqual || actual.IsNull(storedRow) != expected.IsNull(row) {
+				return false
+			}
+		}
+	}
+	return stored.Len() == len(lastRows)
+}
+
+// makeKeyLookup returns the strong read of the rows with keys, which is not empty.
+func makeKeyLookup(collection *Collection, keys *column.Column) ReadOptions {
+	keyField := schema.FindPrimaryKey(getSchema(collection))
+	return ReadOptions{Strong: true, Filter: filter.MatchValues(keyField, keys), Limit: keys.Len()}
+}
+
+// writeDeletePage writes one page of a delete by filter. With an idempotency key, the first page of a resend is an
+// equal write, so that it removes no row that has come to match since the first attempt.
+func (s *Server) writeDeletePage(
+	ctx context.Context, request *WriteRequest, pageFilter *seguepb.Expression,
+) (WriteResult, error) {
+	if callKey := findIdempotencyKey(ctx, request.Collection); callKey != "" {
+		encodedFilter, err := proto.MarshalOptions{Deterministic: true}.Marshal(pageFilter)
+		if err != nil {
+			return WriteResult{}, err
+		}
+		request.ContentHash = hashContent(callKey+":"+string(encodedFilter), request.Collection, request.Mutation)
+		request.ExcludedContentHashes = []uint64{request.ContentHash}
+	}
+	result, err := s.backend.Write(ctx, request)
+	if !errors.Is(err, ErrEqualWrite) {
+		return result, err
+	}
+	if matches, err := request.ReadRows(ctx); err == nil && matches.Len() == 0 {
+		return WriteResult{}, nil
+	}
+	return WriteResult{}, NewError(ErrOutcomeUnknown, "a delete with this idempotency key and filter was applied "+
+		"in whole or in part; send it with a new key to delete the rows that match now")
+}

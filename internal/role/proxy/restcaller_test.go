@@ -1,0 +1,107 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/transport/rawsocket"
+	"github.com/segue-db/segue/internal/transport/unary"
+)
+
+const restRequest = "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\n{}"
+
+// connectREST returns a connection to a server that calls handle after it has read a request.
+func connectREST(t *testing.T, handle func(context.Context)) net.Conn {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := &http.Server{ConnContext: newRESTConnectionContext, ReadHeaderTimeout: time.Minute}
+	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, err := io.ReadAll(observeArrival(request).Body)
+		assert.NoError(t, err)
+		handle(request.Context())
+	})
+	queue := newConnectionQueue(listener.Addr())
+	go func() { _ = server.Serve(queue) }()
+	go splitConnections(rawsocket.WrapListener(listener), nil, queue, slog.Default())
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = errors.Join(connection.Close(), listener.Close(), server.Close()) })
+	return connection
+}
+
+// delayRESTUpsert upserts the value 1 for key 7 over REST, after earlierCount such requests on the same connection.
+// The request stalls after sentBytes, while otherKey gets the value 2.
+func (f *logFixture) delayRESTUpsert(earlierCount, sentBytes int, otherKey int64) error {
+	w, results := f.addWriter(), make(chan error)
+	require.NoError(f, f.upsertRows(w, 3, 7))
+	// The owner's history of tokens has a resolution of 10 ms.
+	time.Sleep(50 * time.Millisecond)
+	connection := connectREST(f.T, func(ctx context.Context) {
+		mutation := record.Mutation{Operation: record.Upsert, Rows: makeRows(1, 7)}
+		_, err := w.Write(ctx, &milvusapi.WriteRequest{Collection: f.collection, Mutation: mutation})
+		results <- err
+	})
+	sendText := func(text string) {
+		_, err := io.WriteString(connection, text)
+		require.NoError(f, err)
+	}
+	for range earlierCount {
+		sendText(restRequest)
+		require.NoError(f, <-results)
+	}
+	sendText(restRequest[:sentBytes])
+	time.Sleep(3 * minStallDuration)
+	require.NoError(f, f.upsertRows(w, 2, otherKey))
+	sendText(restRequest[sentBytes:])
+	return <-results
+}
+
+func TestStalledRESTWriteDoesNotUndoALaterWrite(t *testing.T) {
+	for _, test := range []struct{ earlierCount, sentBytes int }{{0, 0}, {1, len(restRequest) - 1}} {
+		f := startLogFixture(t)
+		require.ErrorIs(t, f.delayRESTUpsert(test.earlierCount, test.sentBytes, 7), milvusapi.ErrUnavailable)
+		assert.EqualValues(t, 2, f.readValue(7))
+	}
+}
+
+func TestStalledRESTWriteSucceedsIfItsKeysAreUnchanged(t *testing.T) {
+	f := startLogFixture(t)
+	require.NoError(t, f.delayRESTUpsert(0, 0, 8))
+	assert.EqualValues(t, 1, f.readValue(7))
+}
+
+func TestKnownBugWholeRESTRequestDelayedOnAReusedConnectionUndoesALaterWrite(t *testing.T) {
+	f := startLogFixture(t)
+	var violation error
+	if f.delayRESTUpsert(1, 0, 7) == nil && f.readValue(7) != 2 {
+		violation = errors.New("the delayed upsert has replaced the later one")
+	}
+	knownbug.ExpectFailure(t, "BUG-112", violation)
+}
+
+func TestRESTCallerIsNotConfirmedOnceItsFINHasArrived(t *testing.T) {
+	contexts := make(chan context.Context)
+	// The HTTP server cancels the context only after it has read the FIN, which can be too late.
+	connection := connectREST(t, func(ctx context.Context) {
+		contexts <- context.WithoutCancel(ctx)
+		<-t.Context().Done()
+	})
+	_, err := io.WriteString(connection, restRequest)
+	require.NoError(t, err)
+	ctx := <-contexts
+	require.NoError(t, unary.ConfirmCaller(ctx))
+	require.NoError(t, connection.Close())
+	require.Eventually(t, func() bool { return errors.Is(unary.ConfirmCaller(ctx), io.EOF) }, time.Minute, time.Millisecond)
+}

@@ -1,0 +1,72 @@
+package proxy
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
+// appendAfterKeyCheck repeats the token, the request's CheckKeys and the append, for the parts that conflict.
+func (o *writeOperation) appendAfterKeyCheck(ctx context.Context, parts []*logPart) error {
+	for tokenCount := 1; ; tokenCount++ {
+		parts = slices.DeleteFunc(parts, func(part *logPart) bool { return part.isLogged })
+		if err := o.acquireTokens(ctx, parts...); err != nil {
+			return err
+		}
+		var rows []uint32
+		for _, part := range parts {
+			for _, shard := range part.rows.selection {
+				rows = append(rows, shard.rows...)
+			}
+		}
+		keys := o.request.Rows.Keys().Select(rows)
+		if err := o.request.CheckKeys(ctx, &keys); err != nil {
+			return err
+		}
+		if err := o.appendParts(ctx, parts); !errors.Is(err, wal.ErrConflict) || !o.canRenewToken(tokenCount) {
+			return err
+		}
+	}
+}
+
+// checkExcludedContent returns ErrEqualWrite if a log has a write with one of the request's ExcludedContentHashes.
+// It asks every log of the collection, since an earlier attempt can have had other keys.
+func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
+	if len(o.request.ExcludedContentHashes) == 0 {
+		return nil
+	}
+	logs := map[uint32]bool{}
+	for _, shard := range o.request.Collection.GetCollection().GetShards() {
+		logs[shard.GetLog()] = true
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for log := range logs {
+		group.Go(func() error { return o.checkLogForExcludedContent(ctx, log) })
+	}
+	return group.Wait()
+}
+
+func (o *writeOperation) checkLogForExcludedContent(ctx context.Context, log uint32) error {
+	// The revocation keeps an earlier attempt that is still in transit from being logged after the lookup.
+	lookup := wal.Request{Log: log, CollectionID: o.template.CollectionID, DependsOnRead: true, RevokesTokens: true}
+	if err := o.logs.AcquireToken(ctx, &lookup); err != nil {
+		return err
+	}
+	for _, hash := range o.request.ExcludedContentHashes {
+		binary.LittleEndian.PutUint64(lookup.ID[:wal.RequestIDPrefixBytes], hash)
+		isLogged, err := o.logs.HasRequestPrefix(ctx, &lookup)
+		if err != nil {
+			return err
+		}
+		if isLogged {
+			return milvusapi.ErrEqualWrite
+		}
+	}
+	return nil
+}

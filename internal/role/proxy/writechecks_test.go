@@ -1,0 +1,108 @@
+package proxy
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
+// insertIfUnused inserts the value 1 unless one of keys has a row. It calls afterCheck after each check.
+func (f *logFixture) insertIfUnused(w *writer, afterCheck func(), keys ...int64) error {
+	_, err := w.Write(f.Context(), &milvusapi.WriteRequest{
+		Collection: f.collection, Mutation: record.Mutation{Operation: record.Insert, Rows: makeRows(1, keys...)},
+		CheckKeys: func(_ context.Context, keys *column.Column) error {
+			defer afterCheck()
+			if slices.ContainsFunc(column.Cast[int64](keys.Data), func(key int64) bool { return f.readValue(key) != 0 }) {
+				return milvusapi.ErrAlreadyExists
+			}
+			return nil
+		},
+	})
+	return err
+}
+
+func TestCheckedInsertKeepsARowThatIsWrittenAfterItsCheck(t *testing.T) {
+	f := startLogFixture(t)
+	w := f.addWriter()
+	isFirstCheck := true
+	err := f.insertIfUnused(w, func() {
+		if isFirstCheck {
+			isFirstCheck = false
+			assert.NoError(t, f.upsertRows(w, 2, 7))
+		}
+	}, 7)
+	require.ErrorIs(t, err, milvusapi.ErrAlreadyExists)
+	assert.EqualValues(t, 2, f.readValue(7))
+}
+
+func TestRepeatedKeyCheckOmitsTheKeysOfLoggedParts(t *testing.T) {
+	logs := &memoryLogs{appendErrors: [2][]error{nil, {wal.ErrConflict, nil}}}
+	var checkedCounts []int
+	_, err := newTestWriter(t, logs, 2).Write(t.Context(), &milvusapi.WriteRequest{
+		Collection: makeCollection(nil, nil), Mutation: makeMutation(),
+		CheckKeys: func(_ context.Context, keys *column.Column) error {
+			checkedCounts = append(checkedCounts, keys.Len())
+			return nil
+		},
+	})
+	require.NoError(t, err)
+	assert.Equal(t, []int{60, logs.records[1][0].RowCount}, checkedCounts)
+	assert.Len(t, logs.records[0], 1)
+}
+
+func TestAbandonedInsertDoesNotFollowALaterDeleteByFilter(t *testing.T) {
+	f := startLogFixture(t)
+	delayed, deleter := f.addWriter(), f.addWriter()
+	isAbandoned := false
+	delayed.confirmCaller = func(context.Context) error {
+		if isAbandoned {
+			return context.Canceled
+		}
+		isAbandoned = true
+		return f.writeAfterRead(deleter, record.Delete, func() column.Batch { return nil })
+	}
+	require.ErrorIs(t, f.upsertRows(delayed, 1, 7), milvusapi.ErrUnavailable)
+	assert.Zero(t, f.readValue(7))
+}
+
+func TestWriteWithAnExcludedContentHashOfAnyLogWritesNothing(t *testing.T) {
+	f := startLogFixture(t)
+	w := f.addWriter()
+	insertRow := func(key int64, contentHash uint64, excludedHashes ...uint64) error {
+		_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
+			Collection: f.collection, Mutation: record.Mutation{Operation: record.Insert, Rows: makeRows(1, key)},
+			ContentHash: contentHash, ExcludedContentHashes: excludedHashes,
+		})
+		return err
+	}
+	require.NoError(t, insertRow(0, 5))
+	for key := int64(1); key <= 20; key++ {
+		require.ErrorIs(t, insertRow(key, 0, 4, 5), milvusapi.ErrEqualWrite)
+		require.Zero(t, f.readValue(key))
+	}
+	require.NoError(t, insertRow(1, 5))
+	require.NoError(t, insertRow(2, 0, 6))
+	assert.Equal(t, []float32{1, 1}, []float32{f.readValue(1), f.readValue(2)})
+}
+
+func TestDeleteByFilterNeverDisregardsAProxyOfTheFirstRelease(t *testing.T) {
+	f := startLogFixture(t)
+	w := f.addWriter()
+	collection, keys := f.collection.Collection, makeRows(0, 7)[:1]
+	shard := collection.Shards[findShardIndex(collection.Shards, keys.Keys().Bytes(0))]
+	err := f.writeAfterRead(w, record.Delete, func() column.Batch {
+		records := []wal.Record{{CollectionID: collection.Id, Range: shard.Range, RowCount: 1, Version: 1}}
+		_, err := w.logs.(*wal.Client).Append(t.Context(), shard.Log, records)
+		assert.NoError(t, err)
+		return keys
+	})
+	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+}

@@ -1,0 +1,20 @@
+# BUG-112: a late REST write undid its client's next write
+
+**Finder.** An independent tester (a model) of the documented limits.
+
+**Symptom.** A relay held a request beyond the client's timeout. It then undid 120 of 120 later writes, and 70 of 120 when its FIN followed at once.
+
+**Cause.** HTTP/1 has no PING. The proxy took a current token, and counted the caller as waiting unless the HTTP server had already read its FIN.
+
+**Fix.** After each token, the proxy asks the socket whether a FIN has arrived; catalog calls share that check. A request that stalls for 400 ms, between the accept and its
+headers or within its body, takes the token of the stall's start from a history in the owner. It never renews that token, so a conflict is a 503.
+
+**Rejected.** Waiting for a FIN only moves the threshold. A token from the connection's previous response would refuse every write of a key that another pooled connection has
+written meanwhile, and every first write after a change of owner.
+
+**Tests.** `TestStalledRESTWriteDoesNotUndoALaterWrite` and `TestRESTCallerIsNotConfirmedOnceItsFINHasArrived` fail without their checks.
+
+**Cost.** One system call per REST write. A stalled request whose client still waits gets 503 if its keys were written, its tokens revoked, or its log moved meanwhile.
+
+**Remaining.** If the FIN is late too: a whole request that is delayed on a reused connection, or together with its connection, has the bytes and the timing of a new one, so no fix
+exists without the client. Stalls under 400 ms and stalled catalog calls are not checked. `TestKnownBugWholeRESTRequestDelayedOnAReusedConnectionUndoesALaterWrite` shows the first.
