@@ -75,7 +75,7 @@ func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []str
 		capacity.stopNode(node)
 		plan.Granted = append(plan.Granted, node.ID)
 		for _, margin := range planner.marginsByNode[node.ID] {
-			if node.Serving[margin.key] {
+			if node.isCountedReplica(margin.key) {
 				margin.servingCount--
 			}
 		}
@@ -132,7 +132,7 @@ func newDrainPlanner(nodes []Node, shards []Shard, replicas Replicas) *drainPlan
 				continue
 			}
 			planner.marginsByNode[nodeID] = append(planner.marginsByNode[nodeID], margin)
-			if node.Serving[shard.Key] {
+			if node.isCountedReplica(shard.Key) {
 				margin.servingCount++
 			}
 		}
@@ -141,7 +141,7 @@ func newDrainPlanner(nodes []Node, shards []Shard, replicas Replicas) *drainPlan
 }
 
 func (p *drainPlanner) addReadyCounts(node *Node, delta int) {
-	if node.Ready && !node.WarmingUp && !node.Faulty {
+	if node.Ready && node.canReplaceOthers() {
 		for _, capability := range node.Capabilities {
 			p.readyCounts[capability] += delta
 		}
@@ -157,9 +157,9 @@ func (p *drainPlanner) findBlocker(node *Node) string {
 	}
 	for _, margin := range p.marginsByNode[node.ID] {
 		if margin.servingCount == 0 {
-			return fmt.Sprintf("%s has no serving replica, and this node's is loaded", margin.key)
+			return fmt.Sprintf("%s has no other serving replica, and this node's is loaded", margin.key)
 		}
-		if node.Serving[margin.key] && margin.servingCount <= margin.requiredCount {
+		if node.isCountedReplica(margin.key) && margin.servingCount <= margin.requiredCount {
 			return fmt.Sprintf("%s has %d other serving replicas and needs %d", margin.key, margin.servingCount-1, margin.requiredCount)
 		}
 	}

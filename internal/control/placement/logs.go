@@ -51,7 +51,7 @@ func PlanLogs(nodes []Node, current []string, rebalance bool) []string {
 	for rebalance {
 		source := slices.MaxFunc(candidates, func(left, right *Node) int { return logCounts[left.ID] - logCounts[right.ID] })
 		target := findTarget()
-		if !target.Ready || target.Faulty || logCounts[source.ID] <= logCounts[target.ID]+1 {
+		if !target.Ready || !target.canReplaceOthers() || logCounts[source.ID] <= logCounts[target.ID]+1 {
 			break
 		}
 		next[slices.Index(next, source.ID)] = target.ID

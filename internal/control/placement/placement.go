@@ -46,7 +46,7 @@ type Node struct {
 	// Reconnecting marks a node that is not live and is expected to connect within moments.
 	Reconnecting bool
 	Ready        bool
-	// WarmingUp marks a ready node that cannot replace another yet, because its clients may not have found it, or
+	// WarmingUp marks a ready node that cannot replace another yet, because its clients may not reach it, or
 	// because its readiness has lapsed for a moment.
 	WarmingUp bool
 	// Faulty marks a node that cannot use the bucket, or accepts no connection. It gets no new replica or log.
@@ -75,6 +75,11 @@ func (n *Node) HasCapability(capability string) bool {
 
 // IsAvailable reports whether the node runs and may not stop.
 func (n *Node) IsAvailable() bool { return n.Live && !n.Permitted }
+
+// canReplaceOthers reports whether what the node provides counts towards another node's permit.
+func (n *Node) canReplaceOthers() bool { return !n.WarmingUp && !n.Faulty }
+
+func (n *Node) isCountedReplica(key ShardKey) bool { return n.Serving[key] && n.canReplaceOthers() }
 
 func (n *Node) isWaitingForPermit() bool { return n.IsAvailable() && n.DrainRequested }
 

@@ -230,7 +230,8 @@ func (s *scheduler) finishSplitsLocked(now time.Time) (released []*shardState) {
 func (s *scheduler) countServingLocked(key placement.ShardKey) int {
 	count := 0
 	for _, id := range s.replicas[key] {
-		if node := s.nodes[id]; node != nil && node.live && !node.drain.granted && node.serving[key] {
+		node := s.nodes[id]
+		if node != nil && node.live && !node.drain.granted && node.serving[key] && !node.port.isUnreachable() {
 			count++
 		}
 	}

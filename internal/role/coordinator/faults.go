@@ -22,7 +22,7 @@ func (n *nodeState) describeFault() string {
 	if bucketError := n.report.GetBucketError(); bucketError != "" {
 		return "cannot use the bucket: " + bucketError
 	}
-	if n.portFailureCount >= maxPortFailureCount {
+	if n.port.isUnreachable() {
 		return "the leader cannot connect to " + n.registration.GetAddress()
 	}
 	return ""
@@ -30,7 +30,8 @@ func (n *nodeState) describeFault() string {
 
 // canLead reports whether the node is a coordinator that may be given the leadership.
 func (n *nodeState) canLead() bool {
-	return n.live && !n.drain.granted && n.hasCapability(placement.CapabilityCoordinate) && n.describeFault() == ""
+	return n.live && !n.drain.granted && n.port.isConfirmed &&
+		n.hasCapability(placement.CapabilityCoordinate) && n.describeFault() == ""
 }
 
 // describeOutageLocked names the service without which no node can start or take over a log, or returns "".

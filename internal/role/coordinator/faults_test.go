@@ -89,14 +89,14 @@ func TestLogStaysWithItsOwnerUnlessASuccessorCanActivate(t *testing.T) {
 }
 
 func TestLogsLeaveAFaultyOwnerForAsLongAsItIsFaulty(t *testing.T) {
-	for expectedFault, injectFault := range map[string]func(*testNode){
-		"cannot use the bucket: timeout":     func(owner *testNode) { owner.bucketError = "timeout" },
-		"the leader cannot connect to log-0": func(owner *testNode) { owner.refusesConnections = true },
+	for expectedFault, injectFault := range map[string]func(*testCluster){
+		"cannot use the bucket: timeout":     func(c *testCluster) { c.nodes["log-0"].bucketError = "timeout" },
+		"the leader cannot connect to log-0": func(c *testCluster) { c.unreachableAddress = "log-0" },
 	} {
 		runSimulation(t, Config{}, func(c *testCluster) {
 			c.startNodes(1, 1)
 			time.Sleep(2 * rebalanceDelay)
-			c.runLocked(func() { injectFault(c.nodes["log-0"]) })
+			c.runLocked(func() { injectFault(c) })
 			time.Sleep(logActivationTimeout)
 			for range 70 {
 				time.Sleep(logFailureBackoff / 60)
@@ -136,7 +136,7 @@ func TestUnreachableLeaderResigns(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 1)
 		leaderID, standbyID := c.getCoordinatorIDs()
-		c.runLocked(func() { c.nodes[standbyID].refusesConnections = true })
+		c.runLocked(func() { c.unreachableAddress = standbyID })
 		c.stopNode(leaderID)
 		require.Equal(c, standbyID, c.getLeader().registration.GetId())
 		c.startNode(leaderID, 1, node.CapabilityCoordinate)
@@ -167,4 +167,23 @@ func TestKnownBugOutageAfterTheProbeMovesALog(t *testing.T) {
 		}
 		knownbug.ExpectFailure(c, "BUG-306", violation)
 	})
+}
+
+func TestUnreachableReplacementDoesNotCountTowardsAPermit(t *testing.T) {
+	for _, role := range []string{node.CapabilityQuery, node.CapabilityLog} {
+		runSimulation(t, Config{}, func(c *testCluster) {
+			c.startNodes(1, 2)
+			c.createCollection("items", 1)
+			c.requestDrain(role + "-0")
+			c.waitForPermit(role + "-0")
+			c.requestDrain(role + "-1")
+			c.stopNode(role + "-0")
+			c.runLocked(func() { c.unreachableAddress = role + "-0" })
+			c.startNode(role+"-0", 1, role)
+			c.startNode("query-2", 1, node.CapabilityQuery)
+			time.Sleep(time.Minute)
+			require.False(c, c.getDirective(role+"-1").GetDrainPermitted(), role)
+			require.Contains(c, c.getFault(role+"-0"), "cannot connect")
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/placement"
 )
@@ -63,8 +64,7 @@ type nodeState struct {
 	readySince time.Time
 	// lastReadyTime is when the node last reported that it is ready, or has just stopped being so.
 	lastReadyTime time.Time
-	// portFailureCount counts the consecutive failed probes of the node's internal port.
-	portFailureCount int
+	port          portState
 	// adopted is false until the first report of the session has been merged into the assignment.
 	adopted  bool
 	replicas map[placement.ShardKey]*seguepb.ReplicaReport
@@ -175,6 +175,7 @@ func (s *scheduler) setLiveLocked(node *nodeState, live bool, now time.Time) {
 	}
 	node.live, node.downSince = live, now
 	s.recordCoordinatorLivenessLocked(node, now)
+	syncutil.Notify(s.portProbeRequested)
 	s.recordDisruptionLocked(node, now)
 	if !live {
 		s.logger.Info("node is down", "node_id", node.registration.GetId(), "connected", node.session != nil, "drain_permitted", node.drain.granted)
@@ -367,6 +368,7 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 			// After a restart of the whole cluster, the first node to report must not get every shard.
 			Reconnecting:   !node.drain.granted && (node.report == nil || s.measureDowntime(node, now) < reconnectTimeout),
 			Ready:          node.report.GetReady() || len(node.serving) > 0,
+			WarmingUp:      node.acceptsCalls() && !node.port.isConfirmed,
 			Leader:         id == s.leaderID,
 			DrainRequested: node.isDrainRequested(),
 			Leaving:        node.isLeaving,

@@ -84,34 +84,68 @@ func canReachPort(ctx context.Context, peers *node.Peers, address string) bool {
 	return err == nil || status.Code(err) == codes.Unimplemented
 }
 
+// portState is what the leader knows of a process's internal port.
+type portState struct {
+	// isConfirmed is set once a probe has succeeded.
+	isConfirmed bool
+	isProbing   bool
+	probeTime   time.Time
+	// failureCount counts the consecutive failed probes.
+	failureCount int
+}
+
+func (p portState) isUnreachable() bool { return p.failureCount >= maxPortFailureCount }
+
+// acceptsCalls reports whether other nodes depend on this one's internal port to serve.
+func (n *nodeState) acceptsCalls() bool {
+	return n.hasCapability(placement.CapabilityQuery) || n.canOwnRole()
+}
+
+// canOwnRole reports whether the node can be the only one that a request can use.
+func (n *nodeState) canOwnRole() bool {
+	return n.hasCapability(placement.CapabilityLog) || n.hasCapability(placement.CapabilityCoordinate)
+}
+
 // probePorts finds the nodes that report, and accept no connection.
 func (t *term) probePorts() {
-	for syncutil.Sleep(t.ctx, syncutil.GetTickDelay(portProbeInterval)) {
-		var running sync.WaitGroup
-		for _, member := range t.scheduler.ListNodes() {
-			if member.Report == nil || !member.HasCapability(placement.CapabilityLog, placement.CapabilityCoordinate) {
-				continue
-			}
+	var running sync.WaitGroup
+	defer running.Wait()
+	for t.waitForHint(t.scheduler.portProbeRequested, syncutil.GetTickDelay(clusterPollInterval)) {
+		for node, address := range t.scheduler.beginPortProbes() {
 			running.Go(func() {
 				ctx, cancel := context.WithTimeout(t.ctx, portProbeInterval)
 				defer cancel()
-				t.scheduler.recordPortProbe(member.Registration, t.canReachPort(ctx, member.Registration.GetAddress()))
+				t.scheduler.recordPortProbe(node, t.canReachPort(ctx, address))
 			})
 		}
-		running.Wait()
 	}
 }
 
-func (s *scheduler) recordPortProbe(registration *seguepb.NodeRegistration, isReachable bool) {
+// beginPortProbes returns the address of each node whose probe is due. Query nodes, of which there can be a
+// thousand, are probed only until they answer.
+func (s *scheduler) beginPortProbes() map[*nodeState]string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	node := s.nodes[registration.GetId()]
-	if node == nil || node.registration.GetIncarnation() != registration.GetIncarnation() {
-		return
+	addresses := map[*nodeState]string{}
+	for _, node := range s.nodes {
+		needsProbe := node.canOwnRole() || node.acceptsCalls() && !node.port.isConfirmed
+		if needsProbe && node.live && !node.port.isProbing && time.Since(node.port.probeTime) >= portProbeInterval {
+			node.port.isProbing, node.port.probeTime = true, time.Now()
+			addresses[node] = node.registration.GetAddress()
+		}
 	}
+	return addresses
+}
+
+func (s *scheduler) recordPortProbe(node *nodeState, isReachable bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	node.port.isProbing = false
+	node.port.isConfirmed = node.port.isConfirmed || isReachable
 	if isReachable || !node.live {
-		node.portFailureCount = 0
+		node.port.failureCount = 0
 	} else {
-		node.portFailureCount++
+		node.port.failureCount++
 	}
+	s.requestPass()
 }

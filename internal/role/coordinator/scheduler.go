@@ -64,6 +64,7 @@ type scheduler struct {
 	// listingRequested asks for an early listing of etcd.
 	listingRequested    chan struct{}
 	writeProbeRequested chan struct{}
+	portProbeRequested  chan struct{}
 	// assignmentChanged receives a value when getAssignment has a new result.
 	assignmentChanged chan struct{}
 	// handoverRequested is closed when the leader should resign, because it holds a drain permit.
@@ -139,6 +140,7 @@ func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *c
 		logs:              make([]logState, cluster.GetLogCount()),
 
 		coordinatorLossTimes: map[string]time.Time{},
+		portProbeRequested:   make(chan struct{}, 1),
 		withdrawnPermits:     map[string]bool{},
 		writeProbeRequested:  make(chan struct{}, 1),
 	}

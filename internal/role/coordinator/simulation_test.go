@@ -50,6 +50,8 @@ type testCluster struct {
 	etcdDown    bool
 	etcdFull    bool
 	barrierLogs []uint32
+	// unreachableAddress accepts no connection.
+	unreachableAddress string
 	// extraRegistrations are in etcd and have no stream.
 	extraRegistrations []*seguepb.NodeRegistration
 	incarnation        uint64
@@ -165,11 +167,10 @@ type testNode struct {
 	// neverLoads keeps new replicas from serving.
 	neverLoads bool
 	// isStale reports the node as not ready, and its replicas as loaded and not serving.
-	isStale            bool
-	refusesConnections bool
-	bucketError        string
-	usedCores          float32
-	filterUses         map[uint64]*seguepb.FilterUses
+	isStale     bool
+	bucketError string
+	usedCores   float32
+	filterUses  map[uint64]*seguepb.FilterUses
 }
 
 func newRegistration(id string, generation format.Generation, capabilities ...string) *seguepb.NodeRegistration {
@@ -237,7 +238,7 @@ func (c *testCluster) startNodes(generation format.Generation, queryCount int) {
 func (c *testCluster) canReachPort(_ context.Context, address string) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.nodes[address] != nil && !c.nodes[address].refusesConnections
+	return c.nodes[address] != nil && address != c.unreachableAddress
 }
 
 func (c *testCluster) stopNode(id string) {

@@ -1,0 +1,15 @@
+# BUG-619: an unreachable replacement counted towards a drain permit
+
+**Finder.** An independent tester (a model) of the operator's tools.
+
+**Symptom.** In a rolling restart with a certificate for another host name, every query or stream node got its permit, and all reads or
+writes failed. `status` showed nothing.
+
+**Cause.** A node counted by its own report, which uses its outbound connection.
+
+**Fix.** A query node, log node or coordinator counts only after the leader has called its port. After two failed calls, `status` shows its
+fault, and its replicas do not count as serving.
+
+**Test.** `TestUnreachableReplacementDoesNotCountTowardsAPermit`.
+
+**Limit.** The leader calls a query node only until its first answer in a term.
