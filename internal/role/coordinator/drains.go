@@ -209,3 +209,20 @@ func (s *scheduler) requestHandoverLocked(leader *nodeState, pendingCount int) {
 	leader.drain = drainState{operatorRequested: leader.drain.operatorRequested}
 	s.requestPass()
 }
+
+// includeDrainedOwnersLocked returns nodes, unless none of them can own a log. It then returns the log nodes that an
+// operator has drained and not stopped: a takeover is safe at any time, so they may still stop.
+func (s *scheduler) includeDrainedOwnersLocked(nodes []placement.Node) (candidates []placement.Node) {
+	if slices.ContainsFunc(nodes, func(node placement.Node) bool {
+		return node.IsAvailable() && node.HasCapability(placement.CapabilityLog)
+	}) {
+		return nodes
+	}
+	for _, id := range s.nodeIDs {
+		if node := s.nodes[id]; node.live && !node.report.GetDrainRequested() && node.describeFault() == "" {
+			capabilities := node.registration.GetCapabilities()
+			candidates = append(candidates, placement.Node{ID: id, Capabilities: capabilities, Live: true})
+		}
+	}
+	return candidates
+}

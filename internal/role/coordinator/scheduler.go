@@ -359,7 +359,7 @@ func (s *scheduler) excludeFailedOwnersLocked(
 func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardState, now time.Time) {
 	// A takeover needs both the bucket and etcd. Without them it would only stop an owner that may still work.
 	canTakeOver := s.describeOutageLocked() == ""
-	nodes = s.excludeFailedOwnersLocked(nodes, canTakeOver, now)
+	nodes = s.excludeFailedOwnersLocked(s.includeDrainedOwnersLocked(nodes), canTakeOver, now)
 	rebalance := canTakeOver && now.Sub(s.logDisruptionTime) > rebalanceDelay && s.areLogsActiveLocked()
 	laggingLogs := s.findLaggingLogsLocked(shards)
 	for log, ownerID := range placement.PlanLogs(nodes, s.listLogOwnersLocked(), rebalance) {
@@ -367,7 +367,7 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 		previous := s.nodes[state.ownerID]
 		// A broken stream does not show that the owner has stopped, so it is fenced only if its successor can finish.
 		// The partition that hides the owner may also hide etcd, which only a later probe shows.
-		isTakeover := ownerID != "" && ownerID != state.ownerID && previous != nil && !previous.drain.granted
+		isTakeover := ownerID != "" && ownerID != state.ownerID && previous != nil
 		if isTakeover && (!canTakeOver || !s.confirmWritesLocked(previous.downSince)) {
 			ownerID = state.ownerID
 		}

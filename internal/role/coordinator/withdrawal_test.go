@@ -49,3 +49,18 @@ func TestRemovedProxyDelaysNoPermitUnderTheNextLeader(t *testing.T) {
 		require.True(c, c.getDirective("proxy-1").GetDrainPermitted())
 	})
 }
+
+func TestDrainedLogNodeOwnsTheLogsWhileNoOtherRuns(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		_, err := c.getLeader().DrainNodes(c.ctx, &seguepb.DrainNodesRequest{NodeIds: []string{"log-0"}})
+		require.NoError(c, err)
+		c.waitForPermit("log-0")
+		c.stopNode("log-1")
+		time.Sleep(2 * time.Second)
+		require.NotContains(c, c.listLogOwners(), "log-1")
+		c.startNode("log-1", 1, node.CapabilityLog)
+		time.Sleep(2 * time.Second)
+		require.NotContains(c, c.listLogOwners(), "log-0")
+	})
+}
