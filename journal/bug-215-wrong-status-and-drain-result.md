@@ -13,5 +13,4 @@ The second test replaces `TestDrainNodesRepeatsALostRequestAndSkipsARestartedNod
 **Cost.** `node drain` can fail for a node that has also received SIGTERM, if it exits between two polls.
 
 **Not changed.** `converted` is true before an upgrade, which is its documented meaning: no file is older than the write generation.
-`node decommission` still accepts a node that has left, because it also requires every shard and log to be served by others.
 The metric `segue_rollback_allowed` has the leader's last known gate.

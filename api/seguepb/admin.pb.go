@@ -736,9 +736,11 @@ type NodeStatus struct {
 	Logs                  []uint32               `protobuf:"varint,8,rep,packed,name=logs,proto3" json:"logs,omitempty"`
 	DecommissionRequested bool                   `protobuf:"varint,25,opt,name=decommission_requested,json=decommissionRequested,proto3" json:"decommission_requested,omitempty"`
 	// Empty, or what prevents the node from performing its role although it runs.
-	Fault         string `protobuf:"bytes,26,opt,name=fault,proto3" json:"fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fault string `protobuf:"bytes,26,opt,name=fault,proto3" json:"fault,omitempty"`
+	// An operator has cancelled the last drain request, so a waiting command must not repeat it.
+	DrainCancelled bool `protobuf:"varint,27,opt,name=drain_cancelled,json=drainCancelled,proto3" json:"drain_cancelled,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -839,6 +841,13 @@ func (x *NodeStatus) GetFault() string {
 		return x.Fault
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetDrainCancelled() bool {
+	if x != nil {
+		return x.DrainCancelled
+	}
+	return false
 }
 
 type StorageStatus struct {
@@ -1011,10 +1020,12 @@ type ClusterStatus struct {
 	// The logs that refuse writes for lagging replicas.
 	RefusingLogCount uint32 `protobuf:"varint,12,opt,name=refusing_log_count,json=refusingLogCount,proto3" json:"refusing_log_count,omitempty"`
 	// The names of the collections that refuse writes for compaction debt.
-	OverloadedCollections []string  `protobuf:"bytes,25,rep,name=overloaded_collections,json=overloadedCollections,proto3" json:"overloaded_collections,omitempty"`
-	Damages               []*Damage `protobuf:"bytes,20,rep,name=damages,proto3" json:"damages,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	OverloadedCollections []string `protobuf:"bytes,25,rep,name=overloaded_collections,json=overloadedCollections,proto3" json:"overloaded_collections,omitempty"`
+	// The shards with fewer serving replicas than configured, also for a lack of query nodes.
+	IncompleteShardCount uint32    `protobuf:"varint,26,opt,name=incomplete_shard_count,json=incompleteShardCount,proto3" json:"incomplete_shard_count,omitempty"`
+	Damages              []*Damage `protobuf:"bytes,20,rep,name=damages,proto3" json:"damages,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1138,6 +1149,13 @@ func (x *ClusterStatus) GetOverloadedCollections() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetIncompleteShardCount() uint32 {
+	if x != nil {
+		return x.IncompleteShardCount
+	}
+	return 0
+}
+
 func (x *ClusterStatus) GetDamages() []*Damage {
 	if x != nil {
 		return x.Damages
@@ -1191,7 +1209,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\"Y\n" +
 	"\x15DroppedCollectionList\x12@\n" +
-	"\vcollections\x18\x01 \x03(\v2\x1e.segue.DroppedCollectionStatusR\vcollections\"\xf4\x02\n" +
+	"\vcollections\x18\x01 \x03(\v2\x1e.segue.DroppedCollectionStatusR\vcollections\"\x9d\x03\n" +
 	"\n" +
 	"NodeStatus\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12\x14\n" +
@@ -1203,7 +1221,8 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\rreplica_count\x18\a \x01(\rR\freplicaCount\x12\x12\n" +
 	"\x04logs\x18\b \x03(\rR\x04logs\x125\n" +
 	"\x16decommission_requested\x18\x19 \x01(\bR\x15decommissionRequested\x12\x14\n" +
-	"\x05fault\x18\x1a \x01(\tR\x05fault\"\xec\x06\n" +
+	"\x05fault\x18\x1a \x01(\tR\x05fault\x12'\n" +
+	"\x0fdrain_cancelled\x18\x1b \x01(\bR\x0edrainCancelled\"\xec\x06\n" +
 	"\rStorageStatus\x12N\n" +
 	"\x0esegment_counts\x18\x01 \x03(\v2'.segue.StorageStatus.SegmentCountsEntryR\rsegmentCounts\x12R\n" +
 	"\x10bytes_by_version\x18\x02 \x03(\v2(.segue.StorageStatus.BytesByVersionEntryR\x0ebytesByVersion\x12\x1c\n" +
@@ -1225,7 +1244,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13BytesByVersionEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1241,7 +1260,8 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	" \x01(\bR\x10conversionPaused\x12H\n" +
 	"!conversion_limit_bytes_per_second\x18\v \x01(\x04R\x1dconversionLimitBytesPerSecond\x12,\n" +
 	"\x12refusing_log_count\x18\f \x01(\rR\x10refusingLogCount\x125\n" +
-	"\x16overloaded_collections\x18\x19 \x03(\tR\x15overloadedCollections\x12'\n" +
+	"\x16overloaded_collections\x18\x19 \x03(\tR\x15overloadedCollections\x124\n" +
+	"\x16incomplete_shard_count\x18\x1a \x01(\rR\x14incompleteShardCount\x12'\n" +
 	"\adamages\x18\x14 \x03(\v2\r.segue.DamageR\adamages2\xeb\x06\n" +
 	"\x05Admin\x12:\n" +
 	"\tGetStatus\x12\x17.segue.GetStatusRequest\x1a\x14.segue.ClusterStatus\x12F\n" +

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -27,6 +28,8 @@ const (
 	retryInterval       = 100 * time.Millisecond
 	retryReportDelay    = time.Second
 	pollInterval        = 50 * time.Millisecond
+	// A connection that is silent for twice keepaliveInterval is replaced, so that a retry can reach another proxy.
+	keepaliveInterval = 10 * time.Second
 	// quickCallTimeout bounds one attempt of a call that a working leader answers at once.
 	quickCallTimeout = 4 * time.Second
 	maxResponseBytes = 64 << 20
@@ -34,6 +37,8 @@ const (
 
 // ErrRefused marks a request that the cluster's state does not allow. The message names each blocker.
 var ErrRefused = errors.New("refused")
+
+var errDrainCancelled = errors.New("an operator has cancelled the request")
 
 // Config selects a cluster.
 type Config struct {
@@ -72,6 +77,7 @@ func Dial(config Config) (*Client, error) {
 		grpc.WithTransportCredentials(transport),
 		security.WithToken(config.Token),
 		grpc.WithNoProxy(),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
@@ -201,6 +207,9 @@ func (c *Client) DrainNodes(ctx context.Context, nodeIDs []string, onChange func
 			waiting[id] = node
 			if node.GetDrainPermitted() {
 				delete(waiting, id)
+			} else if node.GetDrainCancelled() {
+				delete(waiting, id)
+				lostErrors = append(lostErrors, fmt.Errorf("%s: %w", id, errDrainCancelled))
 			} else if !node.GetDrainRequested() {
 				forgotten = append(forgotten, id)
 			}

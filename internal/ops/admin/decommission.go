@@ -13,24 +13,30 @@ import (
 // of their replicas and logs. onBlocker receives each new reason for which a node waits.
 func (c *Client) DecommissionNodes(ctx context.Context, nodeIDs []string, onBlocker func(id, blocker string)) error {
 	current, err := c.requestDecommission(ctx, nodeIDs)
+	movedIDs := map[string]bool{}
 	for blockers := map[string]string{}; err == nil; {
 		// A restart of the node, or a failure of the coordinator, can lose a request.
 		var forgottenIDs []string
 		isFinished := current.GetServing() && current.GetUnderReplicatedShardCount() == 0
 		for _, id := range nodeIDs {
 			node := FindNode(current, id)
-			if node == nil {
+			blocker := node.GetDrainBlocker()
+			switch {
+			case node == nil && (movedIDs[id] || current.GetIncompleteShardCount() == 0):
 				continue
-			}
-			if !node.GetDecommissionRequested() {
+			case node == nil:
+				blocker = "it is unreachable, and the other nodes do not serve every configured replica"
+			case node.GetDrainCancelled():
+				return fmt.Errorf("%s: %w", id, errDrainCancelled)
+			case !node.GetDecommissionRequested():
 				forgottenIDs = append(forgottenIDs, id)
 			}
-			if blocker := node.GetDrainBlocker(); blocker != "" && blocker != blockers[id] {
+			if blocker != "" && blocker != blockers[id] {
 				blockers[id] = blocker
 				onBlocker(id, blocker)
 			}
-			hasMoved := node.GetDecommissionRequested() && node.GetDrainPermitted() && node.GetReplicaCount() == 0
-			isFinished = isFinished && hasMoved
+			movedIDs[id] = node.GetDecommissionRequested() && node.GetDrainPermitted() && node.GetReplicaCount() == 0
+			isFinished = isFinished && movedIDs[id]
 		}
 		switch {
 		case isFinished:

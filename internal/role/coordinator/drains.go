@@ -79,6 +79,7 @@ func (s *scheduler) setDrainRequests(request *seguepb.DrainNodesRequest) error {
 			node.drain = drainState{}
 		}
 		node.drain.operatorRequested, node.isLeaving = requested, requested && (node.isLeaving || startsLeaving)
+		node.isDrainCancelled = !requested
 	}
 	s.requestPass()
 	return nil

@@ -78,6 +78,8 @@ type nodeState struct {
 	logFailureTime time.Time
 	// isLeaving is set from a request to decommission the node until its cancellation.
 	isLeaving bool
+	// isDrainCancelled is set from an operator's cancellation until the next request.
+	isDrainCancelled bool
 	// releasing holds replicas that have left the routing and stay loaded for requests in flight.
 	releasing map[placement.ShardKey]*releasingReplica
 }

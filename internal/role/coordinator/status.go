@@ -61,11 +61,15 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 			DecommissionRequested: node.isLeaving,
 			ReplicaCount:          replicaCounts[id],
 			Logs:                  logsByOwner[id],
+			DrainCancelled:        node.isDrainCancelled,
 			Fault:                 fault,
 		})
 	}
 	s.visitRoutedShardsLocked(func(key placement.ShardKey, servingCount, expectedCount int) {
 		result.Serving = result.Serving && servingCount > 0
+		if servingCount < s.getReplicaCount(s.collections[key.CollectionID]) {
+			result.IncompleteShardCount++
+		}
 		if servingCount < expectedCount {
 			result.UnderReplicatedShardCount++
 		}

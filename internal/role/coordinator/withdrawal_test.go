@@ -8,6 +8,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 func TestCancelledPermitIsNotAdoptedFromALaterReport(t *testing.T) {
@@ -62,5 +63,19 @@ func TestDrainedLogNodeOwnsTheLogsWhileNoOtherRuns(t *testing.T) {
 		c.startNode("log-1", 1, node.CapabilityLog)
 		time.Sleep(2 * time.Second)
 		require.NotContains(c, c.listLogOwners(), "log-0")
+	})
+}
+
+func TestStatusShowsACancellationAndMissingConfiguredReplicas(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		c.createCollection("items", 3)
+		for _, isCancelled := range []bool{false, true, false} {
+			request := &seguepb.DrainNodesRequest{NodeIds: []string{"query-0"}, Cancel: isCancelled}
+			cluster, err := c.getLeader().DrainNodes(c.ctx, request)
+			require.NoError(c, err)
+			require.Equal(c, isCancelled, admin.FindNode(cluster, "query-0").GetDrainCancelled())
+			require.EqualValues(c, 3, cluster.GetIncompleteShardCount())
+		}
 	})
 }

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+func TestDecommissionOfALostNodeWaitsForTheConfiguredReplicas(t *testing.T) {
+	var lastCall atomic.Int32
+	respond := func(_ context.Context, call int32, _ any) (*seguepb.ClusterStatus, error) {
+		lastCall.Store(call)
+		return &seguepb.ClusterStatus{Serving: true, IncompleteShardCount: uint32(3 - call)}, nil
+	}
+	client := dialScriptedServer(t, Config{}, respond)
+	require.NoError(t, client.DecommissionNodes(t.Context(), []string{"query-1"}, func(_, _ string) {}))
+	require.EqualValues(t, 3, lastCall.Load())
+}
+
+func TestWaitingCommandsDoNotRepeatACancelledRequest(t *testing.T) {
+	respond := func(_ context.Context, call int32, request any) (*seguepb.ClusterStatus, error) {
+		_, isRequest := request.(*seguepb.DrainNodesRequest)
+		return &seguepb.ClusterStatus{Serving: true, Nodes: []*seguepb.NodeStatus{{
+			Registration: &seguepb.NodeRegistration{Id: "query-1"}, DrainCancelled: !isRequest,
+			DrainRequested: isRequest, DecommissionRequested: isRequest, DrainPermitted: call > 2,
+		}}}, nil
+	}
+	nodeIDs := []string{"query-1"}
+	require.ErrorIs(t, dialScriptedServer(t, Config{}, respond).DrainNodes(t.Context(), nodeIDs, nil), errDrainCancelled)
+	err := dialScriptedServer(t, Config{}, respond).DecommissionNodes(t.Context(), nodeIDs, func(_, _ string) {})
+	require.ErrorIs(t, err, errDrainCancelled)
+}
+
+// pausableListener's connections stop sending when pauseCount rises.
+type pausableListener struct {
+	net.Listener
+	pauseCount atomic.Int32
+}
+
+func (l *pausableListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	initialCount := l.pauseCount.Load()
+	return &pausableConnection{connection, func() bool { return l.pauseCount.Load() > initialCount }}, err
+}
+
+type pausableConnection struct {
+	net.Conn
+	isPaused func() bool
+}
+
+func (c *pausableConnection) Write(data []byte) (int, error) {
+	if c.isPaused() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestClientLeavesTheConnectionOfAPausedProxy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test waits for the keepalive timeout")
+	}
+	t.Parallel()
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener, server := &pausableListener{Listener: inner}, grpc.NewServer()
+	respond := func(context.Context, int32, any) (*seguepb.ClusterStatus, error) {
+		return &seguepb.ClusterStatus{}, nil
+	}
+	seguepb.RegisterAdminServer(server, &scriptedServer{respond: respond})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	client, err := Dial(Config{Endpoint: listener.Addr().String()})
+	require.NoError(t, err)
+	defer client.Close()
+	for range 2 {
+		_, err = client.GetStatus(t.Context())
+		require.NoError(t, err)
+		listener.pauseCount.Add(1)
+	}
+}
