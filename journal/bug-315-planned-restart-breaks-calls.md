@@ -10,5 +10,3 @@
 **Tests.** `TestAProxyGetsItsDrainDelayBeforeOtherComponentsStop` and `TestAStandaloneNodeRequestsAPermitOnlyIfItHasASubstitute`.
 
 **Cost.** After SIGTERM to all of several standalone nodes, the last one needs a second signal, like the last node of any role.
-
-**Not changed.** `finalize` under a standalone leader expects only the assigned replicas, so it ignores a peer that has been dead for the grace period.

@@ -138,7 +138,11 @@ func (s *scheduler) restoreAssignment(stored *seguepb.Assignment) {
 
 // expectNodeLocked lets a node of the stored assignment keep its replicas for the grace period.
 func (s *scheduler) expectNodeLocked(id, capability string, now time.Time) {
-	if s.nodes[id] != nil {
+	if node := s.nodes[id]; node != nil {
+		// An unregistered node can have both logs and replicas.
+		if node.registration.GetAddress() == "" && !node.hasCapability(capability) {
+			node.registration.Capabilities = append(node.registration.Capabilities, capability)
+		}
 		return
 	}
 	if registration := s.registrations[id]; registration != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -75,5 +76,17 @@ func TestKnownBugRefusedFirstWriteEndsRollback(t *testing.T) {
 			violation = errors.New("rollback has ended, although nothing is stored in a new format")
 		}
 		knownbug.ExpectFailure(c, "BUG-405", violation)
+	})
+}
+
+func TestFinalizeRefusesAStandaloneNodeWhosePeerIsLost(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		for _, id := range []string{"standalone-0", "standalone-1"} {
+			c.startNode(id, 2, node.CapabilityCoordinate, node.CapabilityQuery, node.CapabilityLog, node.CapabilityProxy)
+		}
+		c.createCollection("items", 1)
+		c.stopNode(c.getLeader().registration.GetId())
+		time.Sleep(time.Minute)
+		requireRefusal(c, c.finalizeUpgrade(false), "has 1 of 2 serving replicas")
 	})
 }

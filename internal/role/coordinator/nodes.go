@@ -335,6 +335,18 @@ func (s *scheduler) isExpired(node *nodeState, now time.Time) bool {
 	return !node.live && s.measureDowntime(node, now) > s.config.CrashGracePeriod
 }
 
+// isReconnecting reports whether a node that is not live is expected to connect within moments.
+func (s *scheduler) isReconnecting(node *nodeState, now time.Time) bool {
+	switch {
+	case node.drain.granted:
+		return false
+	case node.report != nil:
+		return s.measureDowntime(node, now) < reconnectTimeout
+	}
+	// After a restart of the whole cluster, the first node to report must not get every shard.
+	return !s.hasAdoptedWork || s.measureDowntime(node, now) < nodeSilenceTimeout
+}
+
 // measureDowntime omits the time without any query node, because the first to return must not get every shard.
 func (s *scheduler) measureDowntime(node *nodeState, now time.Time) time.Duration {
 	if node.hasCapability(placement.CapabilityQuery) {
@@ -357,18 +369,18 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 	for _, id := range s.nodeIDs {
 		node := s.nodes[id]
 		if s.isExpired(node, now) {
+			s.hasLostQueryNode = s.hasLostQueryNode || node.hasCapability(placement.CapabilityQuery) && !node.isLeaving
 			if node.session == nil && s.registrations[id] == nil {
 				goneIDs = append(goneIDs, id)
 			}
 			continue
 		}
 		planned := placement.Node{
-			ID:           id,
-			Capabilities: node.registration.GetCapabilities(),
-			Reads:        node.reads,
-			Live:         node.live,
-			// After a restart of the whole cluster, the first node to report must not get every shard.
-			Reconnecting:   !node.drain.granted && (node.report == nil || s.measureDowntime(node, now) < reconnectTimeout),
+			ID:             id,
+			Capabilities:   node.registration.GetCapabilities(),
+			Reads:          node.reads,
+			Live:           node.live,
+			Reconnecting:   s.isReconnecting(node, now),
 			Ready:          node.report.GetReady() || len(node.serving) > 0,
 			WarmingUp:      node.acceptsCalls() && !node.port.isConfirmed,
 			Leader:         id == s.leaderID,

@@ -77,3 +77,15 @@ func TestNewLeaderWithoutAnAssignmentKeepsTheServingParentOfASplit(t *testing.T)
 		require.Len(c, c.getShardRoutes(), 2)
 	})
 }
+
+func TestShardThatIsLostWithTheLeaderIsLoadedBeforeTheGracePeriodEnds(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 3)
+		key := placement.ShardKey{CollectionID: c.createCollection("items", 1)}
+		for _, id := range append(c.listHolders()[key], c.getLeader().registration.GetId()) {
+			c.stopNode(id)
+		}
+		time.Sleep(nodeSilenceTimeout + 2*time.Second)
+		c.requireRoutable()
+	})
+}

@@ -114,6 +114,10 @@ type scheduler struct {
 	firstDrainRequestTime, lastDrainRequestTime time.Time
 	// queryAbsenceTime is the time of the latest pass without a live query node.
 	queryAbsenceTime time.Time
+	// hasLostQueryNode is set once placement has stopped waiting for a query node that was not decommissioned.
+	hasLostQueryNode bool
+	// hasAdoptedWork is set if a node served before this term, so that the cluster is not starting.
+	hasAdoptedWork bool
 	// capacityWaitTime is since when a drain has waited for capacity without a permit for any query node, or zero.
 	capacityWaitTime time.Time
 }
@@ -279,6 +283,7 @@ func (s *scheduler) adoptReportsLocked(shards []placement.Shard, now time.Time) 
 			continue
 		}
 		node.adopted = true
+		s.hasAdoptedWork = s.hasAdoptedWork || len(node.serving) > 0 || len(node.report.GetLogs()) > 0
 		isWithdrawn := s.withdrawnPermits[id] && !node.report.GetDrainRequested()
 		if node.report.GetDrainPermitted() && !node.drain.delivered && !isWithdrawn {
 			node.drain = drainState{operatorRequested: !node.report.GetDrainRequested(), granted: true, delivered: true, grantTime: now}

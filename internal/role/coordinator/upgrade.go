@@ -67,7 +67,7 @@ func (s *scheduler) listBlockersLocked(registrations []*seguepb.NodeRegistration
 	blockers := slices.Sorted(maps.Keys(nodeBlockers))
 	shardCount := 0
 	leader := s.nodes[s.leaderID]
-	isStandalone := leader != nil && leader.hasCapability(placement.CapabilityQuery)
+	isStandalone := leader != nil && leader.hasCapability(placement.CapabilityQuery) && !s.hasLostQueryNode
 	s.visitRoutedShardsLocked(func(key placement.ShardKey, servingCount, assignedCount int) {
 		// Placement forgets a dead node, so the assignment does not show that a replica is lost.
 		expectedCount := s.getReplicaCount(s.collections[key.CollectionID])

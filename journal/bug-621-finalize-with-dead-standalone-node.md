@@ -1,0 +1,13 @@
+# BUG-621: `finalize` accepted a dead standalone node
+
+**Finder.** An independent tester (a model) of the operator's tools.
+
+**Symptom.** With one of two standalone nodes dead for the grace period, `finalize` armed the gate on one of two replicas.
+
+**Cause.** A standalone leader expected only the assigned replicas, and placement forgets a dead node.
+
+**Fix.** A leader that has lost a query node, other than by decommissioning, expects the configured replicas.
+
+**Test.** `TestFinalizeRefusesAStandaloneNodeWhosePeerIsLost`.
+
+**Limit.** After its own restart, the survivor counts as a single standalone node.
