@@ -261,7 +261,8 @@ func (c *testCluster) ListReplicas(collectionID uint64, shardID uint32) []state.
 		}
 		pin = math.MaxUint64
 	}
-	return []state.Replica{{NodeID: "query", Report: &seguepb.ReplicaReport{PinnedRevision: pin}}}
+	report := &seguepb.ReplicaReport{PinnedRevision: pin, Serving: isHeld, ServingRevision: pin}
+	return []state.Replica{{NodeID: "query", Report: report}}
 }
 
 func (c *testCluster) HasCompletePins() bool {

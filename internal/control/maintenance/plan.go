@@ -51,6 +51,9 @@ type shardState struct {
 	planTime     time.Time
 	replanTime   time.Time
 
+	// unindexedRevision is the last manifest revision that had rows without an index, unindexedRowCount of them.
+	unindexedRevision, unindexedRowCount uint64
+
 	running []*compaction.Task
 	manual  bool
 	// failures is indexed by input ID.
@@ -138,6 +141,9 @@ func (m *Manager) replanLocked(collection *collectionState, now time.Time) {
 			shard.manual = false
 		}
 		shard.summary = compaction.Summarize(shard.stored, options.conversionTarget)
+		if rowCount := shard.summary.ReassignmentRowCount; rowCount > 0 {
+			shard.unindexedRevision, shard.unindexedRowCount = shard.Manifest.GetHeader().GetRevision(), rowCount
+		}
 		shard.liveRowCount, _ = shard.stored.EstimateLiveSize()
 		shard.needsSplit = compaction.NeedsSplit(shard.stored, m.config.SplitBytes, m.config.SplitRows)
 		collection.training.isStale = true

@@ -27,7 +27,8 @@ func (m *Manager) GetCollectionState(ctx context.Context, request *seguepb.Colle
 	result := &seguepb.CollectionState{}
 	err := m.cluster.WaitForCollection(ctx, request.GetCollectionId(), func(*state.Collection) bool {
 		collection := m.collections[request.GetCollectionId()]
-		result.PendingIndexRowCount, result.Compacting = collection.countPendingIndexRows(), collection.training.running
+		result.PendingIndexRowCount = collection.countPendingIndexRows(m.cluster.Host)
+		result.Compacting = collection.training.running
 		listed := map[string]bool{}
 		for _, shard := range collection.shards {
 			result.Compacting = result.Compacting || shard.manual || shard.isStale || len(shard.planned)+len(shard.running) > 0
@@ -46,13 +47,20 @@ func (m *Manager) GetCollectionState(ctx context.Context, request *seguepb.Colle
 	return result, nil
 }
 
-func (c *collectionState) countPendingIndexRows() (rowCount uint64) {
+// countPendingIndexRows includes the rows whose new index a serving replica has not loaded.
+func (c *collectionState) countPendingIndexRows(host state.Host) (rowCount uint64) {
 	if c.training.needsFlush {
 		_, rowCount = c.countRows()
 		return rowCount
 	}
 	for _, shard := range c.shards {
-		rowCount += shard.summary.ReassignmentRowCount
+		lacksIndex := func(replica state.Replica) bool {
+			return replica.Report.GetServing() && replica.Report.GetServingRevision() <= shard.unindexedRevision
+		}
+		if shard.summary.ReassignmentRowCount > 0 ||
+			shard.unindexedRowCount > 0 && slices.ContainsFunc(host.ListReplicas(c.ID, shard.Description.GetId()), lacksIndex) {
+			rowCount += shard.unindexedRowCount
+		}
 	}
 	return max(rowCount, c.training.pendingRowCount)
 }
@@ -66,7 +74,7 @@ func (m *Manager) GetStorageStatus() *seguepb.StorageStatus {
 	storage.ConversionRemainingBytes, storage.ConversionBytesPerSecond = m.conversion.remainingBytes, uint64(m.conversion.byteRate.perSecond)
 	for _, collection := range m.collections {
 		storage.RunningTaskCount += uint32(len(m.runner.ListAttemptsLocked(collection.ID)))
-		storage.PendingIndexRowCount += collection.countPendingIndexRows()
+		storage.PendingIndexRowCount += collection.countPendingIndexRows(m.cluster.Host)
 		for _, shard := range collection.shards {
 			storage.UnflushedBytes += shard.LogState.GetUnflushedBytes()
 			storage.CompactionPressure = max(storage.CompactionPressure, float32(shard.debt.Pressure))
