@@ -30,6 +30,8 @@ const (
 	pollInterval        = 50 * time.Millisecond
 	// A connection that is silent for twice keepaliveInterval is replaced, so that a retry can reach another proxy.
 	keepaliveInterval = 10 * time.Second
+	// minRetryCount is how many long attempts use up Config.RetryTimeout.
+	minRetryCount = 6
 	// quickCallTimeout bounds one attempt of a call that a working leader answers at once.
 	quickCallTimeout = 4 * time.Second
 	maxResponseBytes = 64 << 20
@@ -93,27 +95,32 @@ func Dial(config Config) (*Client, error) {
 func (c *Client) Close() error { return c.connection.Close() }
 
 // callWithRetry repeats method while it fails with UNAVAILABLE, for at most Config.RetryTimeout.
+// A long attempt may have worked until a failover, so only a part of it counts.
 func callWithRetry[Request, Response any](ctx context.Context, c *Client,
 	method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
-	var firstFailure time.Time
+	var retryDuration time.Duration
 	onRetry := c.config.OnRetry
-	for {
+	for isRetry := false; ; isRetry = true {
+		startTime := time.Now()
 		response, err := method(ctx, request)
+		if isRetry && status.Code(err) == codes.AlreadyExists {
+			return response, fmt.Errorf("an earlier attempt of this call may have succeeded: %w", err)
+		}
 		if status.Code(err) == codes.FailedPrecondition {
 			return response, fmt.Errorf("%w: %s", ErrRefused, status.Convert(err).Message())
 		}
 		if status.Code(err) != codes.Unavailable {
 			return response, err
 		}
-		if firstFailure.IsZero() {
-			firstFailure = time.Now()
+		if isRetry {
+			retryDuration += retryInterval + min(time.Since(startTime), c.config.RetryTimeout/minRetryCount)
 		}
-		if onRetry != nil && time.Since(firstFailure) >= retryReportDelay {
+		if onRetry != nil && retryDuration >= retryReportDelay {
 			onRetry(fmt.Sprintf("retrying %s for up to %s: %s", c.config.Endpoint, c.config.RetryTimeout, status.Convert(err).Message()))
 			onRetry = nil
 		}
-		if time.Since(firstFailure) > c.config.RetryTimeout || syncutil.SleepOrError(ctx, retryInterval) != nil {
+		if retryDuration > c.config.RetryTimeout || syncutil.SleepOrError(ctx, retryInterval) != nil {
 			return response, fmt.Errorf("no coordinator answered through %s: %w", c.config.Endpoint, err)
 		}
 	}

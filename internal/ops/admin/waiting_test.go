@@ -5,9 +5,13 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 )
@@ -83,4 +87,19 @@ func TestClientLeavesTheConnectionOfAPausedProxy(t *testing.T) {
 		require.NoError(t, err)
 		listener.pauseCount.Add(1)
 	}
+}
+
+func TestLongCallIsRetriedAtASecondFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		results := []codes.Code{codes.Unavailable, codes.Unavailable, codes.AlreadyExists}
+		restore := func(context.Context, any, ...grpc.CallOption) (any, error) {
+			time.Sleep(time.Minute)
+			code := results[0]
+			results = results[1:]
+			return nil, status.Error(code, "restore")
+		}
+		_, err := callWithRetry(t.Context(), &Client{config: Config{RetryTimeout: defaultRetryTimeout}}, restore, nil)
+		require.Equal(t, codes.AlreadyExists, status.Code(err))
+		require.ErrorContains(t, err, "may have succeeded")
+	})
 }
