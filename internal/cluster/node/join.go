@@ -101,7 +101,8 @@ func (p *process) openCluster(ctx context.Context) error {
 }
 
 func (p *process) bindEtcd(ctx context.Context) error {
-	return p.retryWithWarning(ctx, "cannot bind etcd to the bucket; retrying", func() error { return p.binding.bind(ctx) })
+	bind := func() error { return p.binding.bind(ctx) }
+	return p.retryWithWarning(ctx, "cannot bind etcd to the bucket; retrying", bind)
 }
 
 // checkRegistration runs after each registration. Reading the gate only then ensures that a

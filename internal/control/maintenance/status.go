@@ -57,8 +57,8 @@ func (c *collectionState) countPendingIndexRows(host state.Host) (rowCount uint6
 		lacksIndex := func(replica state.Replica) bool {
 			return replica.Report.GetServing() && replica.Report.GetServingRevision() <= shard.unindexedRevision
 		}
-		if shard.summary.ReassignmentRowCount > 0 ||
-			shard.unindexedRowCount > 0 && slices.ContainsFunc(host.ListReplicas(c.ID, shard.Description.GetId()), lacksIndex) {
+		if shard.summary.ReassignmentRowCount > 0 || shard.unindexedRowCount > 0 &&
+			slices.ContainsFunc(host.ListReplicas(c.ID, shard.Description.GetId()), lacksIndex) {
 			rowCount += shard.unindexedRowCount
 		}
 	}

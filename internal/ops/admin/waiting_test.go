@@ -36,8 +36,9 @@ func TestWaitingCommandsDoNotRepeatACancelledRequest(t *testing.T) {
 		}}}, nil
 	}
 	nodeIDs := []string{"query-1"}
-	require.ErrorIs(t, dialScriptedServer(t, Config{}, respond).DrainNodes(t.Context(), nodeIDs, nil), errDrainCancelled)
-	err := dialScriptedServer(t, Config{}, respond).DecommissionNodes(t.Context(), nodeIDs, func(_, _ string) {})
+	err := dialScriptedServer(t, Config{}, respond).DrainNodes(t.Context(), nodeIDs, nil)
+	require.ErrorIs(t, err, errDrainCancelled)
+	err = dialScriptedServer(t, Config{}, respond).DecommissionNodes(t.Context(), nodeIDs, func(_, _ string) {})
 	require.ErrorIs(t, err, errDrainCancelled)
 }
 

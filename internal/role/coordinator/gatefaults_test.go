@@ -82,7 +82,8 @@ func TestKnownBugRefusedFirstWriteEndsRollback(t *testing.T) {
 func TestFinalizeRefusesAStandaloneNodeWhosePeerIsLost(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		for _, id := range []string{"standalone-0", "standalone-1"} {
-			c.startNode(id, 2, node.CapabilityCoordinate, node.CapabilityQuery, node.CapabilityLog, node.CapabilityProxy)
+			c.startNode(id, 2,
+				node.CapabilityCoordinate, node.CapabilityQuery, node.CapabilityLog, node.CapabilityProxy)
 		}
 		c.createCollection("items", 1)
 		c.stopNode(c.getLeader().registration.GetId())

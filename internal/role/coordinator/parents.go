@@ -50,7 +50,8 @@ func (s *scheduler) loadReportedParents(report *seguepb.NodeReport) (parents []r
 func (s *scheduler) adoptParentsLocked(nodeID string, parents []reportedParent, now time.Time) {
 	for _, reported := range parents {
 		key, collection := reported.key, s.collections[reported.key.CollectionID]
-		if collection == nil || !s.nodes[nodeID].serving[key] || schema.FindShard(collection.record, key.ShardID) != nil {
+		if collection == nil || !s.nodes[nodeID].serving[key] ||
+			schema.FindShard(collection.record, key.ShardID) != nil {
 			continue
 		}
 		isOverlapping := func(known *shardState) bool {
