@@ -89,7 +89,14 @@ func (t *term) applyLogRemedies(ctx context.Context, log uint32, plan audit.Plan
 		return describeLogPlan(log, damages, err)
 	}
 	result := &seguepb.RepairResult{}
-	if result.Repaired, err = t.repairLog(ctx, log, damages); err != nil {
+	if slices.ContainsFunc(damages, (*seguepb.Damage).GetLosesData) {
+		// The mark comes first, so that a failure of the leader cannot omit it. No replica loads past a lost chunk.
+		err = t.mirror.MarkLogRepair(ctx, log)
+	}
+	if err == nil {
+		result.Repaired, err = t.repairLog(ctx, log, damages)
+	}
+	if err != nil {
 		for _, damage := range damages {
 			result.Remaining = append(result.Remaining, audit.DescribeFailedRemedy(damage, err))
 		}

@@ -30,6 +30,7 @@ func (r directoryRepairer) RepairCatalog(ctx context.Context, apply, _ bool) (*s
 func TestRepairReplacesNoChunkThatItsPlanCouldNotExamine(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 2)
+		items := c.createCollection("items", 1)
 		running, isReplaced := c.getTerm(), false
 		leader := &coordinator{}
 		leader.repairLog = func(_ context.Context, log uint32, plan []*seguepb.Damage) ([]*seguepb.Damage, error) {
@@ -56,5 +57,6 @@ func TestRepairReplacesNoChunkThatItsPlanCouldNotExamine(t *testing.T) {
 		require.NoError(c, err)
 		require.Empty(c, result.GetRemaining())
 		require.True(c, isReplaced)
+		require.NotEmpty(c, catalog.GetLogRepairMark(running.mirror.GetCollection(items), 0))
 	})
 }

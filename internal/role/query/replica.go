@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -170,11 +171,9 @@ func (r *replica) loadTarget(ctx context.Context) error {
 	if next == r.loaded {
 		return nil
 	}
-	flushSequence := next.manifest.GetContents().GetFlushSequence()
-	if loadedSequence := r.loaded.manifest.GetContents().GetFlushSequence(); flushSequence < loadedSequence {
-		// A repair has restored an earlier manifest, and the tail lacks the chunks in between.
+	if r.followsRepair(next) {
 		r.reload(r)
-		return fmt.Errorf("the flush sequence decreased from %d to %d", loadedSequence, flushSequence)
+		return errors.New("the replica is reloaded after a repair")
 	}
 	r.pinnedRevision.Store(next.getRevision())
 	if err := r.shard.LoadManifest(ctx, next.collection, next.manifest); err != nil {
@@ -191,6 +190,15 @@ func (r *replica) loadTarget(ctx context.Context) error {
 	}
 	r.loaded = next
 	return nil
+}
+
+// followsRepair reports whether next cannot continue the loaded state: a repair has restored an earlier manifest,
+// whose chunks the tail lacks, or has discarded a chunk that the replica may have applied. It requires loadMutex.
+func (r *replica) followsRepair(next target) bool {
+	mark := catalog.GetLogRepairMark(next.collection, r.selector.Log)
+	hasOtherMark := !bytes.Equal(mark, catalog.GetLogRepairMark(r.loaded.collection, r.selector.Log))
+	return r.loaded.manifest != nil && hasOtherMark ||
+		next.manifest.GetContents().GetFlushSequence() < r.loaded.manifest.GetContents().GetFlushSequence()
 }
 
 // refreshTarget reads the newest records from the bucket, which needs no coordinator.

@@ -317,10 +317,8 @@ func TestOwnerReaderAndTrimmerTolerateAnOutdatedListing(t *testing.T) {
 				first.kill()
 				listed := objstore.NewMemory()
 				for sequence := range listedCount {
+					// The listing also shows the fence at 1 with the size of another chunk.
 					data := chunk.EncodeRelease(chunk.Identity{})
-					if sequence == 0 {
-						data = c.readObject(formatTestKey(1))
-					}
 					require.NoError(c, objstore.Create(c.ctx, listed, formatTestKey(sequence+1), data, nil))
 				}
 				store := &frozenListing{c.store, listed}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -16,15 +17,41 @@ const absentProbeCount = 2
 // end. knownEnd is an earlier end, or 0. A listing only selects the keys to probe: it may omit new
 // chunks and show deleted ones. The result is validated against the trim point.
 func (b bucketLog) findEnd(ctx context.Context, knownEnd uint64) (uint64, error) {
-	trimPoint, err := b.readTrimPoint(ctx)
+	var trimPoint, storedEnd uint64
+	err := runAll(ctx,
+		func(ctx context.Context) (err error) { trimPoint, err = b.readTrimPoint(ctx); return err },
+		func(ctx context.Context) (err error) { storedEnd, err = b.catalog.ReadLogEnd(ctx, b.log); return err },
+	)
 	if err != nil {
 		return 0, err
 	}
-	end, err := b.findListedEnd(ctx, max(knownEnd, trimPoint))
+	end, err := b.findListedEnd(ctx, max(knownEnd, trimPoint, storedEnd))
 	if err != nil {
 		return 0, err
 	}
 	return b.probeEnd(ctx, end)
+}
+
+// findRecentEnd is findEnd in fewer round trips, for a knownEnd that is recent. The probes find the end of an intact
+// log; only the listing and the stored end pass a gap of several lost chunks.
+func (b bucketLog) findRecentEnd(ctx context.Context, knownEnd uint64) (uint64, error) {
+	var probedEnd, listedEnd, storedEnd uint64
+	err := runAll(ctx,
+		func(ctx context.Context) (err error) { probedEnd, err = b.probeEnd(ctx, knownEnd); return err },
+		func(ctx context.Context) (err error) { listedEnd, err = b.findListedEnd(ctx, knownEnd); return err },
+		func(ctx context.Context) (err error) { storedEnd, err = b.catalog.ReadLogEnd(ctx, b.log); return err },
+	)
+	return max(probedEnd, listedEnd, storedEnd), err
+}
+
+// storeEnds stores the log's end periodically while it advances, until the term ends.
+func (t *term) storeEnds() {
+	storedEnd := t.fenceSequence + 1
+	for syncutil.Sleep(t.ctx, housekeepingInterval) {
+		if end := t.getEnd(); end > storedEnd && t.config.Catalog.RaiseLogEnd(t.ctx, t.bucket.log, end) == nil {
+			storedEnd = end
+		}
+	}
 }
 
 // findListedEnd returns the sequence after the last listed chunk that a GET confirms, and at least from.
@@ -122,9 +149,8 @@ func (b bucketLog) skipChunks(ctx context.Context, end, minStep uint64) (uint64,
 // findEnd returns a read index from the bucket.
 func (l *logClient) findEnd(ctx context.Context) (uint64, error) {
 	knownEnd := l.feed.getKnownEnd()
-	// A handover adds a few chunks. Probes find them, so that its followers do not all list the log.
 	if l.IsFresh(l.bucket.log, knownEnd) {
-		return l.bucket.probeEnd(ctx, knownEnd)
+		return l.bucket.findRecentEnd(ctx, knownEnd)
 	}
 	// An older end may have been trimmed since, and the trim point that would show it may be lost.
 	end, err := l.bucket.findEnd(ctx, knownEnd)

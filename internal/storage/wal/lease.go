@@ -22,6 +22,8 @@ const (
 	renewalLead = 500 * time.Millisecond
 	// keyHedgeDelay is how long a renewal waits for the bucket before it also reads the ownership key.
 	keyHedgeDelay = 150 * time.Millisecond
+	// keyWriteTimeout equals the timeout of the write by which the leader tests etcd before it moves a log.
+	keyWriteTimeout = 2 * time.Second
 )
 
 var errTermClosed = errors.New("the owner's term has ended")
@@ -36,7 +38,7 @@ func parseKeyAddress(value []byte) string {
 
 // writeKey stores a value that is new in each attempt, so the key never returns to an earlier value.
 func (t *term) writeKey(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, leaseDuration)
+	ctx, cancel := context.WithTimeout(ctx, keyWriteTimeout)
 	defer cancel()
 	return t.config.Keys.PutValue(ctx, formatKeyName(t.bucket.log), []byte(rand.Text()+" "+t.config.Address))
 }
@@ -91,15 +93,14 @@ func (t *term) probeBucket(ctx context.Context) error {
 	if closed {
 		return errTermClosed
 	}
-	err := runParallel(ctx, probeCount, func(ctx context.Context, i int) error {
+	err := runParallel(ctx, probeCount+1, func(ctx context.Context, i int) error {
+		if i == probeCount {
+			return t.checkExpiredLease(ctx)
+		}
 		prefix, exists, err := t.bucket.probeChunk(ctx, end+uint64(i))
 		// Another owner's data chunk, or a damaged fence, ends the term like an intact fence.
 		if exists && !chunk.HasOwnerNonce(prefix, t.nonce) {
-			// A handover expects the fence. The lease still holds, and the ownership key can renew it.
-			if !syncutil.IsClosed(t.handover.accepted) {
-				t.cancel(errFenced)
-			}
-			return errFenced
+			return t.noteSuccessor()
 		}
 		return err
 	})
@@ -107,6 +108,15 @@ func (t *term) probeBucket(ctx context.Context) error {
 		t.extendLease(startedAt)
 	}
 	return err
+}
+
+// noteSuccessor returns errFenced, and ends the term unless a handover expects the successor. The lease then still
+// holds, and the ownership key can renew it.
+func (t *term) noteSuccessor() error {
+	if !syncutil.IsClosed(t.handover.accepted) {
+		t.cancel(errFenced)
+	}
+	return errFenced
 }
 
 // probeKey extends the lease if the ownership key is unchanged since it was confirmed.

@@ -352,8 +352,13 @@ func TestTrimResumesAndRemovesARecreatedChunkWithoutReadingFences(t *testing.T) 
 		require.Error(c, c.client.Trim(ctx, testLog, end))
 
 		restarted := c.addClient()
+		var readCount atomic.Int64
 		restarted.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-			assert.False(c, request.Method == "GET" && strings.HasPrefix(request.Key, catalog.LogsPrefix))
+			if request.Method == "GET" && strings.HasPrefix(request.Key, catalog.LogsPrefix) {
+				sequence, _ := catalog.ParseChunkKey(request.Key)
+				assert.NotContains(c, expected, sequence)
+				assert.LessOrEqual(c, readCount.Add(1), int64(6), "two reads for each of three listed pages")
+			}
 			return apply()
 		})
 		require.NoError(c, restarted.Trim(c.ctx, testLog, 1))

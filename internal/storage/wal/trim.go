@@ -2,7 +2,9 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sort"
 	"sync"
 	"time"
 
@@ -15,24 +17,36 @@ import (
 // has omitted, or that a late duplicate of its PUT has created again.
 const FullScanInterval = 30 * time.Second
 
+const (
+	// trimListingTimeout bounds one page. In a versioned bucket, a listing must skip the marker of each deleted chunk.
+	trimListingTimeout = 15 * time.Second
+	// slowScanInterval replaces FullScanInterval after such a timeout.
+	slowScanInterval = 10 * time.Minute
+)
+
+var errListingTimeout = errors.New("the listing has timed out")
+
 // trimmer remembers a log's deletion progress. It is only a cache: a new process lists from the start.
 type trimmer struct {
 	mutex sync.Mutex
 	// deletedEnd is 0, or a trim point below which only fences remained.
 	deletedEnd uint64
-	fullScanAt time.Duration
+	// nextScanAt is the clock value from which a trim lists from the first sequence.
+	nextScanAt time.Duration
 }
 
 // Trim raises the log's trim point to sequence, then deletes every chunk below the trim point that
-// is not a fence. sequence is at most a read index. A nil result means that all of them are deleted.
-// A repeated call resumes an interrupted one, and otherwise costs one listing per FullScanInterval.
+// is not a fence. sequence is at most a read index. A nil result means that all of them are deleted, except
+// single ones that only a full scan finds, if that times out. A repeated call resumes an interrupted one, and
+// otherwise costs one listing per FullScanInterval.
 func (c *Client) Trim(ctx context.Context, log uint32, sequence uint64) error {
 	state := c.getLog(log)
 	state.trimmer.mutex.Lock()
-	from, fullScanAt := state.trimmer.deletedEnd, state.trimmer.fullScanAt
+	deletedEnd, nextScanAt := state.trimmer.deletedEnd, state.trimmer.nextScanAt
 	state.trimmer.mutex.Unlock()
-	if now := c.config.Clock(); from == 0 || now-fullScanAt >= FullScanInterval {
-		from, fullScanAt = firstSequence, now
+	from, now := deletedEnd, c.config.Clock()
+	if from == 0 || now >= nextScanAt {
+		from, nextScanAt = firstSequence, now+FullScanInterval
 	} else if sequence <= from {
 		return nil
 	}
@@ -41,38 +55,108 @@ func (c *Client) Trim(ctx context.Context, log uint32, sequence uint64) error {
 	if err == nil {
 		err = state.bucket.deleteChunks(ctx, from, trimPoint)
 	}
+	if errors.Is(err, errListingTimeout) {
+		c.config.Logger.Warn("a listing of trimmed chunks has timed out; expire the bucket's delete markers", "log", log)
+		nextScanAt = now + slowScanInterval
+		err = state.bucket.deleteLastChunks(ctx, max(deletedEnd, firstSequence), trimPoint)
+	}
 	if err != nil {
 		return fmt.Errorf("trim log %d to sequence %d: %w", log, sequence, err)
 	}
 	state.trimmer.mutex.Lock()
 	defer state.trimmer.mutex.Unlock()
-	state.trimmer.deletedEnd, state.trimmer.fullScanAt = trimPoint, fullScanAt
+	state.trimmer.deletedEnd, state.trimmer.nextScanAt = trimPoint, nextScanAt
 	return nil
 }
 
+// deleteLastChunks is deleteChunks without a listing of the deleted keys. Trims delete in ascending order, so a
+// binary search finds where the last one has stopped.
+func (b bucketLog) deleteLastChunks(ctx context.Context, from, end uint64) (err error) {
+	deletedCount := sort.Search(int(end-min(from, end)), func(offset int) bool {
+		for sequence := from + uint64(offset); sequence < end && err == nil; sequence++ {
+			var prefix []byte
+			var exists bool
+			// A fence remains on both sides, so the next key decides.
+			if prefix, exists, err = b.probeChunk(ctx, sequence); !exists || len(prefix) > chunk.FenceSize {
+				return exists
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return b.deleteChunks(ctx, from+uint64(deletedCount), end)
+}
+
 // deleteChunks deletes the chunks in [from, end) that are longer than a fence. A shorter object may be a
-// truncated fence, which still stops the previous owner, or which a repair has replaced since the listing.
+// truncated fence, which still stops the previous owner.
 func (b bucketLog) deleteChunks(ctx context.Context, from, end uint64) error {
 	for from < end {
-		objects, err := b.listChunks(ctx, from)
+		objects, err := b.listChunksWithTimeout(ctx, from)
 		if err != nil {
 			return err
 		}
-		var keys []string
+		var sequences []uint64
 		for _, object := range objects {
 			sequence, err := catalog.ParseChunkKey(object.Key)
 			if err != nil {
 				return err
 			}
 			if sequence < end && object.SizeBytes > chunk.FenceSize {
-				keys = append(keys, object.Key)
+				sequences = append(sequences, sequence)
 			}
 			from = sequence + 1
 		}
-		err = runParallel(ctx, len(keys), func(ctx context.Context, i int) error { return objstore.Delete(ctx, b.store, keys[i]) })
+		err = b.deleteListedChunks(ctx, sequences)
 		if err != nil || len(objects) < listPageSize {
 			return err
 		}
 	}
 	return nil
+}
+
+func (b bucketLog) listChunksWithTimeout(ctx context.Context, from uint64) ([]objstore.ObjectInfo, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, trimListingTimeout, errListingTimeout)
+	defer cancel()
+	objects, err := b.listChunks(ctx, from)
+	if err != nil {
+		return nil, errors.Join(context.Cause(ctx), err)
+	}
+	return objects, nil
+}
+
+// deleteListedChunks deletes the chunks at the ascending sequences, other than fences. A listing that lags can show
+// a fence with the size of an earlier object at its key, so only a GET proves that a chunk is no fence.
+func (b bucketLog) deleteListedChunks(ctx context.Context, sequences []uint64) error {
+	if len(sequences) == 0 {
+		return nil
+	}
+	isOneTerm, err := b.isWrittenInOneTerm(ctx, sequences[0], sequences[len(sequences)-1])
+	if err != nil {
+		return err
+	}
+	return runParallel(ctx, len(sequences), func(ctx context.Context, i int) error {
+		if !isOneTerm {
+			prefix, _, err := b.probeChunk(ctx, sequences[i])
+			if err != nil || len(prefix) <= chunk.FenceSize {
+				return err
+			}
+		}
+		return objstore.Delete(ctx, b.store, catalog.FormatChunkKey(b.log, sequences[i]))
+	})
+}
+
+// isWrittenInOneTerm reports whether one term wrote the chunks at first and last after its fence. A term writes
+// consecutive sequences, so no fence is between them.
+func (b bucketLog) isWrittenInOneTerm(ctx context.Context, first, last uint64) (bool, error) {
+	var nonces [2]uint64
+	for i, sequence := range [2]uint64{first, last} {
+		index, err := b.readOptionalIndex(ctx, sequence)
+		if index == nil || index.Type == chunk.Fence {
+			return false, err
+		}
+		nonces[i] = index.OwnerNonce
+	}
+	return nonces[0] == nonces[1], nil
 }

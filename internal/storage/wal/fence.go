@@ -1,0 +1,74 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format/chunk"
+)
+
+// A fence can be lost. A successor therefore becomes active only if its fence has outlasted the predecessor's lease,
+// and an owner whose lease has expired looks for other signs of a successor.
+
+// holdFence stores the end above the term's fence, and returns nil if that fence still exists after duration.
+func (t *term) holdFence(duration time.Duration) error {
+	deadline := time.Now().Add(duration)
+	if err := t.config.Catalog.RaiseLogEnd(t.ctx, t.bucket.log, t.fenceSequence+1); err != nil {
+		return err
+	}
+	if !syncutil.Sleep(t.ctx, time.Until(deadline)) {
+		return t.ctx.Err()
+	}
+	prefix, _, err := t.bucket.probeChunk(t.ctx, t.fenceSequence)
+	if err == nil && !chunk.HasOwnerNonce(prefix, t.nonce) {
+		// The predecessor may have renewed its lease, and probes only this key.
+		err = t.bucket.createChunk(t.ctx, t.fenceSequence, chunk.EncodeFence(t.makeIdentity(t.fenceSequence)))
+		return errors.Join(fmt.Errorf("the fence at sequence %d was lost", t.fenceSequence), err)
+	}
+	return err
+}
+
+func (t *term) isLeaseExpired() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.config.Clock() >= t.leaseEnd
+}
+
+// checkExpiredLease completes a PUT or a probe that has met no fence. If the lease has expired, it requires that the
+// ownership key is unchanged, or that the bucket has no sign of a later chunk.
+func (t *term) checkExpiredLease(ctx context.Context) error {
+	if !t.isLeaseExpired() {
+		return nil
+	}
+	keyContext, cancel := context.WithTimeout(ctx, keyHedgeDelay)
+	value, err := t.config.Keys.GetValue(keyContext, formatKeyName(t.bucket.log))
+	cancel()
+	if err == nil && t.isConfirmedKey(value) {
+		return nil
+	}
+	b, end := t.bucket, t.getEnd()
+	var storedEnd, listedEnd, probedEnd, trimPoint uint64
+	err = runAll(ctx,
+		func(ctx context.Context) (err error) { storedEnd, err = b.catalog.ReadLogEnd(ctx, b.log); return err },
+		// A successor of an earlier release stores no end.
+		func(ctx context.Context) (err error) { listedEnd, err = b.findListedEnd(ctx, end); return err },
+		func(ctx context.Context) (err error) { trimPoint, err = b.readTrimPoint(ctx); return ignoreDamage(err) },
+		func(ctx context.Context) (err error) {
+			probedEnd, err = b.probeSequences(ctx, []uint64{end + 1})
+			return err
+		},
+	)
+	t.mutex.Lock()
+	ownEnd, writtenEnd := t.tail.getEnd(), t.tail.getEnd()
+	if t.writing {
+		writtenEnd++
+	}
+	t.mutex.Unlock()
+	if storedEnd > ownEnd || max(listedEnd, probedEnd, trimPoint) > writtenEnd {
+		return t.noteSuccessor()
+	}
+	return err
+}
