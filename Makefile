@@ -46,11 +46,12 @@ test-known-bugs: build $(CLIENTS) ## Show the README's known issues as expected 
 
 test-cross-version: $(addprefix test-cross-version/,$(FROM)) ## Upgrade from and roll back to the servers of each release, or of FROM=<commit> (needs git).
 
+# The tests without "From" in their names are about what only the first release lacks.
 test-cross-version/%:
 	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && \
 	git archive -o "$$directory/source.tar" "$*" && tar -xf "$$directory/source.tar" -C "$$directory" && \
 	CGO_ENABLED=0 go -C "$$directory" build -trimpath -o bin/ ./cmd/segue ./cmd/segue-gen1 ./cmd/seguectl && \
-	SEGUE_PREVIOUS_BIN_DIRECTORY="$$directory/bin" go test -count=1 -v -timeout 30m -run PreviousRelease ./test/cluster
+	SEGUE_PREVIOUS_BIN_DIRECTORY="$$directory/bin" go test -count=1 -v -timeout 30m -run $(if $(filter fe14de3%,$*),PreviousRelease,FromAPreviousRelease) ./test/cluster
 
 fixtures: ## Create the bucket in test/fixtures for a generation that has none.
 	SEGUE_CREATE_FIXTURES=1 go test -count=1 -run TestCreateMissingFixtures ./test/cluster

@@ -72,7 +72,8 @@ func TestExportOfAnyCollectionRestores(t *testing.T) {
 			extraFields: `{"name": "a", "dataType": "Int64", "nullable": true, "isPartitionKey": true},
 				{"name": "true", "dataType": "Int64", "nullable": true, "isPartitionKey": true},`,
 			properties: `{"key": "collection.replica.number", "value": "2"}, {"key": "owner", "value": "search"}`,
-			indexes: `{"name": "true", "field": "true"}, {"field": "vector", "parameters": [{"key": "typo", "value": "1"},
+			indexes: `{"name": "true", "field": "true", "parameters": [{"key": "metric_type", "value": "L2"}]},
+				{"field": "vector", "parameters": [{"key": "typo", "value": "1"},
 				{"key": "params", "value": "{\"nlist\": 8, \"nested_typo\": 1}"}]}`,
 		})
 		output, err := c.trySeguectl("import", path, "--collection", "upgraded", "--create")

@@ -41,7 +41,12 @@ func (i *importer) adaptDefinition(target *definition) error {
 		return i.reportOmission(milvusapi.CheckProperty(decoded, property))
 	})
 	for index := range target.Indexes {
-		target.Indexes[index].Parameters = i.omitRefusedParameters(target.Indexes[index].Parameters)
+		entry := &target.Indexes[index]
+		entry.Parameters = i.omitRefusedParameters(entry.Parameters)
+		if milvusapi.CheckScalarIndex(decoded, entry.Field, entry.Parameters) != nil {
+			// Every scalar type selects the same index, and the last index_type applies.
+			entry.Parameters = append(entry.Parameters, &commonpb.KeyValuePair{Key: "index_type", Value: "INVERTED"})
+		}
 	}
 	target.Schema, err = protojson.Marshal(stored)
 	return err
