@@ -27,7 +27,6 @@ These tests asserted omission, and were replaced:
 | `TestEvictionBySizeRefusesAnOlderToken`, `TestEachTokenPrecedesItsPingAndItsReadAndCoversAllRows` | The same names, without the omitting steps |
 | `TestDeleteAfterAReadKeepsARowThatWasReplacedSince` | The same name. Its read now applies the filter, and it checks the count. |
 
-**Cost.** None without contention. A contended key takes up to three attempts, and one write per client round trip. On a prototype of this fix, 64 callers on one key
-fell from 825 to 486 writes/s locally, and from 404 to 44 at a round trip of 20 ms. A paused proxy can stall such a key for 4 s.
+**Cost.** None without contention. A contended write takes about three attempts; [a later fix](bug-630-reservation-queues.md) lets them overlap. A paused proxy can stall such a key for 4 s.
 
 **Remaining.** Omission continues while both the proxy and the owner run a3fa6a5. Restart the owners first: a released one has no queue.

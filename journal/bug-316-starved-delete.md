@@ -6,7 +6,7 @@
 
 **Cause.** A conflict with another dependent write restarted the request without a reservation, so each new read was overtaken again.
 
-**Fix.** That of [BUG-101](bug-101-omitted-rows.md): after a conflict, a request holds all its keys, in order of arrival. A delete reads only those keys again.
+**Fix.** That of [BUG-101](bug-101-omitted-rows.md): after a conflict, a request holds all its keys. A delete reads only those keys again.
 
 **Test.** `TestSmallWritesDoNotStarveASlowDependentWrite` fails on a3fa6a5.
 

@@ -130,10 +130,14 @@ func (l *logClient) sendAttempts(
 		if err != nil {
 			return nil, err
 		}
+		if request.token == nil && request.KeyHashes != nil && status.GetToken() != nil {
+			// The log has left an owner that lacks AppendIf.
+			return newConflictResponse(), nil
+		}
 		request.prepareAttempt(message, status)
 		route := l.route.Load()
 		var receiver peer.Peer
-		response, err := callOwner(request.addSenderHeader(ctx), l, route, timeout, sendAppend, message, grpc.Peer(&receiver))
+		response, err := callOwner(request.addAttemptHeaders(ctx), l, route, timeout, sendAppend, message, grpc.Peer(&receiver))
 		l.storeStatus(route, response.GetStatus())
 		switch response.GetOutcome() {
 		case seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE:

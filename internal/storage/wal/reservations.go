@@ -1,8 +1,10 @@
 package wal
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -13,6 +15,16 @@ import (
 const (
 	reservationTimeout       = 2 * time.Second
 	reservationTimeoutPerKey = 50 * time.Microsecond
+	// unreleasedReservationTimeout replaces reservationTimeout for a released proxy, which never ends a reservation.
+	unreleasedReservationTimeout = 100 * time.Millisecond
+)
+
+// These headers are the gRPC metadata of an attempt with an uncached token. Released proxies send neither.
+const (
+	// startTimeHeader has Request.StartTime in Unix nanoseconds.
+	startTimeHeader = "segue-start-time"
+	// blindHeader states that no read has followed the token.
+	blindHeader = "segue-blind"
 )
 
 // keyReservation delays later writes of a request's keys while its sender takes a new token, so that they cannot
@@ -20,11 +32,30 @@ const (
 type keyReservation struct {
 	requestID chunk.RequestID
 	keyHashes []byte
+	// startTime orders the queues. Dependent writes have the same order in every log, so they wait in no cycle.
+	startTime uint64
+	// arrivalNumber is the admission number that the reservation took when it began.
+	arrivalNumber uint64
 	// lastRevocation is that of the table when the reservation began. Later revocations wait for its end.
 	lastRevocation uint64
 	// timer is nil while an attempt waits in the owner.
 	timer *time.Timer
 	ended chan struct{}
+}
+
+func compareReservations(left, right *keyReservation) int {
+	return cmp.Or(cmp.Compare(left.startTime, right.startTime), bytes.Compare(left.requestID[:], right.requestID[:]))
+}
+
+// newReservation returns a reservation that is in no queue.
+func (r *reservationTable) newReservation(ctx context.Context, request *seguepb.AppendIfRequest) *keyReservation {
+	startTime, hasStartTime := findNumericHeader(ctx, startTimeHeader)
+	// The parts of a blind write do not wait for each other, so its position need not depend on another clock.
+	if _, isBlind := findNumericHeader(ctx, blindHeader); isBlind || !hasStartTime {
+		r.lastArrivalTime = max(uint64(time.Now().UnixNano()), r.lastArrivalTime) + 1
+		startTime = r.lastArrivalTime
+	}
+	return &keyReservation{requestID: chunk.RequestID(request.Append.RequestId), startTime: startTime}
 }
 
 func (r *keyReservation) stopTimer() {
@@ -37,8 +68,10 @@ func (r *keyReservation) stopTimer() {
 // reservationTable has the reservations of one collection.
 type reservationTable struct {
 	byRequest map[chunk.RequestID]*keyReservation
-	// queues has the reservations of each key, in the order of their creation.
+	// queues has the reservations of each key, in the order of compareReservations.
 	queues map[keyHash][]*keyReservation
+	// lastArrivalTime is the highest startTime that the owner has assigned.
+	lastArrivalTime uint64
 	// lastRevocation is the admission number of the last revokeTokens.
 	lastRevocation uint64
 }
@@ -57,8 +90,10 @@ func (r *reservationTable) findReservation(request *seguepb.AppendIfRequest) *ke
 	return r.byRequest[chunk.RequestID(request.Append.RequestId)]
 }
 
-// reserveKeys returns the request's reservation, without a timer. A new one joins the end of each key's queue.
-func (r *reservationTable) reserveKeys(request *seguepb.AppendIfRequest) *keyReservation {
+// reserveKeysLocked returns the request's reservation, without a timer. The caller holds t.keys.mutex.
+func (t *term) reserveKeysLocked(
+	ctx context.Context, r *reservationTable, request *seguepb.AppendIfRequest,
+) *keyReservation {
 	if reservation := r.findReservation(request); reservation != nil {
 		reservation.stopTimer()
 		return reservation
@@ -66,26 +101,29 @@ func (r *reservationTable) reserveKeys(request *seguepb.AppendIfRequest) *keyRes
 	if r.byRequest == nil {
 		r.byRequest, r.queues = map[chunk.RequestID]*keyReservation{}, map[keyHash][]*keyReservation{}
 	}
-	reservation := &keyReservation{
-		requestID:      chunk.RequestID(request.Append.RequestId),
-		keyHashes:      slices.Clone(request.KeyHashes),
-		lastRevocation: r.lastRevocation,
-		ended:          make(chan struct{}),
-	}
+	reservation := r.newReservation(ctx, request)
+	reservation.keyHashes, reservation.ended = slices.Clone(request.KeyHashes), make(chan struct{})
+	reservation.arrivalNumber, reservation.lastRevocation = t.takeAdmissionNumber(), r.lastRevocation
 	r.byRequest[reservation.requestID] = reservation
 	for hash := range slices.Chunk(reservation.keyHashes, keyHashBytes) {
-		r.queues[keyHash(hash)] = append(r.queues[keyHash(hash)], reservation)
+		queue := r.queues[keyHash(hash)]
+		index, _ := slices.BinarySearchFunc(queue, reservation, compareReservations)
+		r.queues[keyHash(hash)] = slices.Insert(queue, index, reservation)
 	}
 	return reservation
 }
 
-// reserveKeysUntilTimeout is reserveKeys with a timer that ends the reservation. mutex guards the table.
-func (r *reservationTable) reserveKeysUntilTimeout(request *seguepb.AppendIfRequest, mutex *sync.Mutex) {
-	reservation := r.reserveKeys(request)
-	keyCount := len(request.KeyHashes) / keyHashBytes
-	reservation.timer = time.AfterFunc(reservationTimeout+time.Duration(keyCount)*reservationTimeoutPerKey, func() {
-		mutex.Lock()
-		defer mutex.Unlock()
+// reserveKeysUntilTimeoutLocked is reserveKeysLocked with a timer that ends the reservation.
+func (t *term) reserveKeysUntilTimeoutLocked(ctx context.Context, r *reservationTable, request *seguepb.AppendIfRequest) {
+	reservation := t.reserveKeysLocked(ctx, r, request)
+	timeout := reservationTimeout
+	if _, hasStartTime := findNumericHeader(ctx, startTimeHeader); !hasStartTime {
+		timeout = unreleasedReservationTimeout
+	}
+	timeout += time.Duration(len(request.KeyHashes)/keyHashBytes) * reservationTimeoutPerKey
+	reservation.timer = time.AfterFunc(timeout, func() {
+		t.keys.mutex.Lock()
+		defer t.keys.mutex.Unlock()
 		r.endReservation(reservation)
 	})
 }
@@ -112,18 +150,22 @@ func (r *reservationTable) endReservation(reservation *keyReservation) {
 }
 
 // findPredecessor returns a reservation that precedes the request in the queue of one of its keys, or nil.
-func (r *reservationTable) findPredecessor(request *seguepb.AppendIfRequest) *keyReservation {
+func (r *reservationTable) findPredecessor(ctx context.Context, request *seguepb.AppendIfRequest) *keyReservation {
 	if len(r.queues) == 0 {
 		return nil
 	}
 	own := r.findReservation(request)
+	if own == nil {
+		own = r.newReservation(ctx, request)
+	}
 	for hash := range slices.Chunk(request.KeyHashes, keyHashBytes) {
 		queue := r.queues[keyHash(hash)]
-		if index := slices.Index(queue, own); index >= 0 {
-			queue = queue[:index]
+		index := len(queue)
+		if hasUncachedToken(request) {
+			index, _ = slices.BinarySearchFunc(queue, own, compareReservations)
 		}
-		if len(queue) > 0 {
-			return queue[len(queue)-1]
+		if index > 0 {
+			return queue[index-1]
 		}
 	}
 	return nil

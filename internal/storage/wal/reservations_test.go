@@ -88,3 +88,78 @@ func TestSmallWritesDoNotStarveASlowDependentWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestOlderWriteDoesNotWaitForTheReservationOfAYoungerOne(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		// The younger write may be waiting for the older one in another log.
+		older := makeDependentWrite("2", "y")
+		c.reserveKeys(c.startOwner("a", Limits{}))
+		startTime := time.Now()
+		c.requireLogged(older)
+		assert.Equal(c, storeLatency, time.Since(startTime))
+	})
+}
+
+func TestReservationOfAReleasedProxyEndsEarly(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		message := c.acquireToken(makeDependentWrite("1", "x")).encodeMessage()
+		c.requireLogged(makeBlindWrite("0", "x"))
+		message.Append.SeenSequence = owner.getStatedEnd()
+		response, err := owner.AppendIf(c.ctx, message)
+		require.NoError(c, err)
+		require.Equal(c, newConflictResponse().Outcome, response.Outcome)
+		startTime := time.Now()
+		c.appendUntilLogged(makeBlindWrite("2", "x"), 0)
+		assert.Less(c, time.Since(startTime), reservationTimeout/10)
+	})
+}
+
+func TestHotKeyTakesManyBlindWritesPerRoundTrip(t *testing.T) {
+	const roundTrip, writeCount = 20 * time.Millisecond, 300
+	runCluster(t, func(c *testCluster) {
+		c.startOwner("a", Limits{})
+		var writers sync.WaitGroup
+		for range writeCount {
+			writers.Go(func() {
+				request := makeBlindWrite("1", "x")
+				c.appendUntilLogged(request, roundTrip)
+				assert.Less(c, time.Since(request.StartTime), 10*roundTrip)
+			})
+			time.Sleep(roundTrip / 7)
+		}
+		writers.Wait()
+		assert.Len(c, c.readValues(), writeCount)
+	})
+}
+
+func TestOnlyABlindWriteDisregardsAWriteThatArrivedBeforeItsToken(t *testing.T) {
+	makeCheckedWrite := func(version string, keys ...string) *Request {
+		request := makeBlindWrite(version, keys...)
+		request.ChecksKeys = true
+		return request
+	}
+	for _, test := range []struct {
+		makeWrite     func(string, ...string) *Request
+		hasEarlyToken bool
+		expected      error
+	}{
+		{makeBlindWrite, false, nil},
+		{makeBlindWrite, true, ErrConflict},
+		{makeDependentWrite, false, ErrConflict},
+		{makeCheckedWrite, false, ErrConflict},
+	} {
+		runCluster(t, func(c *testCluster) {
+			owner := c.startOwner("a", Limits{})
+			other := c.acquireCurrentToken(owner, makeBlindWrite("1", "x", "y"))
+			c.requireLogged(makeBlindWrite("0", "x"))
+			request := c.acquireCurrentToken(owner, test.makeWrite("2", "y"))
+			require.ErrorIs(c, c.appendIf(other), ErrConflict)
+			if !test.hasEarlyToken {
+				c.acquireCurrentToken(owner, request)
+			}
+			c.requireLogged(other)
+			require.ErrorIs(c, c.appendIf(request), test.expected)
+		})
+	}
+}

@@ -67,7 +67,7 @@ type term struct {
 	// writingBytes is an upper bound of the size of that chunk's records.
 	writingBytes int
 
-	// admittedCount also counts the revocations of tokens.
+	// admittedCount also counts reservations, and revocations of tokens.
 	admittedCount uint64
 	tokenHistory  tokenHistory
 	// lastAdmitted is nil before the first admission.

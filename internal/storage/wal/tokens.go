@@ -58,7 +58,14 @@ func (l *logClient) fetchToken(
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		route := l.route.Load()
 		response, err := callOwner(ctx, l, route, attemptTimeout, method, request)
-		if err == nil || status.Code(err) == codes.Unimplemented {
+		if status.Code(err) == codes.Unimplemented {
+			// A node without the Log service answers the same, so only a status without a token proves an old owner.
+			response, err = callOwner(ctx, l, route, controlTimeout, seguepb.LogClient.GetAppendStatus, request)
+			if response.GetToken() != nil {
+				err = errors.New("another owner has started at the address")
+			}
+		}
+		if err == nil {
 			return response.GetToken(), nil
 		}
 		if !syncutil.SleepOrWake(ctx, delay, route.replaced) {
@@ -73,9 +80,7 @@ func (l *logClient) fetchToken(
 func (t *term) revokeTokens(ctx context.Context, collectionID uint64) error {
 	t.keys.mutex.Lock()
 	table := t.keys.getTableLocked(collectionID, t.config.Clock())
-	t.mutex.Lock()
-	number := t.takeAdmissionNumberLocked()
-	t.mutex.Unlock()
+	number := t.takeAdmissionNumber()
 	table.reservations.lastRevocation, table.newer.lastNumber = number, number
 	reservations := slices.Collect(maps.Values(table.reservations.byRequest))
 	t.keys.mutex.Unlock()
@@ -99,6 +104,13 @@ type tokenSample struct {
 type tokenHistory struct {
 	start   time.Duration
 	samples []tokenSample
+}
+
+// takeAdmissionNumber returns a number that every later token counts, and no earlier one.
+func (t *term) takeAdmissionNumber() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.takeAdmissionNumberLocked()
 }
 
 func (t *term) takeAdmissionNumberLocked() uint64 {

@@ -1,12 +1,15 @@
 package wal
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 func (c *testCluster) revokeTokens() *Request {
@@ -118,5 +121,30 @@ func TestRequestsThatShareAPrefixAreFoundAndDeduplicatedSeparately(t *testing.T)
 		c.requireLogged(first)
 		c.requireLogged(second)
 		assert.Equal(c, []string{"x1", "x2"}, c.readValues())
+	})
+}
+
+func TestNodeWithoutTheLogServiceIsNotTakenForAReleasedOwner(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		owner.setRPCInterceptor(func(context.Context, string, func() (any, error)) (any, error) {
+			return nil, status.Error(codes.Unimplemented, "unknown service")
+		})
+		time.AfterFunc(time.Second, owner.resume)
+		dependent := c.acquireToken(makeDependentWrite("1", "x"))
+		require.NotNil(c, dependent.token)
+		c.requireLogged(makeBlindWrite("2", "x"))
+		require.ErrorIs(c, c.appendIf(dependent), ErrConflict)
+	})
+}
+
+func TestWriteWithoutATokenConflictsOnceItsLogHasACurrentOwner(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		released := c.startOwner("a", Limits{})
+		released.imitateReleasedBinary()
+		delayed := c.acquireToken(makeBlindWrite("1", "x"))
+		released.kill()
+		c.startOwner("b", Limits{})
+		require.ErrorIs(c, c.appendIf(delayed), ErrConflict)
 	})
 }
