@@ -153,6 +153,9 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	slices.SortFunc(records, func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) })
 	err := t.bucket.createChunk(t.ctx, sequence, object)
 	duration := t.config.Clock() - startedAt
+	if err == nil {
+		err = t.checkExpiredLease(t.ctx)
+	}
 	if err == nil && t.config.ObserveCommit != nil {
 		t.config.ObserveCommit(t.bucket.log, len(object), duration)
 	}

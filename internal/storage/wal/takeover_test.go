@@ -94,7 +94,7 @@ func TestRecoveryIgnoresAFenceThatReplacedATrimmedChunk(t *testing.T) {
 	})
 }
 
-func TestLeaseCountsFromTheFirstPutAttempt(t *testing.T) {
+func TestLatePutNeitherAcknowledgesNorRenewsTheLease(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous := c.startOwner("a", Limits{})
 		previous.pauseAfterPut()
@@ -107,7 +107,7 @@ func TestLeaseCountsFromTheFirstPutAttempt(t *testing.T) {
 		c.startOwner("b", Limits{})
 		c.trimLog(c.appendValues("x"))
 
-		// The key is free again, so the retry succeeds although the owner is fenced.
+		// The key is free again, so the retry succeeds although the owner is fenced. A lost fence looks the same.
 		previous.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 			if request.Method != "PUT" {
 				return errInjected
@@ -115,7 +115,11 @@ func TestLeaseCountsFromTheFirstPutAttempt(t *testing.T) {
 			return apply()
 		})
 		previous.bucketDown.Store(false)
-		require.EqualValues(c, 2, (<-result).GetSequence())
+		c.waitForChunk(2)
+		time.Sleep(storeLatency)
+		assert.Zero(c, previous.getStatedEnd())
+		previous.interceptor.Store(nil)
+		require.Zero(c, (<-result).GetSequence())
 		assert.Zero(c, previous.getStatedEnd())
 	})
 }
@@ -130,7 +134,8 @@ func TestLeaseCountsFromTheStartOfAProbe(t *testing.T) {
 		owner.setInterceptor(func(_ context.Context, _ objstore.Request, apply func() error) error {
 			owner.bucketDown.Store(true)
 			probedAt.Store(int64(c.readClock()))
-			defer time.Sleep(leaseDuration * 9 / 10)
+			// A response after the end of the previous lease would renew nothing by itself.
+			defer time.Sleep(renewalLead * 8 / 10)
 			return apply()
 		})
 		c.waitUntil("a probe starts", func() bool { return probedAt.Load() != 0 })

@@ -134,6 +134,7 @@ func (t *term) run() (err error) {
 	}
 	background.Go(t.renewLease)
 	background.Go(t.runAudits)
+	background.Go(t.storeEnds)
 	background.Go(t.recoverRequestIDs)
 	skipsWait := t.finishHandover(previous) || fence.followsRelease
 	if !skipsWait {
