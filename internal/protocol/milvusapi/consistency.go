@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+
+	"github.com/segue-db/segue/api/seguepb"
 )
 
 const (
@@ -46,4 +48,24 @@ func isStrongLevel(collection *Collection, request readRequest, timestamp uint64
 		return timestamp != eventualTimestamp
 	}
 	return true
+}
+
+// mayLackOwnWrite reports whether a read must be strong because timestamp may not be that of its client's last write.
+// The SDKs that send one keep it per name, and a collection with an alias has several names.
+func mayLackOwnWrite(routing *seguepb.Routing, collection *Collection, request readRequest, timestamp uint64) bool {
+	if !request.GetUseDefaultConsistency() || timestamp == 0 {
+		return false
+	}
+	for _, collectionID := range routing.GetAliases() {
+		if collectionID == collection.GetCollection().GetId() {
+			return getConsistencyLevel(collection) != commonpb.ConsistencyLevel_Eventually
+		}
+	}
+	return false
+}
+
+// hasCollectionLevel reports whether request names the level of collection. The Node SDK sends that in a search
+// whose level is ConsistencyLevelEnum.Strong, since it takes 0 for an absent value.
+func hasCollectionLevel(collection *Collection, request readRequest) bool {
+	return !request.GetUseDefaultConsistency() && request.GetConsistencyLevel() == getConsistencyLevel(collection)
 }

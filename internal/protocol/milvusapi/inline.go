@@ -2,13 +2,16 @@ package milvusapi
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 // InlineBackend runs the usual searches without a goroutine. Its methods do not block.
 type InlineBackend interface {
+	GetRouting() *seguepb.Routing
 	// PeekCollection is FindCachedCollection, but returns nil instead of waiting or failing.
 	PeekCollection(name string) *Collection
 	// StartSearch is DataBackend.Search with a callback. It returns false, without an effect, for a search that is
@@ -54,7 +57,15 @@ func (s *inlineServer) startSearch(call *unary.Call, encoded []byte) (isStarted 
 	if template.fillSearch(&search.request, arguments) != nil {
 		return false
 	}
-	return s.backend.StartSearch(template.plan.collection, &search.request, search)
+	collection := template.plan.collection
+	if mayLackOwnWrite(s.backend.GetRouting(), collection, template.request, arguments.guaranteeTimestamp) {
+		return false
+	}
+	if hasCollectionLevel(collection, template.request) &&
+		slices.ContainsFunc(call.ListHeaderValues(userAgentHeader), isNodeSDK) {
+		return false
+	}
+	return s.backend.StartSearch(collection, &search.request, search)
 }
 
 func (s *inlineSearch) FinishSearch(result SearchResult, err error) {

@@ -114,7 +114,7 @@ func (i *iteration) searchPage(
 	i.canRestart = iterator.lastBound == nil && iterator.token == ""
 	page, err := i.searchWholeTies(ctx, search, min(maxRowCount, maxTieRows))
 	// Released proxies cannot parse a token with views. They use the timestamp instead, which the Go SDK omits.
-	if strings.Contains(getHeader(ctx, "user-agent"), "grpc-go") {
+	if strings.Contains(getHeader(ctx, userAgentHeader), "grpc-go") {
 		i.views = nil
 	}
 	cursor.Token = i.formatToken()

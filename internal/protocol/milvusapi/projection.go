@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -13,6 +12,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
 )
 
 // projection is the resolved output_fields of a request.
@@ -30,8 +30,12 @@ func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projec
 		return resolved, newInvalidError("output_fields has %d names, and the limit is %d", len(names), maxOutputFieldCount)
 	}
 	dynamicField := schema.FindDynamicField(collectionSchema)
-	for _, name := range names {
-		name = strings.TrimSpace(name)
+	for _, padded := range names {
+		name := strings.TrimSpace(padded)
+		// The spaces can be part of a dynamic key.
+		if name != padded && dynamicField != nil {
+			resolved.dynamicKeys = append(resolved.dynamicKeys, padded)
+		}
 		if name == "*" {
 			for _, field := range collectionSchema.GetFields() {
 				resolved.addField(field)
@@ -56,8 +60,7 @@ func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projec
 // parseDynamicKey accepts `key` and `$meta["key"]`, but no aggregate and no other path.
 func parseDynamicKey(name string) (key string, isKey bool) {
 	if quoted, hasPrefix := strings.CutPrefix(name, dynamicFieldName+"["); hasPrefix {
-		key, err := strconv.Unquote(strings.ReplaceAll(strings.TrimSuffix(quoted, "]"), "'", `"`))
-		return key, err == nil
+		return filter.ParseString(strings.TrimSuffix(quoted, "]"))
 	}
 	return name, !strings.ContainsAny(name, "([") && strings.Trim(name, "*") != ""
 }
@@ -89,6 +92,9 @@ func (p *projection) listNames() []string {
 	}
 	return append(names, p.dynamicKeys...)
 }
+
+// hasRedundantKeys reports whether the request names dynamic keys beside the whole dynamic field.
+func (p *projection) hasRedundantKeys() bool { return len(p.dynamicKeys) > 0 && !p.selectsKeys }
 
 // getMaxRowCount returns how many rows a result may have, judged by its columns of fixed width.
 func (p *projection) getMaxRowCount() int {

@@ -39,8 +39,15 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 		return nil, err
 	}
 	// The cursor of a query iterator is a key in its filter. A stale replica could move it past a row.
-	options.Strong = iterator.isIterator || isStrong(collection, request)
+	options.Strong = iterator.isIterator || isStrong(collection, request) ||
+		mayLackOwnWrite(s.backend.GetRouting(), collection, request, request.GetGuaranteeTimestamp())
+	if err := checkKeyFilter(ctx, collection, request.GetExpr()); err != nil {
+		return nil, err
+	}
 	if options.Filter, err = parseFilter(collection, request.GetExpr(), request.GetExprTemplateValues()); err != nil {
+		return nil, err
+	}
+	if err := s.checkEscapedKeys(ctx, collection, request.GetExpr(), options.Filter); err != nil {
 		return nil, err
 	}
 	response := &milvuspb.QueryResults{

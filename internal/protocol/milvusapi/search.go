@@ -12,6 +12,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -39,13 +40,20 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 	if err := checkSearchFeatures(request); err != nil {
 		return nil, err
 	}
-	collection, err := s.findReadable(ctx, request.GetCollectionName(), request.GetPartitionNames())
+	collection, err := s.findReadable(ctx, s.resolveSearchedName(ctx, request), request.GetPartitionNames())
 	if err != nil {
 		return nil, err
 	}
 	var plan searchPlan
 	if err := plan.parseRequest(collection, request); err != nil {
 		return nil, err
+	}
+	plan.search.Strong = plan.search.Strong ||
+		mayLackOwnWrite(s.backend.GetRouting(), collection, request, request.GetGuaranteeTimestamp()) ||
+		hasCollectionLevel(collection, request) && isNodeSDK(getHeader(ctx, userAgentHeader))
+	// pymilvus drops the other dynamic keys if one is listed, while the Node SDK needs it listed.
+	if plan.output.hasRedundantKeys() && strings.Contains(getHeader(ctx, userAgentHeader), "grpc-python") {
+		plan.outputNames = plan.outputNames[:len(plan.output.fields)]
 	}
 	if plan.parameters.iterator.isIterator {
 		return s.searchIteratorPage(ctx, &plan, request.GetGuaranteeTimestamp())
@@ -179,9 +187,9 @@ func (p *searchParameters) setValue(key, value string) (err error) {
 	case "topk":
 		p.limit, err = parseInteger("limit (topk)", value, 1, maxWindowRows)
 	case "offset":
-		p.offset, err = parseInteger(key, value, 0, maxWindowRows)
+		err = mergeInteger(&p.offset, key, value, 0, maxWindowRows)
 	case "round_decimal":
-		p.roundDecimal, err = parseInteger(key, value, -1, 6)
+		err = mergeInteger(&p.roundDecimal, key, value, -1, 6)
 	case "nprobe":
 		// Its value was tuned for the lists of another index, so it can only raise the calibrated count.
 		p.minProbeCount, err = parseInteger(key, value, 1, math.MaxInt32)
@@ -190,7 +198,10 @@ func (p *searchParameters) setValue(key, value string) (err error) {
 	case "anns_field":
 		p.fieldName = value
 	case "metric_type":
-		p.metricName = value
+		// INVALID is the Java SDK's name for an absent metric.
+		if value != "INVALID" {
+			p.metricName = value
+		}
 	case "exact":
 		if p.exact, err = strconv.ParseBool(value); err != nil {
 			err = newInvalidError("exact is %.64q, expected true or false", value)
@@ -200,27 +211,48 @@ func (p *searchParameters) setValue(key, value string) (err error) {
 	case "range_filter":
 		p.rangeFilter, err = parseBound(key, value)
 	case "params":
-		err = p.setNestedValues(value)
+		err = p.setNestedValues(value, 1)
 	default:
 		err = p.iterator.setValue(key, value)
 	}
 	return err
 }
 
+// mergeInteger decodes a parameter that a request can repeat. An SDK adds it with the value unset, which is also its
+// minimum, if the application has passed it in another way.
+func mergeInteger(target *int, name, text string, unset, maximum int) error {
+	value, err := parseInteger(name, text, unset, maximum)
+	if err != nil || value == unset {
+		return err
+	}
+	if *target != unset && *target != value {
+		return newInvalidError("%s is given twice, as %d and %d", name, *target, value)
+	}
+	*target = value
+	return nil
+}
+
 // setNestedValues decodes the JSON object in the parameter "params".
-func (p *searchParameters) setNestedValues(text string) error {
+func (p *searchParameters) setNestedValues(text string, depth int) error {
+	const maxDepth = 2
 	if text == "{}" {
 		return nil
+	}
+	if depth > maxDepth {
+		return newInvalidError("params is nested more than %d levels deep", maxDepth)
 	}
 	var values map[string]json.RawMessage
 	if err := json.Unmarshal([]byte(text), &values); err != nil {
 		return newInvalidError("params is not a JSON object: %v", err)
 	}
 	for key, value := range values {
-		if key == "params" || key == "topk" {
-			continue
+		var err error
+		if key == "params" {
+			err = p.setNestedValues(cmp.Or(gjson.ParseBytes(value).String(), "{}"), depth+1)
+		} else if key != "topk" {
+			err = p.setValue(key, strings.Trim(string(value), `"`))
 		}
-		if err := p.setValue(key, strings.Trim(string(value), `"`)); err != nil {
+		if err != nil {
 			return err
 		}
 	}

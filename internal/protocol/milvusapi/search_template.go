@@ -102,7 +102,7 @@ func newSearchTemplate(backend InlineBackend, encoded []byte) *searchTemplate {
 	if t.plan.parseSettings(collection, request) != nil {
 		return nil
 	}
-	if t.plan.parameters.iterator.isIterator || t.plan.search.Offset > 0 {
+	if t.plan.parameters.iterator.isIterator || t.plan.search.Offset > 0 || t.plan.output.hasRedundantKeys() {
 		return nil
 	}
 	vector := make([]byte, 4*t.plan.search.Field.GetDimension())

@@ -1,7 +1,6 @@
 package milvusapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -65,6 +64,9 @@ func (s *Server) putRows(ctx context.Context, request putRequest, operation reco
 	if timestamp := request.GetSchemaTimestamp(); timestamp != 0 && timestamp != getSchemaTimestamp(collection) {
 		return nil, NewError(ErrSchemaMismatch, "the request was built for another collection named %q", request.GetCollectionName())
 	}
+	if err := s.schemaRefreshes.checkOmittedFields(ctx, collection, request); err != nil {
+		return nil, err
+	}
 	rowCount := int(request.GetNumRows())
 	rows, err := decodeRows(getSchema(collection), request.GetFieldsData(), rowCount)
 	if err != nil {
@@ -92,11 +94,7 @@ func (s *Server) writeExplicitKeys(ctx context.Context, collection *Collection, 
 	if mutation.Rows.Len() == 0 {
 		return nil
 	}
-	callKey := cmp.Or(findIdempotencyKey(ctx, collection), findNodeCallKey(ctx))
-	_, err := s.backend.Write(ctx, &WriteRequest{
-		Collection: collection, Mutation: mutation, ResendID: deriveResendID(callKey, collection, mutation),
-	})
-	return err
+	return s.writeResendable(ctx, collection, mutation)
 }
 
 // Delete removes the rows that match a filter. A filter that only lists keys needs no read, and its
@@ -113,12 +111,21 @@ func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest)
 	if err != nil {
 		return nil, err
 	}
+	if err := checkKeyFilter(ctx, collection, request.GetExpr()); err != nil {
+		return nil, err
+	}
 	expression, err := parseFilter(collection, request.GetExpr(), request.GetExprTemplateValues())
 	if err != nil {
 		return nil, err
 	}
 	if filter.IsAlwaysTrue(expression) {
 		return nil, newInvalidError("the filter of a delete must not be empty or always true")
+	}
+	if err := checkNodeTemplates(ctx, collection, request.GetExprTemplateValues(), expression); err != nil {
+		return nil, err
+	}
+	if err := s.checkEscapedKeys(ctx, collection, request.GetExpr(), expression); err != nil {
+		return nil, err
 	}
 	var deletedCount int
 	if keys, remainder, found := filter.SplitKeys(getSchema(collection), expression); found && remainder == nil {
@@ -152,9 +159,9 @@ func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expr
 			page, err = s.backend.Query(ctx, collection, options)
 			return page, err
 		}
-		result, err := s.backend.Write(ctx, &WriteRequest{
+		result, err := s.writeDeletePage(ctx, &WriteRequest{
 			Collection: collection, Mutation: record.Mutation{Operation: record.Delete}, ReadRows: readPage,
-		})
+		}, pageFilter)
 		if err != nil && deletedCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
 			return 0, NewError(ErrOutcomeUnknown, "the delete failed after %d rows: %v", deletedCount, err)
 		}

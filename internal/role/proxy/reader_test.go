@@ -154,7 +154,7 @@ func TestReadFailsInsteadOfReturningAPartialResult(t *testing.T) {
 	for expected, hook := range map[string]responseHook{
 		"retry timeout: no replica of shard 201": refuseWith(seguepb.ReadError_READ_ERROR_UNAVAILABLE),
 		"overload: no replica of shard 201":      refuseWith(seguepb.ReadError_READ_ERROR_OVERLOADED),
-		"unavailable: timeout":                   dropResponse,
+		"deadline exceeded: timeout":             dropResponse,
 		"invalid parameter: injected refusal":    refuseWith(seguepb.ReadError_READ_ERROR_INVALID),
 		"covers the hash ranges": func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
 			response.Ranges[0].End--

@@ -247,7 +247,9 @@ func (p *parser) buildMembership(operator token, subject, list operand) operand 
 	var result operand
 	switch {
 	case subject.expression == nil:
-		result = makeConstant(subject.offset, makeBoolean(newValueSet(list.elements).find(subject.toValue()) >= 0))
+		constant := subject.toValue()
+		canFold := subject.kind != kindArray || p.countFoldingSteps(subject.offset, len(constant.text)*len(list.elements))
+		result = makeConstant(subject.offset, makeBoolean(canFold && newValueSet(list.elements).find(constant, nil) >= 0))
 	case len(list.elements) == 0:
 		result = makeConstant(subject.offset, makeBoolean(false))
 	default:
@@ -273,6 +275,20 @@ func (p *parser) buildContainment(operator seguepb.FilterOperator, function stri
 	return p.buildNode(operator, kindBoolean, p.checkElements(function, subject, elementKind, argument), subject)
 }
 
+// backslashEscaper doubles each backslash of a like pattern that escapes nothing, since matchPattern would drop it.
+var backslashEscaper = strings.NewReplacer(`\\`, `\\`, `\%`, `\%`, `\_`, `\_`, `\`, `\\`)
+
+// maxFoldingSteps bounds the operations on constants whose time is not linear in their size. Parse has no deadline.
+const maxFoldingSteps = 1 << 20
+
+// countFoldingSteps reports whether an operation on constants may take stepCount more steps.
+func (p *parser) countFoldingSteps(offset, stepCount int) bool {
+	if p.foldingStepCount += stepCount; p.foldingStepCount > maxFoldingSteps {
+		p.fail(offset, `"like" and "in" between constants exceed the limit of %d steps`, maxFoldingSteps)
+	}
+	return p.err == nil
+}
+
 func (p *parser) buildLike(subject, pattern operand) operand {
 	p.checkKind("like", subject, kindString)
 	if pattern.expression != nil || pattern.kind != kindString {
@@ -281,8 +297,10 @@ func (p *parser) buildLike(subject, pattern operand) operand {
 	if len(pattern.constant.text) > maxPatternLength {
 		p.fail(pattern.offset, "the pattern of %d bytes exceeds the limit of %d", len(pattern.constant.text), maxPatternLength)
 	}
-	if subject.expression == nil {
-		return makeConstant(subject.offset, makeBoolean(matchPattern(pattern.constant.text, subject.constant.text, nil)))
+	pattern.constant.text = backslashEscaper.Replace(pattern.constant.text)
+	if text := subject.constant.text; subject.expression == nil {
+		canFold := p.countFoldingSteps(subject.offset, (len(pattern.constant.text)+1)*len(text))
+		return makeConstant(subject.offset, makeBoolean(canFold && matchPattern(pattern.constant.text, text, nil)))
 	}
 	return p.buildNode(operatorLike, kindBoolean, encodeValues(pattern.constant), subject)
 }

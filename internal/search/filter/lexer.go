@@ -130,9 +130,20 @@ func (p *parser) scanString() {
 	}
 }
 
+// ParseString returns the value of text if that is one string constant.
+func ParseString(text string) (decoded string, isValid bool) {
+	p := parser{text: text}
+	p.advance()
+	constant := p.advance()
+	return constant.text, constant.kind == tokenString && p.token.kind == tokenEnd && p.err == nil
+}
+
+// decodeEscapes reads a hexadecimal or octal escape as a byte, as C does. If the string is then not UTF-8, and so
+// equals no stored one, it reads them as code points, as Python does.
 func (p *parser) decodeEscapes() {
-	var decoded []byte
+	var decoded, codePoints []byte
 	for rest := p.token.text; rest != ""; {
+		start := len(decoded)
 		switch {
 		case rest[0] != '\\':
 			decoded, rest = append(decoded, rest[0]), rest[1:]
@@ -154,8 +165,14 @@ func (p *parser) decodeEscapes() {
 				decoded = utf8.AppendRune(decoded, character)
 			} else {
 				decoded = append(decoded, byte(character))
+				codePoints = utf8.AppendRune(codePoints, character)
+				continue
 			}
 		}
+		codePoints = append(codePoints, decoded[start:]...)
+	}
+	if !utf8.Valid(decoded) {
+		decoded = codePoints
 	}
 	p.token.text = string(decoded)
 }

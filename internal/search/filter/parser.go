@@ -72,7 +72,7 @@ type parser struct {
 	token  token
 	err    *Error
 
-	depth, termCount, valueCount int
+	depth, termCount, valueCount, foldingStepCount int
 }
 
 func (p *parser) fail(offset int, format string, arguments ...any) {

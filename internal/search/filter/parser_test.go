@@ -137,7 +137,7 @@ func TestErrorsNameTheOffsetAndTheCause(t *testing.T) {
 		`name == "a\q"`:                `offset 10: invalid escape sequence`,
 		`age > 18446744073709551616`:   `not a valid 64-bit integer`,
 		`age > -9223372036854775809`:   `not a valid 64-bit integer`,
-		`tags == ["\xff"]`:             `element 0 of the list is not valid UTF-8`,
+		"tags == ['\xff']":             `element 0 of the list is not valid UTF-8`,
 		`age > 1e999`:                  `not a valid 64-bit floating-point number`,
 		`age > 9223372036854775807 +1`: `the result of "+" is not a 64-bit number`,
 		`age % 0 == 1`:                 `the divisor of "%" is zero`,

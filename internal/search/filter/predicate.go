@@ -168,7 +168,8 @@ type membership struct {
 
 func (m *membership) matchesRow(e *evaluator, row int) bool {
 	v := m.subject.evaluate(e, row)
-	return v.kind != kindNull && (m.requiredKind == kindNull || v.kind == m.requiredKind) && (m.set.find(v) >= 0) != m.negated
+	return v.kind != kindNull && (m.requiredKind == kindNull || v.kind == m.requiredKind) &&
+		(m.set.find(v, e.checkpoint) >= 0) != m.negated
 }
 
 type patternMatch struct {
@@ -202,14 +203,14 @@ type containment struct {
 
 func (c *containment) matchesRow(e *evaluator, row int) bool {
 	array := c.subject.evaluate(e, row)
-	return array.kind == kindArray && c.matchesArray(array) != c.negated
+	return array.kind == kindArray && c.matchesArray(e, array) != c.negated
 }
 
-func (c *containment) matchesArray(array value) bool {
+func (c *containment) matchesArray(e *evaluator, array value) bool {
 	var buffer [16]int
 	found := buffer[:0]
 	array.forEachElement(func(element value) bool {
-		if index := c.set.find(element); index >= 0 {
+		if index := c.set.find(element, e.checkpoint); index >= 0 {
 			found = append(found, index)
 		}
 		return c.requiresAll || len(found) == 0
@@ -227,9 +228,9 @@ func (c *containment) matchesArray(array value) bool {
 		missing := true
 		array.forEachElement(func(element value) bool {
 			missing = !equalValues(element, expected, 0)
-			return missing
+			return !e.checkpoint.ShouldStop(estimateEqualityTime(element, expected)) && missing
 		})
-		if missing {
+		if missing || e.checkpoint.Err() != nil {
 			return false
 		}
 	}

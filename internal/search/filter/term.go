@@ -87,6 +87,9 @@ type arithmetic struct {
 }
 
 func (a *arithmetic) evaluate(e *evaluator, row int) value {
+	if e.checkpoint.ShouldStop(leafTime) {
+		return value{}
+	}
 	return calculate(a.operator, a.left.evaluate(e, row), a.right.evaluate(e, row))
 }
 
@@ -125,7 +128,7 @@ func newValueSet(values []value) *valueSet {
 		switch {
 		case v.kind == kindArray:
 			set.arrays = append(set.arrays, v)
-		case set.find(v) < 0:
+		case set.find(v, nil) < 0:
 			if set.lookup != nil {
 				set.lookup[v.normalize()] = len(set.scalars)
 			}
@@ -135,10 +138,18 @@ func newValueSet(values []value) *valueSet {
 	return set
 }
 
+// estimateEqualityTime is for equalValues, which parses the text of two arrays.
+func estimateEqualityTime(left, right value) time.Duration {
+	return leafTime * time.Duration(1+len(left.text)+len(right.text))
+}
+
 // find returns the index of v in scalars followed by arrays, or -1.
-func (s *valueSet) find(v value) int {
+func (s *valueSet) find(v value, checkpoint *preempt.Checkpoint) int {
 	if v.kind == kindArray {
 		for index, array := range s.arrays {
+			if checkpoint.ShouldStop(estimateEqualityTime(v, array)) {
+				break
+			}
 			if equalValues(v, array, 0) {
 				return len(s.scalars) + index
 			}

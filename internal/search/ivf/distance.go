@@ -36,13 +36,16 @@ func (e *exactScorer) computeDistance(row []float32) float32 {
 		return -float32(simd.DotFloat64(e.query, row))
 	case seguepb.Metric_METRIC_COSINE:
 		if dot, squaredNorm := simd.DotAndNorm(e.query, row); simd.IsWellScaled(squaredNorm) && e.inverseNorm > 1e-15 && e.inverseNorm < 1e15 {
-			return -float32(float64(dot) * e.inverseNorm / math.Sqrt(float64(squaredNorm)))
+			return -clampCosine(float64(dot) * e.inverseNorm / math.Sqrt(float64(squaredNorm)))
 		}
-		return -float32(simd.DotFloat64(e.query, row) * e.inverseNorm * simd.ComputeInverseNorm(row))
+		return -clampCosine(simd.DotFloat64(e.query, row) * e.inverseNorm * simd.ComputeInverseNorm(row))
 	default:
 		return simd.SquaredL2(e.query, row)
 	}
 }
+
+// clampCosine removes the rounding error that takes a cosine out of [-1, 1].
+func clampCosine(cosine float64) float32 { return float32(min(max(cosine, -1), 1)) }
 
 // resize returns a slice of the given length with unspecified contents.
 func resize[Element any](values []Element, length int) []Element {

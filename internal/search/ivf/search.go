@@ -14,6 +14,8 @@ type Searcher struct {
 	scorer  exactScorer
 	// hitCount is the number of hits that the search returns if enough rows match.
 	hitCount int
+	// isSearching stays set after a panic, which leaves rows and pointers of that search in the scratch memory.
+	isSearching bool
 	collector
 	// statistics counts the work of the current searchSources, and total that of the whole search.
 	statistics, total Statistics
@@ -59,8 +61,12 @@ var searcherPool = sync.Pool{New: func() any { return new(Searcher) }}
 // AcquireSearcher returns a pooled Searcher.
 func AcquireSearcher() *Searcher { return searcherPool.Get().(*Searcher) }
 
-// Release returns the searcher to the pool, which invalidates its hits.
-func (s *Searcher) Release() { searcherPool.Put(s) }
+// Release returns the searcher to the pool, which invalidates its hits. It drops one whose search has panicked.
+func (s *Searcher) Release() {
+	if !s.isSearching {
+		searcherPool.Put(s)
+	}
+}
 
 // GetStatistics describes the last search.
 func (s *Searcher) GetStatistics() Statistics { return s.total }
@@ -73,7 +79,7 @@ func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 	if query.K <= 0 {
 		return s.results
 	}
-	s.hitCount = query.K
+	s.hitCount, s.isSearching = query.K, true
 	s.scorer = newExactScorer(query.Vector, query.Metric)
 	s.listRegions(query, sources)
 	if len(s.visits) > 0 {
@@ -81,7 +87,7 @@ func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 	} else {
 		s.searchSources(query, sources)
 	}
-	s.scorer = exactScorer{}
+	s.scorer, s.isSearching = exactScorer{}, false
 	return s.results
 }
 

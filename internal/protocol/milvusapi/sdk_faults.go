@@ -1,0 +1,100 @@
+package milvusapi
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+)
+
+const userAgentHeader = "user-agent"
+
+func isNodeSDK(userAgent string) bool { return strings.Contains(userAgent, "grpc-node") }
+
+// checkEscapedKeys refuses a list of keys if a row has one of them as it is spelled, backslashes included. The SDKs
+// put the keys of a get or a delete between quotes without escaping them, so that row may be the intended one.
+func (s *Server) checkEscapedKeys(
+	ctx context.Context, collection *Collection, text string, expression *seguepb.Expression,
+) error {
+	if !strings.Contains(text, `\`) {
+		return nil
+	}
+	verbatim, _ := filter.Parse(getSchema(collection), strings.ReplaceAll(text, `\`, `\\`), nil)
+	if _, remainder, hasKeys := filter.SplitKeys(getSchema(collection), verbatim); !hasKeys || remainder != nil {
+		return nil
+	}
+	omitted := filter.And(verbatim, &seguepb.Expression{
+		Operator: seguepb.FilterOperator_FILTER_OPERATOR_NOT, Operands: []*seguepb.Expression{expression},
+	})
+	rows, err := s.backend.Query(ctx, collection, ReadOptions{Strong: true, Filter: omitted, Limit: 1})
+	if err != nil || rows.Len() == 0 {
+		return err
+	}
+	return newInvalidError("the filter has the existing key %.255q with unescaped backslashes, so it would not match "+
+		"that row; pass the keys as a template value", rows.Keys().Bytes(0))
+}
+
+// checkNodeTemplates refuses a delete whose numbers the Node SDK may have truncated. That SDK sends a list as
+// integers if its first element is whole.
+func checkNodeTemplates(
+	ctx context.Context, collection *Collection, templates map[string]*schemapb.TemplateValue,
+	expression *seguepb.Expression,
+) error {
+	if !isNodeSDK(getHeader(ctx, userAgentHeader)) || !hasFractionalList(getSchema(collection), expression) {
+		return nil
+	}
+	for name, template := range templates {
+		if hasIntegerList(template.GetArrayVal()) {
+			return newInvalidError("filter template %.255q: the Node SDK truncates every number of a list that starts "+
+				"with a whole one, and the filter compares a list with values that can have a fraction; "+
+				"write the list in the text of the filter", name)
+		}
+	}
+	return nil
+}
+
+func hasIntegerList(array *schemapb.TemplateArrayValue) bool {
+	return len(array.GetLongData().GetData()) > 1 || slices.ContainsFunc(array.GetArrayData().GetData(), hasIntegerList)
+}
+
+// hasFractionalList reports whether expression compares several numbers with anything but a field of integers.
+func hasFractionalList(collectionSchema *seguepb.Schema, expression *seguepb.Expression) bool {
+	values := expression.GetValues()
+	isList := len(values.GetIntegers())+len(values.GetFloats()) > 1 || len(values.GetArrays()) > 0
+	isInteger := func(dataType seguepb.DataType) bool {
+		return schema.TypeInt8 <= dataType && dataType <= schema.TypeInt64
+	}
+	return slices.ContainsFunc(expression.GetOperands(), func(operand *seguepb.Expression) bool {
+		field := schema.FindField(collectionSchema, operand.GetFieldId())
+		return isList && !isInteger(field.GetType()) && !isInteger(field.GetElementType()) ||
+			hasFractionalList(collectionSchema, operand)
+	})
+}
+
+// resolveSearchedName keeps a search iterator of the Node SDK on its collection after its name or alias has moved.
+// That SDK takes the error that the others get for the end of the rows.
+func (s *Server) resolveSearchedName(ctx context.Context, request *milvuspb.SearchRequest) string {
+	if !isNodeSDK(getHeader(ctx, userAgentHeader)) {
+		return request.GetCollectionName()
+	}
+	var parameters searchParameters
+	for _, pair := range request.GetSearchParams() {
+		// parseSettings reports the errors.
+		_ = parameters.setValue(pair.GetKey(), pair.GetValue())
+	}
+	if parameters.iterator.lastBound != nil {
+		for _, collection := range s.backend.GetRouting().GetCollections() {
+			if strconv.FormatInt(getCollectionID(collection), 10) == parameters.iterator.collectionID {
+				return collection.GetName()
+			}
+		}
+	}
+	return request.GetCollectionName()
+}

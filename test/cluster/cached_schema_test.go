@@ -1,0 +1,115 @@
+package cluster
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/dev/knownbug"
+)
+
+const schemaMismatchCode = 109
+
+// cachingClient sends the requests of an SDK whose cached schema has only the key "id" and the field "vector".
+type cachingClient struct{ *collection }
+
+func newCachingClient(c *testCluster) cachingClient {
+	return cachingClient{c.createCollection("unused", 1)}
+}
+
+// createVersion creates a collection whose schema is the cached one, or has the key "sku" and a nullable "price".
+func (c cachingClient) createVersion(name string, isChanged bool) {
+	fields := []*schemapb.FieldSchema{
+		{Name: "id", DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
+		{Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: []*commonpb.KeyValuePair{{Key: "dim", Value: "2"}}},
+	}
+	if isChanged {
+		fields[0].Name = "sku"
+		fields = append(fields, &schemapb.FieldSchema{Name: "price", DataType: schemapb.DataType_Int64, Nullable: true})
+	}
+	schema, err := proto.Marshal(&schemapb.CollectionSchema{Fields: fields, EnableDynamicField: true})
+	require.NoError(c.t, err)
+	c.requireSuccess(c.client.CreateCollection(c.ctx, &milvuspb.CreateCollectionRequest{CollectionName: name, Schema: schema}))
+}
+
+func (c cachingClient) sendDelete(name, filter string) (code int32) {
+	result, err := c.client.Delete(c.ctx, &milvuspb.DeleteRequest{CollectionName: name, Expr: filter})
+	require.NoError(c.t, err)
+	return result.GetStatus().GetCode()
+}
+
+func (c cachingClient) requireRefusals(name string) {
+	require.EqualValues(c.t, schemaMismatchCode, c.sendDelete(name, "id in [1]"), name)
+	require.Zero(c.t, c.sendDelete(name, "(id in [1])"))
+	require.Zero(c.t, c.sendDelete(name, "sku in [1]"))
+	rows, err := c.client.Query(c.ctx, &milvuspb.QueryRequest{CollectionName: name, Expr: "id in [1]"})
+	require.NoError(c.t, err)
+	require.EqualValues(c.t, schemaMismatchCode, rows.GetStatus().GetCode(), name)
+
+	upsert := &milvuspb.UpsertRequest{}
+	require.NoError(c.t, prototext.Unmarshal([]byte(`collection_name: "`+name+`" num_rows: 1
+		fields_data {field_name: "sku" scalars {long_data {data: 1}}}
+		fields_data {field_name: "vector" vectors {dim: 2 float_vector {data: [1, 2]}}}`), upsert))
+	ctx := metadata.AppendToOutgoingContext(c.ctx, "identifier", "7")
+	for _, expectedCode := range []int32{schemaMismatchCode, 0} {
+		_, err := c.client.DescribeCollection(ctx, &milvuspb.DescribeCollectionRequest{CollectionName: name})
+		require.NoError(c.t, err)
+		for range 2 {
+			result, err := c.client.Upsert(ctx, upsert)
+			require.NoError(c.t, err)
+			require.Equal(c.t, expectedCode, result.GetStatus().GetCode(), name)
+		}
+	}
+}
+
+func TestRequestFromTheSchemaOfAnEarlierCollectionIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, makeMinimalConfig())
+	c := newCachingClient(cluster)
+	for _, name := range []string{"renamed", "recreated", "restored"} {
+		c.createVersion(name, false)
+	}
+	c.createVersion("next", true)
+	require.NoError(t, cluster.admin.CreateSnapshot(c.ctx, "backup", "next"))
+
+	c.requireSuccess(c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "live", CollectionName: "renamed"}))
+	c.requireSuccess(c.client.AlterAlias(c.ctx, &milvuspb.AlterAliasRequest{Alias: "live", CollectionName: "next"}))
+	c.requireRefusals("live")
+	require.Zero(t, c.sendDelete("next", "id in [1]"), "this name has had no other schema")
+
+	for _, names := range [][2]string{{"renamed", "previous"}, {"next", "renamed"}} {
+		c.requireSuccess(c.client.RenameCollection(c.ctx, &milvuspb.RenameCollectionRequest{OldName: names[0], NewName: names[1]}))
+	}
+	for _, c.name = range []string{"recreated", "restored"} {
+		c.drop()
+	}
+	c.createVersion("recreated", true)
+	require.NoError(t, cluster.admin.RestoreSnapshot(c.ctx, "backup", "restored"))
+	c.requireSuccess(c.client.AlterAlias(c.ctx, &milvuspb.AlterAliasRequest{Alias: "live", CollectionName: "recreated"}))
+	for _, name := range []string{"renamed", "recreated", "restored", "live"} {
+		c.requireRefusals(name)
+	}
+}
+
+func TestKnownBugKeyFilterOfAPurgedCollectionIsAccepted(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, makeMinimalConfig())
+	c := newCachingClient(cluster)
+	c.name = "items"
+	c.createVersion(c.name, false)
+	c.drop()
+	cluster.runSeguectl("collection", "purge", c.name)
+	c.createVersion(c.name, true)
+	var violation error
+	if c.sendDelete(c.name, "id in [1]") == 0 {
+		violation = errors.New("a delete by the keys of a purged collection ran as a filter on a dynamic key")
+	}
+	knownbug.ExpectFailure(t, "BUG-119", violation)
+}
