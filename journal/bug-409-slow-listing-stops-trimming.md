@@ -11,3 +11,7 @@
 **Test.** `TestTrimContinuesWhileAListingOfDeletedChunksTimesOut`. No real versioned store was used.
 
 **Cost.** While full scans time out, a chunk that a lagging listing or an interrupted trim has missed stays in the bucket. No reader uses it.
+
+**Remains.** If the leader fails between a new collection's records and its directory entry, the objects stay until an operator purges them
+(`TestKnownBugInterruptedCreationLeavesObjects`). An outdated directory leaves the same objects. A "being created" mark in the record was considered, and not built: a leader of an
+earlier release would not clear it, and one outdated directory would then delete a collection with rows.

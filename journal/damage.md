@@ -35,8 +35,8 @@ now reads every ID up to the highest plus two. The same four seeds pass.
 
 A shadow has the bytes of its record under a prefix that the first release never lists, so no format changes, and that
 release runs unchanged beside it (`TestShadowsThatAPreviousReleaseOutdatesAreReplaced`). It must exist before the gate is committed too,
-because a cluster can stay in generation 1 for years. It is written
-asynchronously: a synchronous write would add two requests to each commit and catalog call, and no safety rule needs it.
+because a cluster can stay in generation 1 for years. A manifest's shadow is written
+asynchronously, off the commit path. Catalog calls [wait for theirs](bug-217-repair-restores-old-alias.md).
 
 Three mistakes were found on the way:
 

@@ -74,6 +74,11 @@ func (a *Auditor) planRestoration(damage catalog.Damage, replacement catalog.Rec
 			"coordinator of the first release in between, so check the names, aliases and properties",
 			epoch, a.cluster.Mirror.Epoch())
 	}
+	if damage.HasDiverged {
+		r.Remedy = "restore the record from its copy; loses the changes that only the stored version has. To keep that " +
+			"version instead, stop the coordinators, copy it to its shadow, and start them"
+		r.LosesData = true
+	}
 	r.apply = func(ctx context.Context) error { return a.cluster.Mirror.RestoreRecord(ctx, damage, replacement) }
 	return r
 }

@@ -265,6 +265,10 @@ func (s *Service) applyPlan(ctx context.Context, collection *collectionState, in
 	// Some stores accept If-Match on a missing key, so a deposed leader's swap can recreate a manifest that
 	// its successor deleted, and retire files that a split's children use (journal/conditional-writes.md).
 	if len(plan.DeletedKeys) > 0 {
+		// A manifest that is rolled back, or restored from its shadow, must then not need the files.
+		if err := s.cluster.Mirror.StoreShadows(ctx, collection.ID); err != nil {
+			return err
+		}
 		if err := s.cluster.Mirror.VerifyEpoch(ctx); err != nil {
 			return err
 		}

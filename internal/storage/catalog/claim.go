@@ -8,6 +8,9 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/format"
 )
 
 // To claim a record is to read it, compare it with the mirror's copy and its shadow, and store the mirror's epoch
@@ -117,8 +120,14 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 	if err != nil {
 		return err
 	}
+	if damage != nil && at.kind != format.KindManifest && stored.record.GetHeader() != nil {
+		damage = m.judgeEarlierEpoch(entry, stored.record, damage)
+	}
 	if damage != nil {
 		return m.reportRecordDamage(ctx, entry, stored.etag, damage)
+	}
+	if header := stored.record.GetHeader(); header != nil && header.GetEpoch() < m.epoch {
+		entry.inherited = stored.record
 	}
 	m.setRecordDamage(at, nil)
 	if previous != nil && stored.record.GetHeader() != nil && isOlder(stored.record, previous) {
@@ -128,4 +137,27 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 		return err
 	}
 	return nil
+}
+
+// judgeEarlierEpoch returns the damage of an intact record that is older than damage.Copy, or nil to accept it. If a
+// leader has continued from an outdated version, the last version looks like a rollback once an operator puts it back.
+func (m *Mirror) judgeEarlierEpoch(entry *mirrorEntry, stored Record, damage *Damage) *Damage {
+	header, copyHeader := stored.GetHeader(), damage.Copy.GetHeader()
+	followsInherited := entry.inherited != nil && header.GetEpoch() < m.epoch && isOlder(entry.inherited, stored)
+	if followsInherited && hasSameContent(entry.inherited, damage.Copy) {
+		return nil
+	}
+	// Within one history, a later version has a higher revision.
+	if followsInherited || header.GetRevision() >= copyHeader.GetRevision() {
+		damage.HasDiverged = true
+		damage.Problem = fmt.Sprintf("the stored record (epoch %d, revision %d) and its copy (epoch %d, revision %d) "+
+			"have diverged", header.GetEpoch(), header.GetRevision(), copyHeader.GetEpoch(), copyHeader.GetRevision())
+	}
+	return damage
+}
+
+func hasSameContent(record, other Record) bool {
+	record = proto.CloneOf(record)
+	setHeader(record, other.GetHeader())
+	return proto.Equal(record, other)
 }

@@ -71,3 +71,9 @@ func (c *Catalog) UndoClusterRollback(ctx context.Context, adjust func(*seguepb.
 	})
 	return true, err
 }
+
+// CheckClusterShadow returns the damage of a cluster record that is older than its shadow, or nil.
+func (c *Catalog) CheckClusterShadow(ctx context.Context) (*Damage, error) {
+	_, damage, err := c.check(ctx, clusterLocation, newRecord(clusterLocation.kind), true)
+	return damage, err
+}

@@ -48,6 +48,8 @@ type Damage struct {
 
 	// Copy is the latest intact version of a damaged record, or nil.
 	Copy Record
+	// HasDiverged is set if the stored record is intact and has changes that Copy lacks.
+	HasDiverged bool
 	// ShardID is set for a manifest, and the next two fields for a snapshot, as far as they are known.
 	ShardID                  uint32
 	SnapshotID, SnapshotName string
@@ -184,6 +186,7 @@ func replaceContent(replacement Record) func(Record) error {
 }
 
 // RestoreRecord replaces a record that a claim has found damaged with replacement, unless it is intact by now.
+// It fails if the object has changed since that claim.
 func (m *Mirror) RestoreRecord(ctx context.Context, damage Damage, replacement Record) error {
 	entry, release, err := m.acquireEntry(ctx, damage.at)
 	if err != nil {
@@ -195,6 +198,13 @@ func (m *Mirror) RestoreRecord(ctx context.Context, damage Damage, replacement R
 	}
 	if err := m.VerifyEpoch(ctx); err != nil {
 		return err
+	}
+	etag, err := QuarantineObject(ctx, m.catalog.store, damage.Key)
+	if err != nil {
+		return err
+	}
+	if etag != entry.stored.Load().etag {
+		return fmt.Errorf("%s has changed since the audit", damage.Key)
 	}
 	_, err = m.swap(ctx, damage.at, entry, *entry.stored.Load(), replaceContent(replacement))
 	if err == nil {

@@ -132,6 +132,7 @@ func TestCollectionIDExceedsEveryStoredOneAlsoIfListingsLag(t *testing.T) {
 			require.NoError(t, commitCreation(t.Context(), beginCreation(t, mirror), name))
 		}
 		replaceObject(t, store, DirectoryKey, oldDirectory)
+		replaceObject(t, store, ShadowsPrefix+DirectoryKey, nil)
 		if listingsLag {
 			store = emptyListingStore{store}
 		}

@@ -57,16 +57,24 @@ func (m *Mirror) MarkLogRepair(ctx context.Context, log uint32) error {
 		record.Attributes[formatLogRepairAttribute(log)] = mark
 		return nil
 	}
-	isOnLog := func(shard *seguepb.Shard) bool { return shard.GetLog() == log }
 	var group errgroup.Group
 	group.SetLimit(recordConcurrency)
-	for _, collectionID := range m.GetDirectory().GetCollections() {
-		if slices.ContainsFunc(m.GetCollection(collectionID).GetShards(), isOnLog) {
-			group.Go(func() error {
-				_, err := m.UpdateCollection(ctx, collectionID, setMark)
-				return err
-			})
-		}
+	for _, collectionID := range m.listCollectionsOfLog(log) {
+		group.Go(func() error {
+			_, err := m.UpdateCollection(ctx, collectionID, setMark)
+			return err
+		})
 	}
 	return group.Wait()
+}
+
+// listCollectionsOfLog returns the named collections that have a shard on log.
+func (m *Mirror) listCollectionsOfLog(log uint32) (collectionIDs []uint64) {
+	isOnLog := func(shard *seguepb.Shard) bool { return shard.GetLog() == log }
+	for _, collectionID := range m.GetDirectory().GetCollections() {
+		if slices.ContainsFunc(m.GetCollection(collectionID).GetShards(), isOnLog) {
+			collectionIDs = append(collectionIDs, collectionID)
+		}
+	}
+	return collectionIDs
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 )
@@ -47,8 +49,11 @@ type mirrorEntry struct {
 	// ambiguous is set while a swap with an unknown outcome may still be applied.
 	ambiguous bool
 	stored    atomic.Pointer[storedRecord]
-	// shadow is the last shadow that the shadow writer has seen. Only that writer uses it.
-	shadow storedRecord
+	// inherited is the version of an earlier epoch that the mirror has continued from, or nil. writeSlot guards it.
+	inherited Record
+	// shadowSlot serializes the writes of the shadow, and guards shadow, the last version of it that was seen.
+	shadowSlot *semaphore.Weighted
+	shadow     storedRecord
 }
 
 func newEmptyMirror(catalog *Catalog, epoch uint64) *Mirror {
@@ -159,6 +164,12 @@ func updateMirrored[R Record](ctx context.Context, m *Mirror, at location, mutat
 	if err != nil {
 		return record, err
 	}
+	// The log and the audit make up for a manifest's outdated shadow. Nothing else has a name or a setting.
+	if at.kind != format.KindManifest {
+		if err := m.writeShadow(ctx, at, false); err != nil {
+			return record, fmt.Errorf("%w: store the shadow of %s: %w", ErrOutcomeUnknown, at.key, err)
+		}
+	}
 	return updated.(R), nil
 }
 
@@ -196,7 +207,7 @@ func (m *Mirror) acquireEntry(ctx context.Context, at location) (entry *mirrorEn
 		m.entries[at.collectionID] = map[location]*mirrorEntry{}
 	}
 	if m.entries[at.collectionID][at] == nil {
-		m.entries[at.collectionID][at] = &mirrorEntry{writeSlot: make(chan struct{}, 1)}
+		m.entries[at.collectionID][at] = &mirrorEntry{writeSlot: make(chan struct{}, 1), shadowSlot: semaphore.NewWeighted(1)}
 	}
 	entry = m.entries[at.collectionID][at]
 	m.mutex.Unlock()

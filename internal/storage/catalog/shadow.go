@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 )
 
 // A shadow is a second copy of a record, stored just after it. It shows a rollback of the record, and a repair
-// restores the record from it. No safety property depends on it: it may be absent or outdated, and the audit
-// judges a restored record like any other. See journal/damage.md.
+// restores the record from it. An update of the directory or of a collection's record waits for it; a trim or a
+// deletion waits for those of the manifests. It may still be absent or outdated, so the audit judges a restored record
+// like any other. See journal/damage.md.
 
 const (
 	shadowConcurrency = 16
@@ -57,7 +59,7 @@ func (m *Mirror) writeOutdatedShadows(ctx context.Context) error {
 	group.SetLimit(shadowConcurrency)
 	for at := range locations {
 		group.Go(func() error {
-			err := m.writeShadow(ctx, at)
+			err := m.writeShadow(ctx, at, true)
 			if err != nil {
 				m.requestShadowWrite(at)
 			}
@@ -67,11 +69,30 @@ func (m *Mirror) writeOutdatedShadows(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (m *Mirror) writeShadow(ctx context.Context, at location) (err error) {
+// StoreShadows returns when the shadow of each record of a collection is as recent as the record was at the call.
+func (m *Mirror) StoreShadows(ctx context.Context, collectionID uint64) error {
+	for _, at := range m.listLocations(collectionID) {
+		if err := m.writeShadow(ctx, at, false); err != nil {
+			return fmt.Errorf("store the shadow of %s: %w", at.key, err)
+		}
+	}
+	return nil
+}
+
+// writeShadow makes a record's shadow current. Without mustRead, it trusts one that was current when last seen.
+func (m *Mirror) writeShadow(ctx context.Context, at location, mustRead bool) (err error) {
 	m.mutex.RLock()
 	entry := m.entries[at.collectionID][at]
 	m.mutex.RUnlock()
-	if record := m.getRecord(at); record != nil && entry != nil {
+	if entry == nil {
+		return nil
+	}
+	if err := entry.shadowSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer entry.shadowSlot.Release(1)
+	record := m.getRecord(at)
+	if record != nil && (mustRead || entry.shadow.record == nil || isOlder(entry.shadow.record, record)) {
 		entry.shadow, err = m.catalog.writeShadow(ctx, at, record, entry.shadow)
 	}
 	return err

@@ -11,6 +11,11 @@ import (
 // value. It also rewrites a trim point that is missing, corrupt or lower than the mirror has seen it: a trim
 // point only has to be at or below every flush sequence.
 func (m *Mirror) RaiseTrimPoint(ctx context.Context, log uint32, sequence uint64) (uint64, error) {
+	if sequence > max(m.GetTrimPoint(log), 1) {
+		if err := m.storeShadowsOfLog(ctx, log); err != nil {
+			return 0, err
+		}
+	}
 	sequence = max(sequence, m.GetTrimPoint(log), 1)
 	at := locateTrimPoint(log)
 	stored, err := m.catalog.load(ctx, at)
@@ -32,6 +37,16 @@ func (m *Mirror) RaiseTrimPoint(ctx context.Context, log uint32, sequence uint64
 	defer m.mutex.Unlock()
 	m.trimPoints[log] = max(m.trimPoints[log], stored.record.(*seguepb.CounterRecord).GetValue())
 	return m.trimPoints[log], nil
+}
+
+// storeShadowsOfLog precedes a trim, so that a manifest that is restored from its shadow needs no trimmed chunk.
+func (m *Mirror) storeShadowsOfLog(ctx context.Context, log uint32) error {
+	for _, collectionID := range m.listCollectionsOfLog(log) {
+		if err := m.StoreShadows(ctx, collectionID); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetTrimPoint returns the highest trim point of a log that the mirror has seen, or 0.

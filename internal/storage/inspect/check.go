@@ -55,7 +55,7 @@ type checker struct {
 	trimPoints map[uint32]uint64
 	// flushRanges has the lowest and highest flush sequence of each log that has a live shard.
 	flushRanges map[uint32]flushRange
-	// maxVersions has the highest format version of each kind of referenced file.
+	// maxVersions has the highest format version of each kind of referenced file, and of the log records.
 	maxVersions format.Versions
 	result      Result
 }
@@ -76,7 +76,7 @@ func CheckBucket(ctx context.Context, store objstore.Store) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkCluster(ctx, directory); err != nil {
+	if err := c.checkShadows(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.checkIDCounter(ctx); err != nil {
@@ -86,6 +86,9 @@ func CheckBucket(ctx context.Context, store objstore.Store) (*Result, error) {
 		if err := c.checkLog(ctx, log); err != nil {
 			return nil, fmt.Errorf("check log %d: %w", log, err)
 		}
+	}
+	if err := c.checkCluster(ctx, directory); err != nil {
+		return nil, err
 	}
 	compareKeys := func(left, right Problem) int { return strings.Compare(left.Key, right.Key) }
 	slices.SortStableFunc(c.result.Problems, compareKeys)
@@ -129,15 +132,60 @@ func (c *checker) checkCluster(ctx context.Context, directory *seguepb.Directory
 			epoch, directory.GetHeader().GetEpoch())
 		return nil
 	}
+	damage, err := c.catalog.CheckClusterShadow(ctx)
+	if damage != nil {
+		c.addDamages([]catalog.Damage{*damage})
+	}
+	if err != nil || damage != nil {
+		return err
+	}
 	generation := cluster.GetGate().GetGeneration()
 	for _, kind := range slices.Sorted(maps.Keys(c.maxVersions)) {
 		if format.Generations[generation] != nil && c.maxVersions[kind] > format.GetVersion(generation, kind) {
-			c.addProblem(catalog.ClusterKey, "the record is outdated: it admits generation %d, but a %s file has version %d",
+			c.addProblem(catalog.ClusterKey, "the record is outdated: it admits generation %d, but a stored %s has version %d",
 				generation, kind, c.maxVersions[kind])
 			break
 		}
 	}
 	return nil
+}
+
+// checkShadows warns of each corrupt shadow. No read depends on one, and its writer replaces it.
+func (c *checker) checkShadows(ctx context.Context) error {
+	objects, err := objstore.List(ctx, c.store, catalog.ShadowsPrefix, "", 0)
+	if err != nil {
+		return fmt.Errorf("list the shadows: %w", err)
+	}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(checkConcurrency)
+	for _, object := range objects {
+		group.Go(func() error {
+			err := c.verifyRecord(ctx, object.Key)
+			if errors.Is(err, format.ErrCorrupt) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				c.addWarning(object.Key, "the shadow is damaged: %v", err)
+			}
+			if isDamaged(err) {
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (c *checker) verifyRecord(ctx context.Context, key string) error {
+	data, _, err := objstore.Read(ctx, c.store, key)
+	if err != nil {
+		return err
+	}
+	header, err := format.ParseHeader(data)
+	if err == nil {
+		_, err = catalog.DecodeRecord(header.Kind, data)
+	}
+	return err
 }
 
 // checkIDCounter accepts an absent or old counter, since every block of IDs starts at or above the clock.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -65,6 +66,7 @@ func (c *checker) checkLog(ctx context.Context, log uint32) error {
 	if err != nil {
 		return err
 	}
+	c.maxVersions[format.KindRecord] = max(c.maxVersions[format.KindRecord], verification.MaxRecordVersion)
 	c.result.VerifiedObjectCount += verification.IntactChunkCount
 	c.result.VerifiedBytes += verification.IntactBytes
 	for _, fault := range verification.Faults {

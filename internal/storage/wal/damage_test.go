@@ -414,7 +414,7 @@ func TestDamagedLogRefusesReadsAndWritesUntilItIsRepaired(t *testing.T) {
 					require.Equal(c, formatTestKey(sequence), damages[0].GetKey())
 					require.Empty(c, owner.listDamagedKeys())
 					if damaged != nil {
-						copyKey := fmt.Sprintf("%s%s-%08x", quarantinePrefix, formatTestKey(sequence), format.Checksum(damaged))
+						copyKey := fmt.Sprintf("quarantine/%s-%08x", formatTestKey(sequence), format.Checksum(damaged))
 						require.Equal(c, damaged, c.readObject(copyKey))
 					}
 					if sequence > 1 {

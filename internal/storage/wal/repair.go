@@ -17,7 +17,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
-	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -28,8 +27,6 @@ const (
 	repairTimeout = 10 * time.Minute
 	// repairOwnerTimeout is how long a repair waits for the log to get an owner.
 	repairOwnerTimeout = 20 * time.Second
-	// quarantinePrefix holds a copy of each object that a repair has replaced.
-	quarantinePrefix = "quarantine/"
 	// planDigestHeader is the gRPC metadata with the result of digestLosses for the caller's plan. It is no field of the
 	// request, because earlier releases refuse unknown ones.
 	planDigestHeader = "segue-repair-plan"
@@ -268,16 +265,12 @@ func (t *term) writeReplacements(ctx context.Context, replacements []replacement
 	return runParallel(ctx, len(replacements), func(ctx context.Context, i int) error {
 		planned := replacements[i]
 		key := catalog.FormatChunkKey(t.bucket.log, planned.fault.Sequence)
-		object, etag, err := objstore.Read(ctx, store, key)
-		if err == nil && errors.Is(planned.fault.Err, objstore.ErrNotFound) {
-			return fmt.Errorf("%s has been put back since the audit", key)
-		}
-		if err == nil {
-			copyKey := fmt.Sprintf("%s%s-%08x", quarantinePrefix, key, format.Checksum(object))
-			err = objstore.Create(ctx, store, copyKey, object, nil)
-		}
-		if err != nil && !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, objstore.ErrPreconditionFailed) {
+		etag, err := catalog.QuarantineObject(ctx, store, key)
+		if err != nil {
 			return err
+		}
+		if etag != "" && errors.Is(planned.fault.Err, objstore.ErrNotFound) {
+			return fmt.Errorf("%s has been put back since the audit", key)
 		}
 		if _, err := objstore.Write(ctx, store, key, planned.data, objstore.PutOptions{IfMatch: etag}); err != nil {
 			return fmt.Errorf("replace %s: %w", key, err)

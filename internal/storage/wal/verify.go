@@ -23,6 +23,8 @@ type Fault struct {
 type Verification struct {
 	IntactChunkCount int
 	IntactBytes      uint64
+	// MaxRecordVersion is the highest format version in the intact chunks.
+	MaxRecordVersion format.Version
 	// Faults is in sequence order.
 	Faults []Fault
 }
@@ -52,8 +54,12 @@ func (b bucketLog) verifyChunks(ctx context.Context, from, end uint64) (result V
 		count := min(end-from, windowChunkCount)
 		end -= count
 		chunks, errs := make([]storedChunk, count), make([]error, count)
+		maxVersions := make([]format.Version, count)
 		err := runParallel(ctx, len(chunks), func(ctx context.Context, i int) error {
 			chunks[i], errs[i] = b.readChunk(ctx, end+uint64(i))
+			for _, record := range chunks[i].records {
+				maxVersions[i] = max(maxVersions[i], record.GetVersion())
+			}
 			chunks[i].records = nil
 			return ignoreDamage(errs[i])
 		})
@@ -70,6 +76,7 @@ func (b bucketLog) verifyChunks(ctx context.Context, from, end uint64) (result V
 				continue
 			}
 			result.IntactChunkCount++
+			result.MaxRecordVersion = max(result.MaxRecordVersion, maxVersions[i])
 			result.IntactBytes += uint64(chunks[i].sizeBytes)
 			successor = chunks[i].index
 		}

@@ -140,17 +140,25 @@ func (r *reader) ReadVectorRange(fieldID uint32, firstRow, endRow int) ([]float3
 	return values, nil
 }
 
-func (r *reader) Verify() error {
-	data, err := segment.ReadRange(r.object, 0, r.object.Size())
-	if err != nil {
-		return err
-	}
+// VerifyChecksum compares a whole file with the checksum in its footer. It needs no schema.
+func VerifyChecksum(data []byte) error {
 	offset, digits, found := computeFileChecksum(0, data)
 	if !found {
 		return newCorruptError("footer has no key %s", checksumKey)
 	}
 	if stored := string(data[offset : offset+checksumDigitCount]); stored != digits {
 		return newCorruptError("file checksum is %s, expected %q", digits, stored)
+	}
+	return nil
+}
+
+func (r *reader) Verify() error {
+	data, err := segment.ReadRange(r.object, 0, r.object.Size())
+	if err != nil {
+		return err
+	}
+	if err := VerifyChecksum(data); err != nil {
+		return err
 	}
 	for _, entry := range r.directory.columns {
 		if columnar.IsVectorField(r.schema, entry.fieldID) {

@@ -1,0 +1,87 @@
+package maintenance
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+func (c *testCluster) rejectLeaderPuts(prefix string) {
+	c.leaderStore.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+		if request.Method == "PUT" && strings.HasPrefix(request.Key, prefix) {
+			return objstore.ErrRejected
+		}
+		return apply()
+	})
+}
+
+// createTwoSegments returns the key of the first segment of collection 1.
+func (c *testCluster) createTwoSegments() string {
+	c.createCollection("c", 1, noMetric)
+	c.insertAndFlush(1, 0, 100)
+	c.insertAndFlush(1, 100, 100)
+	return c.getFirstSegmentKey()
+}
+
+func TestFileThatAShadowNeedsIsNotDeleted(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		inputKey := c.createTwoSegments()
+		c.rejectLeaderPuts(catalog.ShadowsPrefix + manifestKey)
+		c.compact(1)
+		time.Sleep(settleDelay)
+		require.Contains(t, c.listKeys(""), inputKey)
+		c.leaderStore.SetInterceptor(nil)
+		time.Sleep(settleDelay)
+		require.True(t, c.hasNoGarbage(1))
+	})
+}
+
+func TestKnownBugLateDeleteAfterARollbackOfAManifestAndItsShadow(t *testing.T) {
+	config := newTestConfig()
+	config.GracePeriod = 10 * time.Second
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		inputKey, oldManifest := c.createTwoSegments(), c.readObject(manifestKey)
+		c.compact(1)
+		time.Sleep(2 * time.Second)
+		outputKey := c.getFirstSegmentKey()
+		require.NotEqual(t, inputKey, outputKey)
+		c.change(func() { c.nodes["data-1"].draining, c.nodes["data-2"].draining = true, true })
+		c.failOverWithoutShadows(manifestKey, oldManifest)
+		time.Sleep(settleDelay)
+		// This is the previous leader's DELETE of a retired file.
+		c.replaceObject(inputKey, nil)
+		var violation error
+		if !slices.Contains(c.listKeys(""), outputKey) {
+			violation = fmt.Errorf("both copies of 100 rows are deleted: %s and %s", inputKey, outputKey)
+		}
+		knownbug.ExpectFailure(t, "BUG-124", violation)
+	})
+}
+
+func TestKnownBugInterruptedCreationLeavesObjects(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		creation, err := c.mirror.BeginCreation(t.Context())
+		require.NoError(t, err)
+		c.rejectLeaderPuts(catalog.DirectoryKey)
+		record := &seguepb.CollectionRecord{Shards: []*seguepb.Shard{{Range: &seguepb.HashRange{End: schema.HashSpace}}}}
+		require.Error(t, creation.Commit(t.Context(), "c", record, map[uint32]*seguepb.ShardContents{0: {}}))
+		c.failOver(func() {})
+		time.Sleep(settleDelay)
+		var violation error
+		if key := catalog.FormatManifestKey(creation.ID, 0); slices.Contains(c.listKeys(""), key) {
+			violation = fmt.Errorf("%s remains without an operator", key)
+		}
+		knownbug.ExpectFailure(t, "BUG-409", violation)
+	})
+}
