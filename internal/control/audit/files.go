@@ -30,10 +30,17 @@ func (a *Auditor) planFileRemoval(collectionID uint64, damage catalog.Damage) re
 		if err := a.confirmLoss(ctx, collectionID, damage); err != nil {
 			return fmt.Errorf("the file is kept: %w", err)
 		}
-		if segment != nil {
-			return a.removeSegment(ctx, collectionID, segment.GetId())
+		if segment == nil {
+			return a.replaceTombstoneFile(ctx, collectionID, damage.Key)
 		}
-		return a.replaceTombstoneFile(ctx, collectionID, damage.Key)
+		isRebuilt, err := a.rebuildSegmentFile(ctx, collectionID, damage.Reference)
+		if isRebuilt {
+			r.Remedy, r.LosesData = "write the file again from the log; loses nothing", false
+		}
+		if isRebuilt || err != nil {
+			return err
+		}
+		return a.removeSegment(ctx, collectionID, segment.GetId())
 	}
 	return r
 }

@@ -126,3 +126,17 @@ func TestRepairOfASnapshotsTombstoneFileIgnoresPurgedContents(t *testing.T) {
 		require.Len(t, searchAllRows(t.Context(), c.loadReplica(nil, c.newCache(t.TempDir()), 3)), 580)
 	})
 }
+
+func TestRepairWritesALostSegmentAgainFromTheLog(t *testing.T) {
+	runWithCluster(t, Config{GracePeriod: -1, SegmentBytes: 16 << 10}, func(t *testing.T, c *testCluster) {
+		c.writeDeletes()
+		c.writeChunk(1, makeKeys(600, 100), record.Insert)
+		segments := c.getContents(1, 1).GetSegments()
+		c.replaceObject(segments[len(segments)-1].GetFiles()[0].GetKey(), nil)
+		repaired := c.repair().GetRepaired()
+		require.Len(t, repaired, 1)
+		replica := c.loadReplica(nil, c.newCache(t.TempDir()), 1)
+		requireVectors(t, c.expected[1], searchAllRows(t.Context(), replica))
+		require.False(t, repaired[0].GetLosesData())
+	})
+}

@@ -1,0 +1,86 @@
+package audit
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/control/jobs"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+// rebuildSegmentFile repeats the flush that may have written a lost file. If an output has the file's size and
+// checksum, it takes the file's place. The result is false if the log lacks a chunk, or a compaction wrote the file.
+func (a *Auditor) rebuildSegmentFile(ctx context.Context, collectionID uint64, lost catalog.Reference) (bool, error) {
+	task := a.planRepeatedFlush(a.cluster.Mirror.GetCollectionRecords(collectionID), lost.Segment)
+	if task == nil {
+		return false, nil
+	}
+	// The caller's operation slot keeps garbage collection away from the outputs.
+	defer a.cluster.RequestListing(collectionID)
+	result, err := a.runner.RunTask(ctx, task)
+	if err != nil && (jobs.IsTransient(err) || ctx.Err() != nil) {
+		return false, err
+	}
+	outputs := catalog.ListFiles(&seguepb.ShardContents{Segments: result.GetSegments()})
+	outputIndex := slices.IndexFunc(outputs, func(file *seguepb.FileReference) bool {
+		return file.GetSizeBytes() == lost.File.GetSizeBytes() && file.GetChecksum() == lost.File.GetChecksum()
+	})
+	if outputIndex < 0 {
+		return false, nil
+	}
+	replaceFile := func(_ uint32, contents *seguepb.ShardContents) (removed []*seguepb.FileReference, _ error) {
+		for _, segment := range contents.GetSegments() {
+			for index, file := range segment.GetFiles() {
+				if file.GetKey() == lost.File.GetKey() {
+					segment.Files[index], removed = outputs[outputIndex], append(removed, file)
+				}
+			}
+		}
+		return removed, nil
+	}
+	err = a.updateContents(ctx, collectionID, replaceFile)
+	return err == nil, err
+}
+
+// planRepeatedFlush returns the flush of the untrimmed chunks between the previous flush and segment's, or nil.
+func (a *Auditor) planRepeatedFlush(records catalog.CollectionRecords, segment *seguepb.Segment) *seguepb.Task {
+	shards := records.Collection.GetShards()
+	index := slices.IndexFunc(shards, func(shard *seguepb.Shard) bool {
+		return schema.OverlapsRange(shard.GetRange(), segment.GetRange())
+	})
+	if index < 0 {
+		return nil
+	}
+	log, contents := shards[index].GetLog(), records.Manifests[shards[index].GetId()].GetContents()
+	from, end := max(a.cluster.Mirror.GetTrimPoint(log), 1), segment.GetDeletesAppliedSequence()
+	for _, file := range contents.GetTombstoneFiles() {
+		if file.GetEndSequence() < end {
+			from = max(from, file.GetEndSequence())
+		}
+	}
+	for _, other := range contents.GetSegments() {
+		if other.GetDeletesAppliedSequence() < end {
+			from = max(from, other.GetDeletesAppliedSequence())
+		}
+	}
+	if from >= end {
+		return nil
+	}
+	// The codebooks of that flush give the order of the rows.
+	collection := proto.CloneOf(records.Collection)
+	for _, codebook := range collection.GetCodebooks() {
+		codebook.Active = slices.ContainsFunc(segment.GetIndexes(), func(index *seguepb.IndexReference) bool {
+			return index.GetCodebookId() == codebook.GetId()
+		})
+	}
+	return &seguepb.Task{
+		Collection: collection,
+		Shard:      &seguepb.Shard{Range: segment.GetRange(), Log: log},
+		Inputs:     &seguepb.ShardContents{FlushSequence: from},
+		Operation:  &seguepb.Task_Flush{Flush: &seguepb.FlushTask{EndSequence: end}},
+	}
+}
