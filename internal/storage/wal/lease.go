@@ -93,6 +93,8 @@ func (t *term) probeBucket(ctx context.Context) error {
 	if closed {
 		return errTermClosed
 	}
+	// The last step saves a round trip if the lease has expired before the probes.
+	isExpired := t.isLeaseExpired()
 	err := runParallel(ctx, probeCount+1, func(ctx context.Context, i int) error {
 		if i == probeCount {
 			return t.checkExpiredLease(ctx)
@@ -104,6 +106,9 @@ func (t *term) probeBucket(ctx context.Context) error {
 		}
 		return err
 	})
+	if err == nil && !isExpired {
+		err = t.checkExpiredLease(ctx)
+	}
 	if err == nil {
 		t.extendLease(startedAt)
 	}
