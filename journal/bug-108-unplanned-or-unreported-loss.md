@@ -13,6 +13,8 @@
 **Tests.** `TestRepairAppliesNoLossThatItsPlanLacks`, `TestRepairReplacesNoChunkThatItsPlanCouldNotExamine`, `TestOwnerReplacesNoChunkThatThePlanLacks`,
 `TestUnlistedSnapshotFromBeforeASplitIsRecovered`, `TestRecoveredShardIsRightOrUnknown`, `TestFailedRemedyHidesNoAppliedOne`, `TestInterruptedRepairFailsAndPrintsItsPlan`.
 
+The original scripts for the hidden loss, for BUG-407 and for the skipped checksums of BUG-216 now end early, because a query node uploads the file. Each also passed with the caches wiped first.
+
 **Cost.** `--yes` audits the records several times, and damage that hides other damage needs a second run. Not measured.
 
 **Remains.** `--yes` is bound to the plan that it computes, not to an earlier command's: it also repairs an object that is lost between the two commands.

@@ -49,7 +49,7 @@ chunk was a fence. Only the owner has the chunks in memory, and the nonce that i
 
 **Replicas reload.** A replica that had applied the lost chunk would keep its deletes in its bitmaps and lose its rows at the next flush,
 so an upserted key would vanish there and keep its old row elsewhere. The repair keeps the log refusing for 4 s, in which every serving
-replica asks for a read index. That needs no new state in the protocol.
+replica asks for a read index. One that cannot reach the owner [learns of it from the leader](bug-218-gap-taken-for-end.md).
 
 ## Other uses of listings
 
@@ -59,18 +59,7 @@ replica asks for a read index. That needs no new state in the protocol.
 | backfill | read from the bucket by each reader | its GET fails, and the backfill ends there |
 | `check` | found by GET | found missing by GET |
 
-Trimming trusts the listed size. A test whose listing showed objects that had never existed made it delete a fence. A listing that only
-lags can show another size only if the fence's key has held an earlier object, and there are three such cases:
-
-| earlier object | the fence |
-| --- | --- |
-| a trimmed chunk | is below the trim point, so its writer has discarded it and fenced again |
-| a lost data chunk | stops no owner: the writer of that chunk continues at a later key |
-| a damaged fence that a repair has replaced | counts |
-
-Trimming therefore deletes only objects that are longer than a fence, which keeps a truncated fence with or without its repair. A fence
-that was overwritten with a longer object is a lost fence, a limit in the guarantees. A GET before each DELETE would not recognize that one
-before its repair either, and would add a third request to every chunk.
+Trimming first trusted the listed size, and could delete a fence. [BUG-117](bug-117-lost-fence.md) has the fix.
 
 ## What failed
 
