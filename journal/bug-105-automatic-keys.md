@@ -14,6 +14,7 @@ the loss of the counter.
 
 **Tests.** `TestAutomaticKeysSkipSuppliedOnes` and `TestCheckedInsertKeepsARowThatIsWrittenAfterItsCheck` fail without the check.
 
-**Cost.** These inserts need a serving replica of their shards. They wait for the PUT in flight and for a strong read, and are no longer batched. Their rate was not measured.
+**Cost.** These inserts need a serving replica of their shards. They wait for the PUT in flight and for a strong read, and are no longer batched.
+With 16 callers, one row each and a store latency of 30 ms, they fell from 224 to 114 per second (one run).
 
 **Remaining.** Proxies of earlier releases do not check. Beside nodes of the first release, the check misses a concurrent write of the key.

@@ -10,7 +10,8 @@ This file covers the bug's items about writes.
 | An abandoned insert appears after a delete by filter. | The condition covered only the keys that the delete had read. | The delete first revokes the collection's tokens. It waits for reserved writes instead, so it starves none. | `TestAbandonedInsertDoesNotFollowALaterDeleteByFilter` |
 | A resent delete by filter removes rows that have come to match. | It ignored its idempotency key. | It logs a hash of key and filter. A resend that finds it deletes nothing, and fails if rows match, since the first attempt may be incomplete. | `TestKeyedResendOfADeleteByFilterKeepsTheRowsThatHaveComeToMatch` |
 
-**Cost.** A delete by filter makes each write in progress on its collection take one or two more attempts; the rate was not measured. After a partial delete, the application needs a new key.
+**Cost.** A delete by filter makes each write in progress on its collection take one or two more attempts. That did not slow 16 local callers
+(217 and 218 upserts/s, one run each); distant clients and batched logs were not measured. After a partial delete, the application needs a new key.
 
 **Remaining.** A resent delete by filter without a key reads again, as in [BUG-111](bug-111-unkeyed-resends.md). Owners of earlier releases revoke no token.
 A resend through an alias that has changed still goes to the new collection, because the request ID has the collection's ID. A fix would ask every log of the cluster before each keyed

@@ -1,0 +1,307 @@
+package milvusapi
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+)
+
+// rowBackend stores one vector for each key. A filter that lists no keys matches every row.
+type rowBackend struct {
+	*memoryBackend
+	rowMutex      sync.Mutex
+	vectors       map[int64][]byte
+	contentHashes map[uint64]bool
+}
+
+func newRowServer(t *testing.T, hasAutomaticKeys bool) (*Server, *rowBackend) {
+	collectionSchema := &schemapb.CollectionSchema{Fields: makeSchema().Fields[:2]}
+	collectionSchema.Fields[1].AutoID = hasAutomaticKeys
+	_, memory := newTestServer(t, collectionSchema)
+	backend := &rowBackend{memoryBackend: memory, vectors: map[int64][]byte{}, contentHashes: map[uint64]bool{}}
+	return NewServer(backend), backend
+}
+
+func (b *rowBackend) AllocateIDs(ctx context.Context, count int) (int64, error) {
+	b.rowMutex.Lock()
+	defer b.rowMutex.Unlock()
+	return b.memoryBackend.AllocateIDs(ctx, count)
+}
+
+func (b *rowBackend) Write(ctx context.Context, request *WriteRequest) (result WriteResult, err error) {
+	blind := *request
+	if request.CheckKeys != nil {
+		err = request.CheckKeys(ctx, request.Rows.Keys())
+	} else if request.ReadRows != nil {
+		blind.ReadRows = nil
+		blind.Rows, err = request.ReadRows(ctx)
+	}
+	if err != nil {
+		return result, err
+	}
+	b.rowMutex.Lock()
+	defer b.rowMutex.Unlock()
+	if slices.ContainsFunc(request.ExcludedContentHashes, func(hash uint64) bool { return b.contentHashes[hash] }) {
+		return result, ErrEqualWrite
+	}
+	b.contentHashes[request.ContentHash], b.mutations = true, nil
+	result, err = b.memoryBackend.Write(ctx, &blind)
+	for _, mutation := range b.mutations {
+		for row, key := range column.Cast[int64](mutation.Rows.Keys().Data) {
+			delete(b.vectors, key)
+			if mutation.Operation != record.Delete {
+				b.vectors[key] = slices.Clone(mutation.Rows[1].Bytes(row))
+			}
+		}
+	}
+	return result, err
+}
+
+func (b *rowBackend) Query(_ context.Context, collection *Collection, options ReadOptions) (column.Batch, error) {
+	b.rowMutex.Lock()
+	defer b.rowMutex.Unlock()
+	keys, rows := slices.Sorted(maps.Keys(b.vectors)), schema.NewBatch(getSchema(collection))
+	if listed, _, hasKeys := filter.SplitKeys(getSchema(collection), options.Filter); hasKeys {
+		keys = column.Cast[int64](listed.Data)
+	}
+	for _, key := range keys {
+		if vector := b.vectors[key]; vector != nil && rows.Len() < options.Limit {
+			rows[0].AppendInt64(key)
+			rows[1].Append(vector)
+		}
+	}
+	return rows[:1+len(options.OutputFieldIDs)], nil
+}
+
+// countRows returns the number of rows whose vector has value.
+func (b *rowBackend) countRows(value float32) (rowCount int) {
+	b.rowMutex.Lock()
+	defer b.rowMutex.Unlock()
+	for _, vector := range b.vectors {
+		if column.Cast[float32](vector)[0] == value {
+			rowCount++
+		}
+	}
+	return rowCount
+}
+
+// sdkClient is one connection of an SDK whose clock stands still.
+type sdkClient struct {
+	milvuspb.MilvusServiceClient
+	ctx context.Context
+}
+
+func reconnectSDK(t *testing.T, server *Server, userAgent string) sdkClient {
+	connection, err := grpc.NewClient(connectClient(t, server).Target(),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithUserAgent(userAgent))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "identifier", "4294967296", "client-request-unixmsec", "1")
+	client := sdkClient{milvuspb.NewMilvusServiceClient(connection), ctx}
+	_, err = client.Connect(ctx, &milvuspb.ConnectRequest{})
+	require.NoError(t, err)
+	return client
+}
+
+// startSDK connects a new client, which has no cached schema.
+func startSDK(t *testing.T, server *Server, userAgent string) sdkClient {
+	client := reconnectSDK(t, server, userAgent)
+	_, err := client.DescribeCollection(client.ctx, &milvuspb.DescribeCollectionRequest{CollectionName: testCollectionName})
+	require.NoError(t, err)
+	return client
+}
+
+func getMutationError(result *milvuspb.MutationResult, err error) error {
+	if reason := result.GetStatus().GetReason(); reason != "" {
+		return fmt.Errorf("status: %s", reason)
+	}
+	return err
+}
+
+func (c sdkClient) upsertRow(value float32) error {
+	keys := &schemapb.ScalarField{Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: []int64{1}}}}
+	fields := []*schemapb.FieldData{makeScalars("id", keys), makeVectors(2, value, 1)}
+	request := &milvuspb.UpsertRequest{CollectionName: testCollectionName, NumRows: 1, FieldsData: fields}
+	return getMutationError(c.Upsert(c.ctx, request))
+}
+
+func (c sdkClient) insertRow(value float32) error {
+	fields := []*schemapb.FieldData{makeVectors(2, value, 1)}
+	request := &milvuspb.InsertRequest{CollectionName: testCollectionName, NumRows: 1, FieldsData: fields}
+	return getMutationError(c.Insert(c.ctx, request))
+}
+
+func (c sdkClient) deleteRows(expression string) error {
+	return getMutationError(c.Delete(c.ctx, &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: expression}))
+}
+
+func TestAutomaticKeysSkipSuppliedOnes(t *testing.T) {
+	const suppliedCount = 5000
+	server, backend := newRowServer(t, true)
+	firstID, err := backend.AllocateIDs(t.Context(), 0)
+	require.NoError(t, err)
+	for offset := range int64(suppliedCount) {
+		backend.vectors[firstID+offset] = column.Cast[byte]([]float32{2, 1})
+	}
+	require.NoError(t, startSDK(t, server, "grpc-go").insertRow(1))
+	assert.Equal(t, []int{1, suppliedCount}, []int{backend.countRows(1), backend.countRows(2)})
+}
+
+func TestResendOfPymilvusChangesNoRow(t *testing.T) {
+	server, backend := newRowServer(t, true)
+	first, other := startSDK(t, server, "grpc-python"), startSDK(t, server, "grpc-python")
+	reconnect := func() sdkClient { return reconnectSDK(t, server, "grpc-python") }
+	require.NoError(t, first.upsertRow(1))
+	require.NoError(t, reconnect().upsertRow(1), "the row is unchanged")
+	require.NoError(t, other.upsertRow(2))
+	require.Equal(t, codes.DeadlineExceeded, status.Code(reconnect().upsertRow(1)))
+	require.Equal(t, 1, backend.countRows(2))
+
+	require.NoError(t, first.deleteRows("id in [1]"))
+	require.NoError(t, reconnect().deleteRows("id in [1]"), "the row is absent")
+	require.Equal(t, codes.DeadlineExceeded, status.Code(reconnect().upsertRow(1)))
+	require.NoError(t, other.upsertRow(2))
+	require.Equal(t, codes.DeadlineExceeded, status.Code(reconnect().deleteRows("id in [1]")))
+
+	first = reconnect()
+	require.NoError(t, first.insertRow(4))
+	require.NoError(t, first.insertRow(3))
+	require.Equal(t, codes.DeadlineExceeded, status.Code(reconnect().insertRow(3)))
+	assert.Equal(t, []int{0, 1, 1}, []int{backend.countRows(1), backend.countRows(2), backend.countRows(3)})
+}
+
+func TestEqualCallsOfPymilvusAllApply(t *testing.T) {
+	server, backend := newRowServer(t, true)
+	reconnected := reconnectSDK(t, server, "grpc-python")
+	for range 3 {
+		require.NoError(t, reconnected.insertRow(1))
+		require.NoError(t, startSDK(t, server, "grpc-python").insertRow(2))
+		require.NoError(t, reconnectSDK(t, server, "grpc-python").insertRow(3))
+
+		// A new process needs no schema for a delete.
+		require.NoError(t, reconnected.upsertRow(4))
+		script := reconnectSDK(t, server, "grpc-python")
+		require.NoError(t, script.deleteRows("id in [2]"))
+		require.NoError(t, script.deleteRows("id in [1]"))
+		require.Zero(t, backend.countRows(4))
+	}
+	assert.Equal(t, []int{3, 3, 3}, []int{backend.countRows(1), backend.countRows(2), backend.countRows(3)})
+}
+
+func TestRepeatedWritesOfNodeWithAFrozenClockAllApply(t *testing.T) {
+	server, backend := newRowServer(t, false)
+	client := startSDK(t, server, "grpc-node-js")
+	for range 3 {
+		require.NoError(t, client.upsertRow(1))
+		require.Equal(t, 1, backend.countRows(1))
+		require.NoError(t, client.deleteRows("id in [1]"))
+		require.Zero(t, backend.countRows(1))
+	}
+}
+
+func TestResendOfNodeIsDroppedOnTheConnectionOfABalancer(t *testing.T) {
+	server, backend := newRowServer(t, false)
+	client := startSDK(t, server, "grpc-node-js")
+	require.NoError(t, client.upsertRow(1))
+	require.NoError(t, startSDK(t, server, "grpc-go").upsertRow(2))
+	require.NoError(t, client.upsertRow(1))
+	assert.Equal(t, 1, backend.countRows(2))
+}
+
+func TestKnownBugRepeatedWriteOfNodeWithAFrozenClockIsDroppedOnANewConnection(t *testing.T) {
+	server, backend := newRowServer(t, false)
+	client := startSDK(t, server, "grpc-node-js")
+	require.NoError(t, client.upsertRow(1))
+	require.NoError(t, client.deleteRows("id in [1]"))
+	require.NoError(t, reconnectSDK(t, server, "grpc-node-js").upsertRow(1))
+	knownbug.ExpectFailure(t, "BUG-120", backend.checkSingleRow())
+}
+
+func (b *rowBackend) checkSingleRow() error {
+	if rowCount := b.countRows(1); rowCount != 1 {
+		return fmt.Errorf("the acknowledged write has %d rows, expected 1", rowCount)
+	}
+	return nil
+}
+
+func TestKnownBugResendOfGoOrJavaAppliesTwice(t *testing.T) {
+	server, backend := newRowServer(t, true)
+	require.NoError(t, startSDK(t, server, "grpc-go").insertRow(1))
+	_ = reconnectSDK(t, server, "grpc-go").insertRow(1)
+	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
+}
+
+func TestKnownBugResendAfterAnAliasChangeAppliesToTheOtherCollection(t *testing.T) {
+	server, backend := newRowServer(t, true)
+	request := &milvuspb.InsertRequest{
+		CollectionName: testCollectionName, NumRows: 1, FieldsData: []*schemapb.FieldData{makeVectors(2, 1, 1)},
+	}
+	_, err := server.Insert(addHeaders(t, "idempotency-key=a"), request)
+	require.NoError(t, err)
+	backend.collection.Collection.Id++
+	_, _ = server.Insert(addHeaders(t, "idempotency-key=a"), request)
+	knownbug.ExpectFailure(t, "BUG-124", backend.checkSingleRow())
+}
+
+func TestKeyedResendOfADeleteByFilterKeepsTheRowsThatHaveComeToMatch(t *testing.T) {
+	server, backend := newRowServer(t, false)
+	client := startSDK(t, server, "grpc-go")
+	deleteWithKey := func(key string) error {
+		keyed := sdkClient{client, metadata.AppendToOutgoingContext(client.ctx, "idempotency-key", key)}
+		return keyed.deleteRows("id > 0")
+	}
+	require.NoError(t, client.upsertRow(1))
+	require.NoError(t, deleteWithKey("a"))
+	require.NoError(t, deleteWithKey("a"))
+	require.NoError(t, client.upsertRow(2))
+	require.Equal(t, codes.DeadlineExceeded, status.Code(deleteWithKey("a")))
+	require.Equal(t, 1, backend.countRows(2))
+	require.NoError(t, deleteWithKey("b"))
+	assert.Zero(t, backend.countRows(2))
+}
+
+func TestRefusedChangeOfTheJavaSDKIsRetriedAndEndsWithACodeThatItThrows(t *testing.T) {
+	for _, test := range []struct {
+		userAgent, method string
+		refusalCount      int
+		expected          codes.Code
+	}{
+		{"grpc-java-netty/1.59", "Upsert", 70, codes.OK},
+		{"grpc-java-netty/1.59", "Upsert", 1000, codes.DeadlineExceeded},
+		{"grpc-java-netty/1.59", "AlterAlias", 1000, codes.DeadlineExceeded},
+		{"grpc-java-netty/1.59", "Search", 1, codes.Unavailable},
+		{"grpc-python/1.70", "Upsert", 1, codes.Unavailable},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, info := addHeaders(t, "user-agent="+test.userAgent), &grpc.UnaryServerInfo{FullMethod: MethodPrefix + test.method}
+			attemptCount := 0
+			_, err := interceptCall(ctx, &milvuspb.UpsertRequest{}, info, func(context.Context, any) (any, error) {
+				if attemptCount++; attemptCount <= test.refusalCount {
+					return nil, ErrUnavailable
+				}
+				return newSuccess(), nil
+			})
+			assert.Equal(t, test.expected, status.Code(err), "%+v", test)
+		})
+	}
+}
