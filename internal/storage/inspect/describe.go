@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/codec"
 	"github.com/segue-db/segue/internal/format/segment"
+	"github.com/segue-db/segue/internal/format/segment/segmentv2"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -131,6 +132,9 @@ func describeChunk(data []byte) (any, error) {
 }
 
 func describeParquet(data []byte) (content any, err error) {
+	if err := segmentv2.VerifyChecksum(data); err != nil {
+		return nil, err
+	}
 	defer func() {
 		// The library trusts the offsets and the schema in a footer.
 		if recovered := recover(); recovered != nil {
