@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
 )
 
 func (c *testCluster) revokeTokens() *Request {
@@ -146,5 +148,25 @@ func TestWriteWithoutATokenConflictsOnceItsLogHasACurrentOwner(t *testing.T) {
 		released.kill()
 		c.startOwner("b", Limits{})
 		require.ErrorIs(c, c.appendIf(delayed), ErrConflict)
+	})
+}
+
+func TestOwnerThatIgnoresTheTokenAgeDoesNotHideAnUnloggedWrite(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		concurrent := c.acquireToken(makeBlindWrite("1", "x"))
+		owner.setRPCInterceptor(func(_ context.Context, method string, handle func() (any, error)) (any, error) {
+			if method != "GetAppendStatus" {
+				return handle()
+			}
+			c.startAppendIf(concurrent)
+			time.Sleep(storeLatency / 2)
+			return owner.GetAppendStatus(c.ctx, &seguepb.LogRequest{Log: testLog})
+		})
+		dependent := makeDependentWrite("2", "x")
+		dependent.TokenTime = time.Now()
+		c.acquireToken(dependent)
+		require.Empty(c, c.readValues(), "the read misses the concurrent write")
+		require.ErrorIs(c, c.appendIf(dependent), ErrConflict)
 	})
 }
