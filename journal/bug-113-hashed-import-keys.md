@@ -7,9 +7,9 @@
 
 **Cause.** The hash identified a file by its base name.
 
-**Fix.** The low 32 bits of a key also depend on the file's absolute directory, with symbolic links resolved. That alone would duplicate
+**Fix.** The low 32 bits of a key also depend on the file's absolute directory. That alone would duplicate
 every row of a file that is imported again after a move, or after an upgrade of `seguectl`. The keys that one row gets in all
-directories form a range, so the import first reads that range for each file's first row. It refuses the file if the row is
+directories form a range, so the import first reads that range for each file's first 16 rows. It refuses the file if a row is
 there only under the key of a directory outside this import.
 
 | Rejected option | Defect |
@@ -17,10 +17,15 @@ there only under the key of a directory outside this import.
 | Number the equally named files of one import | The keys depend on the other arguments, so a pattern that later matches more files duplicates rows. Separate imports still merge. |
 | Hash all preceding rows | Equal first rows still merge. |
 
-**Tests.** `TestEqualRowsOfEquallyNamedFilesAreDistinct` and `TestRepeatedImportByAnotherPathDuplicatesNoRow` failed without the fix.
+**Failed attempt.** The first version resolved symbolic links and read only one row. An independent tester (a model) of the fix duplicated 1,000 rows
+by running one command twice, with a changed link and an updated first row (`TestMovedFileWithACorrectedFirstRowDuplicatesNoRow`).
 
-**Cost.** One strong query for each file without keys, which needs a collection that is not released. A new file is refused, with the
-remedy, if an earlier import had a file with its name and first row.
+**Tests.** `TestEqualRowsOfEquallyNamedFilesAreDistinct` and `TestRepeatedImportByAnotherPathDuplicatesNoRow` failed without the fix.
+`TestAnInterruptedImportWithoutKeysCanBeRepeated` failed the fifth call, which is now a query before any write. It fails the fourth upsert instead.
+
+**Cost.** Up to 16 strong queries for each file without keys, which needs a collection that is not released. A new file is refused, with the
+remedy, if an earlier import had a file with its name and one of those rows. A moved file whose first 16 rows have all been
+updated or deleted counts as a new file, and so does any file that an earlier `seguectl` imports again.
 
 **Open.** Two different rows can get one 62-bit key, with a probability of 10% at a billion rows. `TestKnownBugHashedKeyReplacesACollidingRow`
 shows the effect. A lookup of every key would find a collision, but cannot tell it from a row that an application has updated since an earlier

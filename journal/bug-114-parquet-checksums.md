@@ -12,6 +12,9 @@ and a3fa6a5's `seguectl` imports the new files.
 
 **Rejected.** A checksum of the whole file in its metadata: pyarrow copies the metadata when it rewrites a file, which would then be refused.
 
+**Failed attempt.** With one row group per page of rows, parquet-go's limit of 32,767 groups ended an export at about 256 GiB. An independent tester (a model)
+of the fix found that. Row groups now grow (`TestParquetExportHoldsMorePagesThanAFileHasRowGroups`).
+
 **Test.** `TestDamagedPageOfAnExportStopsTheImportBeforeAnyChange` failed without the fix.
 
 **Cost.** Import reads a file with checksums twice. An export of 300,000 128-d rows took 2.6 to 2.8 CPU seconds in `seguectl` instead of

@@ -8,6 +8,8 @@
 
 **Fix.** The link is resolved first. A link without a target is an error.
 
+**Failed attempt.** The first version wrote the schema of JSON Lines beside the link, so the target kept an old one. An independent tester (a model) of the fix found that.
+
 **Test.** `TestExportReplacesTheTargetOfASymbolicLink` failed without the fix.
 
 **Cost.** None.

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -14,7 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -51,20 +54,34 @@ func TestTheLastRowOfAKeyWinsWhileRequestsAreDelayedAndRefused(t *testing.T) {
 	require.Equal(t, bulktest.FormatRows(0, 30, 19, false), service.exportText(t))
 }
 
+// interruptedService fails the fourth upsert.
+type interruptedService struct {
+	*memoryService
+	upsertCount *atomic.Int32
+}
+
+func (s interruptedService) Upsert(
+	ctx context.Context, request *milvuspb.UpsertRequest, _ ...grpc.CallOption,
+) (*milvuspb.MutationResult, error) {
+	if s.upsertCount.Add(1) == 4 {
+		return nil, status.Error(codes.Internal, "interrupted")
+	}
+	return s.memoryService.Upsert(ctx, request)
+}
+
 func TestAnInterruptedImportWithoutKeysCanBeRepeated(t *testing.T) {
 	for name, text := range map[string]string{
 		"rows.jsonl": strings.Repeat(`{"vector":[1,2]}`+"\n", 3000),
 		"rows.fvecs": string(vectorfile.AppendFvecs(nil, make([]float32, 6000), 2)),
 	} {
 		var callCount atomic.Int32
-		path, service := writeInput(t, name, text), &memoryService{injectFault: func() error {
-			if callCount.Add(1) == 5 {
-				return status.Error(codes.Internal, "interrupted")
-			}
-			return nil
-		}}
-		require.ErrorContains(t, service.importFile(t, path), "interrupted")
+		path, service := writeInput(t, name, text), &memoryService{}
+		interrupted := interruptedService{service, &callCount}
+		options := ImportOptions{Collection: "items", Paths: []string{path}, Create: true, chunkBytes: 2000}
+		_, err := Import(t.Context(), interrupted, options)
+		require.ErrorContains(t, err, "interrupted")
 		require.NotEmpty(t, service.rowsByKey)
+		require.Less(t, len(service.rowsByKey), 3000)
 		require.NoError(t, service.importFile(t, path))
 		require.Len(t, service.rowsByKey, 3000)
 	}

@@ -141,6 +141,10 @@ type collection struct {
 	key         *seguepb.Field
 }
 
+func (c *collection) getMetric(fieldName string) string {
+	return c.description.GetStatus().GetExtraInfo()[milvusapi.MetricInfoPrefix+fieldName]
+}
+
 func (c *client) describeCollection(ctx context.Context, name string) (*collection, error) {
 	description, err := callWithRetry(ctx, c, c.service.DescribeCollection, &milvuspb.DescribeCollectionRequest{CollectionName: name})
 	if err != nil {

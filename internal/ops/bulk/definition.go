@@ -89,7 +89,7 @@ func (c *client) readDefinition(ctx context.Context, source *collection) (*defin
 		result.Indexes = append(result.Indexes, indexDefinition{index.GetIndexName(), index.GetFieldName(), index.GetParams()})
 	}
 	for _, name := range listVectorFields(source.schema) {
-		metric := description.GetStatus().GetExtraInfo()[milvusapi.MetricInfoPrefix+name]
+		metric := source.getMetric(name)
 		if metric != "" && result.getMetric(name) == "" {
 			result.setMetric(name, metric)
 		}

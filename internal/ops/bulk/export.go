@@ -56,6 +56,11 @@ func Export(ctx context.Context, service milvuspb.MilvusServiceClient, options E
 	if options.VectorField != "" && format != NumPy && format != Fvecs {
 		return 0, fmt.Errorf("--vector-field applies to npy and fvecs; a %s file has every field", format)
 	}
+	if info, err := os.Lstat(options.Path); err == nil && info.Mode()&os.ModeSymlink != 0 {
+		if options.Path, err = filepath.EvalSymlinks(options.Path); err != nil {
+			return 0, fmt.Errorf("resolve the symbolic link %s: %w", info.Name(), err)
+		}
+	}
 	c := newClient(service, options.RetryTimeout, options.Observer)
 	source, err := c.describeCollection(ctx, options.Collection)
 	if err != nil {
@@ -210,11 +215,6 @@ func (c *client) copyRows(ctx context.Context, source *collection, output sink) 
 // writeFileAtomically passes a temporary file to write, and renames it to path if write succeeds. A file
 // that it replaces keeps its permissions.
 func writeFileAtomically(path string, write func(*os.File) error) error {
-	if info, err := os.Lstat(path); err == nil && info.Mode()&os.ModeSymlink != 0 {
-		if path, err = filepath.EvalSymlinks(path); err != nil {
-			return fmt.Errorf("resolve the symbolic link %s: %w", info.Name(), err)
-		}
-	}
 	mode, isReplacement := os.FileMode(0o666), false
 	if info, err := os.Stat(path); err == nil {
 		mode, isReplacement = info.Mode(), true

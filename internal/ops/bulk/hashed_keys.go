@@ -20,6 +20,8 @@ const (
 	// directoryKeyMask has the bits of a hashed key that depend on the file's directory. The keys that a row gets in
 	// all directories therefore form one range.
 	directoryKeyMask = 1<<32 - 1
+	// sampleRowCount rows identify a moved file, also if some of them were corrected or updated since.
+	sampleRowCount = 16
 )
 
 // keyHasher derives the keys of an auto-ID collection from the file's path, the row number and the row, so that a
@@ -31,10 +33,8 @@ func (i *importer) newKeyHasher(file *input) (*keyHasher, error) {
 	if i.hasKeys(file) || !i.collection.key.GetAutoId() || i.options.FirstKey != nil {
 		return nil, nil
 	}
+	// Symbolic links stay unresolved, so that the same command always writes the same keys.
 	directory, err := filepath.Abs(filepath.Dir(file.file.Name()))
-	if err == nil {
-		directory, err = filepath.EvalSymlinks(directory)
-	}
 	return &keyHasher{xxhash.Sum64String(filepath.Base(file.file.Name())), xxhash.Sum64String(directory)}, err
 }
 
@@ -54,35 +54,39 @@ func (h *keyHasher) hashRow(rows column.Batch, row int, rowNumber int64) int64 {
 	return int64(digest.Sum64()>>2 ^ h.directoryHash&directoryKeyMask | hashedKeyBit)
 }
 
-// hashFirstRow returns the first row of file with its hashed key, or nil if it gets none.
-func (i *importer) hashFirstRow(file *input) (row column.Batch, key int64, err error) {
+// hashFirstRows returns the first rows of file and their hashed keys, if they get any.
+func (i *importer) hashFirstRows(file *input) (rows column.Batch, keys []int64, err error) {
 	hasher, err := i.newKeyHasher(file)
 	if hasher == nil || err != nil || !file.hasRows {
-		return nil, 0, err
+		return nil, nil, err
 	}
-	first, err := file.readChunk(1)
+	first, err := file.readChunk(i.options.chunkBytes)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	builder := newRowBuilder(i.collection.schema, true)
 	builder.partitions = file.partitions
 	if err := first.decodeRows(builder); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
-	key = hasher.hashRow(builder.rows, 0, builder.rowNumbers[0])
-	appendKey(builder.rows.Keys(), key)
-	return builder.rows, key, nil
+	for row := range min(len(builder.rowNumbers), sampleRowCount) {
+		keys = append(keys, hasher.hashRow(builder.rows, row, builder.rowNumbers[row]))
+	}
+	return builder.rows, keys, nil
 }
 
-// checkFilesNotMoved refuses a file whose first row the collection has only from a directory outside this import.
-// That is either a moved file, whose rows would be duplicated, or another file with an equal name and first row.
+// checkFilesNotMoved refuses a file if the collection has one of its first rows only from a directory outside this
+// import. That is either a moved file, whose rows would be duplicated, or another file with an equal name and row.
 func (i *importer) checkFilesNotMoved(ctx context.Context) error {
-	isFirstKey := map[string]bool{}
+	isImported := map[int64]bool{}
 	var hashedPaths []string
 	err := i.visitInputs(i.options.Paths, func(file *input) error {
-		row, _, err := i.hashFirstRow(file)
-		if row != nil {
-			isFirstKey[string(row.Keys().Bytes(0))], hashedPaths = true, append(hashedPaths, file.file.Name())
+		_, keys, err := i.hashFirstRows(file)
+		for _, key := range keys {
+			isImported[key] = true
+		}
+		if len(keys) > 0 {
+			hashedPaths = append(hashedPaths, file.file.Name())
 		}
 		return err
 	})
@@ -90,23 +94,24 @@ func (i *importer) checkFilesNotMoved(ctx context.Context) error {
 		return err
 	}
 	return i.visitInputs(hashedPaths, func(file *input) error {
-		row, key, err := i.hashFirstRow(file)
-		if row == nil {
-			return err
+		rows, keys, err := i.hashFirstRows(file)
+		for row, key := range keys {
+			storedKeys, listError := i.listCopies(ctx, rows, row, key)
+			if listError != nil || slices.Contains(storedKeys, key) {
+				return listError
+			}
+			if slices.ContainsFunc(storedKeys, func(storedKey int64) bool { return !isImported[storedKey] }) {
+				err = errors.New("the collection has some of these rows from an equally named file in another " +
+					"directory, or from an earlier release of seguectl; to repeat that import, use that path and " +
+					"release; to add the rows as new ones, rename the file or pass --first-key")
+			}
 		}
-		storedKeys, err := i.listCopies(ctx, row, key)
-		isForeign := func(storedKey string) bool { return !isFirstKey[storedKey] }
-		if !slices.ContainsFunc(storedKeys, isForeign) || slices.Contains(storedKeys, string(row.Keys().Bytes(0))) {
-			return err
-		}
-		return errors.New("the collection has this first row from an equally named file in another directory, " +
-			"or from an earlier release of seguectl; to repeat that import, use that directory and release; " +
-			"to add the rows as new ones, rename the file or pass --first-key")
+		return err
 	})
 }
 
-// listCopies returns the keys under which the collection has row, whose hashed key is key, from any directory.
-func (i *importer) listCopies(ctx context.Context, row column.Batch, key int64) (storedKeys []string, err error) {
+// listCopies returns the keys under which the collection has a row, whose hashed key is key, from any directory.
+func (i *importer) listCopies(ctx context.Context, rows column.Batch, row int, key int64) (storedKeys []int64, err error) {
 	bounds := schema.NewColumn(i.collection.key)
 	appendKey(&bounds, key&^directoryKeyMask)
 	appendKey(&bounds, key|directoryKeyMask)
@@ -114,9 +119,9 @@ func (i *importer) listCopies(ctx context.Context, row column.Batch, key int64) 
 	for {
 		stored, hasMore, err := i.readStoredRows(ctx, keys, firstPageRows)
 		for index := range stored.Len() {
-			isEqual := func(left, right column.Column) bool { return bytes.Equal(left.Bytes(index), right.Bytes(0)) }
-			if slices.EqualFunc(stored[1:], row[1:], isEqual) {
-				storedKeys = append(storedKeys, string(stored.Keys().Bytes(index)))
+			isEqual := func(left, right column.Column) bool { return bytes.Equal(left.Bytes(index), right.Bytes(row)) }
+			if slices.EqualFunc(stored[1:], rows[1:], isEqual) {
+				storedKeys = append(storedKeys, parseKey(stored.Keys(), index))
 			}
 		}
 		if !hasMore || err != nil {

@@ -113,4 +113,10 @@ func TestExportReplacesTheTargetOfASymbolicLink(t *testing.T) {
 	_, err := Export(t.Context(), service, ExportOptions{Collection: "items", Path: link})
 	require.NoError(t, err)
 	require.Equal(t, keyedRow, bulktest.ReadFile(t, target))
+	for _, path := range []string{link, target} {
+		file, err := openInput(path, nil, &ImportOptions{})
+		require.NoError(t, err)
+		require.NoError(t, file.file.Close())
+		require.NotNil(t, file.definition, path)
+	}
 }

@@ -22,6 +22,15 @@ func appendKey(keys *column.Column, key int64) {
 	}
 }
 
+// parseKey reverses appendKey. It returns 0 for a string that is no integer.
+func parseKey(keys *column.Column, row int) int64 {
+	if keys.Width > 0 {
+		return keys.Int64(row)
+	}
+	key, _ := strconv.ParseInt(string(keys.Bytes(row)), 10, 64)
+	return key
+}
+
 func appendSequentialKeys(keys *column.Column, firstKey int64, rowCount int) error {
 	if firstKey > math.MaxInt64-int64(rowCount) {
 		return fmt.Errorf("%d keys from %d exceed the range of int64; lower --first-key", rowCount, firstKey)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,16 +22,18 @@ func TestEqualRowsOfEquallyNamedFilesAreDistinct(t *testing.T) {
 		require.NoError(t, service.importFile(t, paths...))
 		require.Len(t, service.rowsByKey, 4)
 	}
-	require.NoError(t, service.importFile(t, writeInput(t, "part-0.jsonl", `{"vector":[5,6]}`+"\n"+`{"vector":[3,4]}`)))
-	require.Len(t, service.rowsByKey, 6)
+	for _, firstRow := range []string{`{"vector":[5,6]}`, `{"vector":[7,8]}`} {
+		text := strings.Repeat(firstRow+"\n", 20) + rowsWithoutKeys
+		require.NoError(t, service.importFile(t, writeInput(t, "part-0.jsonl", text)))
+	}
+	require.Len(t, service.rowsByKey, 48)
 }
 
 func TestRepeatedImportByAnotherPathDuplicatesNoRow(t *testing.T) {
 	path, service := writeInput(t, "part-0.jsonl", rowsWithoutKeys), &memoryService{}
 	require.NoError(t, service.importFile(t, path))
-	t.Chdir(t.TempDir())
-	require.NoError(t, os.Symlink(filepath.Dir(path), "link"))
-	require.NoError(t, service.importFile(t, "link/part-0.jsonl"))
+	t.Chdir(filepath.Dir(path))
+	require.NoError(t, service.importFile(t, "./part-0.jsonl"))
 	require.ErrorContains(t, service.importFile(t, writeInput(t, "part-0.jsonl", rowsWithoutKeys)), "another directory")
 	require.Len(t, service.rowsByKey, 2)
 }
@@ -46,4 +49,18 @@ func TestKnownBugHashedKeyReplacesACollidingRow(t *testing.T) {
 		violation = fmt.Errorf("the import succeeded, and replaced the row %q", collidingRow)
 	}
 	knownbug.ExpectFailure(t, "BUG-113", violation)
+}
+
+func TestMovedFileWithACorrectedFirstRowDuplicatesNoRow(t *testing.T) {
+	original := writeInput(t, "rows.jsonl", rowsWithoutKeys)
+	corrected := writeInput(t, "rows.jsonl", strings.Replace(rowsWithoutKeys, "1", "9", 1))
+	link, service := filepath.Join(t.TempDir(), "current"), &memoryService{}
+	for _, path := range []string{original, corrected} {
+		require.NoError(t, os.Symlink(filepath.Dir(path), link))
+		require.NoError(t, service.importFile(t, filepath.Join(link, "rows.jsonl")))
+		require.NoError(t, os.Remove(link))
+	}
+	require.ErrorContains(t, service.importFile(t, writeInput(t, "rows.jsonl", strings.Replace(rowsWithoutKeys, "1", "8", 1))),
+		"another directory")
+	require.Len(t, service.rowsByKey, 3)
 }

@@ -11,11 +11,16 @@ import (
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
-// parquetSink writes each page of rows as a row group, with page checksums. Vectors and arrays are lists, and JSON
-// is text.
+// rowGroupGrowthBytes is the increase of the minimum size from one row group to the next. The 32,767 row groups that
+// a file can have then hold 16 TiB.
+const rowGroupGrowthBytes = 32 << 10
+
+// parquetSink writes Parquet with page checksums. Vectors and arrays are lists, and JSON is text.
 type parquetSink struct {
 	schema *seguepb.Schema
 	writer *parquet.GenericWriter[any]
+	// The writer keeps the current row group in memory.
+	rowGroupBytes, minRowGroupBytes int
 }
 
 // orderedGroup keeps the order of its fields, which a parquet.Group sorts by name.
@@ -43,7 +48,7 @@ func newParquetSink(output io.Writer, collectionSchema *seguepb.Schema, definiti
 		}
 	}
 	options = append(options, parquet.NewSchema("schema", root))
-	return &parquetSink{collectionSchema, parquet.NewGenericWriter[any](output, options...)}
+	return &parquetSink{schema: collectionSchema, writer: parquet.NewGenericWriter[any](output, options...)}
 }
 
 // getLeafType returns the type of a field's values, or of the elements of its lists.
@@ -158,6 +163,10 @@ func (s *parquetSink) encodeRows(rows column.Batch) (func() error, error) {
 				return newFieldError(field, err)
 			}
 		}
+		if s.rowGroupBytes += getBatchBytes(rows); s.rowGroupBytes < s.minRowGroupBytes {
+			return nil
+		}
+		s.rowGroupBytes, s.minRowGroupBytes = 0, s.minRowGroupBytes+rowGroupGrowthBytes
 		return s.writer.Flush()
 	}, nil
 }

@@ -137,12 +137,12 @@ func (s *parquetSource) openColumns(options *ImportOptions) error {
 		rowGroups[index] = index
 	}
 	for index, field := range s.reader.Manifest.Fields {
-		if err := s.checkColumnTypes([]arrow.Field{*field.Field}, options); err != nil {
-			return err
-		}
 		name, isUsed := s.mapColumnName(field.Field.Name, options)
 		if !isUsed {
 			continue
+		}
+		if err := checkColumnType(field.Field.Name, field.Field.Type); err != nil {
+			return err
 		}
 		described := inputColumn{name: name, dataType: inferArrowType(field.Field.Type)}
 		if field.IsLeaf() && s.reader.ParquetReader().MetaData().Schema.Column(field.ColIndex).LogicalType().Equals(parquetschema.JSONLogicalType{}) {

@@ -116,3 +116,29 @@ func TestNamedRangeIndexOfOtherRowsIsRefused(t *testing.T) {
 	require.ErrorContains(t, (&memoryService{}).importFile(t, path), `pandas index "id"`)
 	require.NoError(t, (&memoryService{}).importWithOptions(t, ImportOptions{Ignored: []string{"id"}}, path))
 }
+
+func TestColumnOfATypeThatTheArrowLibraryLacksCanBeIgnored(t *testing.T) {
+	importWithout := func(names ...string) error {
+		return (&memoryService{}).importWithOptions(t, ImportOptions{Ignored: names}, "testdata/polars-refused.pq")
+	}
+	require.ErrorContains(t, importWithout("length"), `column "wide"`)
+	require.ErrorContains(t, importWithout("wide"), `column "length"`)
+	require.NoError(t, importWithout("wide", "length"))
+}
+
+func TestParquetExportHoldsMorePagesThanAFileHasRowGroups(t *testing.T) {
+	const pageCount = 40_000
+	service := &memoryService{}
+	require.NoError(t, service.importFile(t, writeInput(t, "rows.jsonl", keyedRow)))
+	var file bytes.Buffer
+	output := newParquetSink(&file, service.schema, []byte("{}"))
+	writeRows, err := output.encodeRows(service.rows)
+	require.NoError(t, err)
+	for range pageCount {
+		require.NoError(t, writeRows())
+	}
+	require.NoError(t, output.finishFile())
+	input, err := newParquetSource(bytes.NewReader(file.Bytes()), &ImportOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, pageCount, input.rowCount)
+}

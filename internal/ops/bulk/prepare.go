@@ -105,6 +105,10 @@ func (i *importer) completeCreation(ctx context.Context) error {
 		// No run can have created the collection from this file.
 		return nil
 	}
+	// A field keeps its metric after its index is dropped.
+	created.Indexes = slices.DeleteFunc(created.Indexes, func(index indexDefinition) bool {
+		return i.collection.getMetric(index.Field) != ""
+	})
 	if err := i.client.createCollection(ctx, i.options.Collection, created); !isAlreadyExists(err) {
 		return err
 	}

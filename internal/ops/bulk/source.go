@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -107,7 +108,7 @@ func openInput(path string, partitions []partition, options *ImportOptions) (*in
 	case Parquet:
 		opened.source, err = newParquetSource(opened.file, options)
 	case JSONLines:
-		opened.source, err = newJSONSource(opened.file, opened.size, path+definitionSuffix, options)
+		opened.source, err = newJSONSource(opened.file, opened.size, findDefinitionPath(path), options)
 	default:
 		opened.hasOnlyVectors = true
 		opened.source, err = newVectorSource(vectorfile.Format(format), opened.file, opened.size, options)
@@ -122,6 +123,16 @@ func openInput(path string, partitions []partition, options *ImportOptions) (*in
 		return nil, err
 	}
 	return opened, nil
+}
+
+// findDefinitionPath prefers the definition beside the target of a symbolic link, where an export writes it.
+func findDefinitionPath(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		if _, err := os.Stat(target + definitionSuffix); err == nil {
+			path = target
+		}
+	}
+	return path + definitionSuffix
 }
 
 // mapName returns the field name of a column, and false if the column is ignored.
