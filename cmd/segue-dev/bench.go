@@ -172,7 +172,7 @@ func runBench(ctx context.Context, scenario bench.Scenario, options benchOptions
 	}
 	err = errors.Join(err, result.WriteSummary(os.Stdout),
 		writeFile(options.jsonPath, writeJSON), writeFile(options.htmlPath, result.WriteHTML), writeFile(options.svgPath, result.WriteSVG))
-	if result.Violations > 0 || scenario.Name == "demo" && result.FailedSearches > 0 {
+	if result.Violations > 0 || result.FailedSearches > 0 {
 		err = errors.Join(err, fmt.Errorf("%d violations and %d failed searches", result.Violations, result.FailedSearches))
 	}
 	return err

@@ -86,5 +86,5 @@ func TestEachTestThatTheTestGuideNamesExists(t *testing.T) {
 func TestKnownIssuesAreThoseWithAnExpectedFailure(t *testing.T) {
 	listedIDs := listCaptures(`(?m)^\| (BUG-\d+) \|`, readFiles(t, "README.md")["README.md"])
 	tests := joinFiles(t, "_test.go") + joinFiles(t, ".py")
-	require.Equal(t, listedIDs, listCaptures(`(?m)(?:ExpectFailure\(t, |^    \()"(BUG-\d+)"`, tests))
+	require.Equal(t, listedIDs, listCaptures(`(?m)(?:ExpectFailure\(\w+, |^    \()"(BUG-\d+)"`, tests))
 }

@@ -16,6 +16,8 @@ const (
 	// phaseSteps is the length of a slowdown that counts, and of a pause. It outlasts the delay of the reports, a
 	// flush, and the pause of a process.
 	phaseSteps = 3
+	// errorHoldSteps extends a pause while the store returns errors, which can outlast the load that caused them.
+	errorHoldSteps = 30
 
 	decreaseFactor = 0.75
 	// The increase per step grows by acceleration in each step since a decrease. Feedback is three steps late, so
@@ -51,6 +53,8 @@ type pause struct {
 	signal         *signal
 	slowMean       float64
 	remainingSteps int
+	// For holdSteps, the pause does not advance while the signal is over twice its baseline, which stays.
+	holdSteps int
 }
 
 // NewController returns a controller without baselines.
@@ -58,7 +62,7 @@ func NewController() *Controller {
 	return &Controller{rate: initialRate, stepsSinceDecrease: math.Inf(1), signals: [...]signal{
 		{name: "search latency", margin: 100},
 		{name: "PUT latency", margin: 20_000},
-		{name: "store errors", margin: 0.005},
+		{name: "store errors", margin: 0.005, holdSteps: errorHoldSteps},
 	}}
 }
 
@@ -81,7 +85,8 @@ func (c *Controller) Step(observation Observation) (congestion string) {
 	samples := [...]Samples{observation.SearchLatencies, observation.PutLatencies, observation.StoreErrors}
 	usedRate, slowest := min(c.GetRate(), c.throughput), 0
 	for index := range c.signals {
-		c.signals[index].observeStep(samples[index], floors[index], usedRate)
+		isHeld := c.pause.holdSteps > 0 && c.pause.signal == &c.signals[index]
+		c.signals[index].observeStep(samples[index], floors[index], usedRate <= floors[index] && !isHeld)
 		if c.signals[index].slowStepCount > c.signals[slowest].slowStepCount {
 			slowest = index
 		}
@@ -94,7 +99,7 @@ func (c *Controller) Step(observation Observation) (congestion string) {
 		c.followDemand(observation, stepThroughput)
 	case signal.slowStepCount < phaseSteps:
 	case c.stepsSinceDecrease <= 2*phaseSteps:
-		c.pause = pause{signal: signal, slowMean: signal.mean, remainingSteps: phaseSteps}
+		c.pause = pause{signal: signal, slowMean: signal.mean, remainingSteps: phaseSteps, holdSteps: signal.holdSteps}
 	default:
 		c.previousRate, c.rate, c.stepsSinceDecrease = c.rate, max(decreaseFactor*usedRate, signal.floor), 0
 		for index := range c.signals {
@@ -107,6 +112,12 @@ func (c *Controller) Step(observation Observation) (congestion string) {
 
 // continuePause undoes the last decrease if the signal has not recovered by the end of the pause.
 func (c *Controller) continuePause() {
+	// A baseline is one noisy step, so a small excess must not hold the work.
+	if signal := c.pause.signal; c.pause.holdSteps > 0 && signal.isHigher(signal.mean, 2*signal.baseline) {
+		c.pause.holdSteps--
+		return
+	}
+	c.pause.holdSteps = 0
 	c.pause.remainingSteps--
 	if signal := c.pause.signal; c.pause.remainingSteps == 0 && !signal.isHigher(c.pause.slowMean, signal.baseline) {
 		c.rate, c.stepsSinceDecrease = c.previousRate, math.Inf(1)

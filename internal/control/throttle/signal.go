@@ -24,6 +24,8 @@ type signal struct {
 	name string
 	// margin is the increase of the mean that is always tolerated.
 	margin float64
+	// holdSteps is that of a pause that this signal causes.
+	holdSteps int
 	// floor is the lowest rate that this signal can cause.
 	floor float64
 	// mean is that of the latest step with samples, and noise is its average change in a step.
@@ -37,7 +39,7 @@ func (s *signal) isHigher(mean, reference float64) bool {
 	return mean > slowdownFactor*reference+s.margin+noiseFactor*s.noise
 }
 
-func (s *signal) observeStep(samples Samples, floor, usedRate float64) {
+func (s *signal) observeStep(samples Samples, floor float64, setsBaseline bool) {
 	s.floor = floor
 	if samples.count == 0 {
 		s.slowStepCount = max(s.slowStepCount-1, 0)
@@ -48,7 +50,7 @@ func (s *signal) observeStep(samples Samples, floor, usedRate float64) {
 	change := min(math.Abs(mean-s.mean), (slowdownFactor-1)*s.baseline+s.margin+noiseFactor*s.noise)
 	s.mean, s.noise = mean, s.noise+noiseWeight*(change-s.noise)
 	switch {
-	case usedRate <= floor || s.isHigher(s.baseline, mean):
+	case setsBaseline || s.isHigher(s.baseline, mean):
 		s.baseline, s.slowStepCount = mean, 0
 	case s.isHigher(mean, s.baseline):
 		s.slowStepCount++

@@ -138,8 +138,9 @@ func TestControllerFindsTheSpareBandwidth(t *testing.T) {
 
 func TestControllerBacksOffWithinTwoSecondsAndRecovers(t *testing.T) {
 	for name, disturb := range map[string]func(*simulation){
-		"search latency": func(s *simulation) { s.affectsPut, s.capacity = false, 50 },
-		"PUT latency":    func(s *simulation) { s.affectsSearch, s.capacity = false, 50 },
+		"search latency":  func(s *simulation) { s.affectsPut, s.capacity = false, 50 },
+		"PUT latency":     func(s *simulation) { s.affectsSearch, s.capacity = false, 50 },
+		"constant errors": func(s *simulation) { s.errorFraction = 0.1 },
 		"errors": func(s *simulation) {
 			s.affectsSearch, s.affectsPut, s.affectsErrors, s.capacity = false, false, true, 50
 		},
@@ -150,15 +151,11 @@ func TestControllerBacksOffWithinTwoSecondsAndRecovers(t *testing.T) {
 			s.run(30 * time.Second)
 			rate := s.controller.GetRate()
 			disturb(s)
-			lowestRate := rate
-			for range 2 * time.Second / StepInterval {
-				s.run(StepInterval)
-				lowestRate = min(lowestRate, s.controller.GetRate())
-			}
-			require.Less(t, lowestRate, 0.8*rate)
+			s.run(2 * time.Second)
+			require.Less(t, s.controller.GetRate(), 0.8*rate)
 			s.run(10 * time.Second)
 			require.Less(t, s.controller.GetRate(), 0.4*rate)
-			s.capacity = 300
+			s.capacity, s.errorFraction = 300, 0
 			s.run(25 * time.Second)
 			throughput, _ := s.run(30 * time.Second)
 			require.Greater(t, throughput, 200.0)

@@ -84,6 +84,9 @@ type model struct {
 	source     dataset.Source
 	workload   workload
 
+	firstProductsOnce sync.Once
+	firstProducts     []product
+
 	mutex    sync.RWMutex
 	keys     pagedSlice[keyState]
 	events   pagedSlice[event]
@@ -277,4 +280,17 @@ func (m *model) beginCount() (getBounds func() (low, high int64)) {
 		defer m.mutex.RUnlock()
 		return m.loadedCount + acknowledged[insertWrite] - m.sentRows[deleteWrite], m.loadedCount + m.sentRows[insertWrite] - acknowledged[deleteWrite]
 	}
+}
+
+// listFirstProducts returns the loaded versions of the first keys. A product follows from its vector, which is too
+// expensive to generate for every row.
+func (m *model) listFirstProducts() []product {
+	const maxProductCount = 50_000
+	m.firstProductsOnce.Do(func() {
+		vector := make([]float32, m.source.Dimension())
+		for key := range min(m.loadedCount, maxProductCount) {
+			m.firstProducts = append(m.firstProducts, m.describeVersion(key, key, vector))
+		}
+	})
+	return m.firstProducts
 }

@@ -15,6 +15,8 @@ import (
 const (
 	minRecall               = 0.95
 	minAcknowledgedFraction = 0.99
+	// maxWriteStallSeconds exceeds the failover of a log.
+	maxWriteStallSeconds = 10
 )
 
 // Result is the outcome of a run. docs/benchmarks.md defines the figures, and scripts depend on their names.
@@ -217,6 +219,9 @@ func (r *Result) evaluate(runErr error) {
 	addReason(r.Violations > 0, "the checker found %d violations", r.Violations)
 	addReason(r.Recall < minRecall, "recall is %.4f in one stage, expected at least %g", r.Recall, minRecall)
 	addReason(r.AcknowledgedFraction < minAcknowledgedFraction, "%.2f%% of the writes were acknowledged, expected at least 99%%", 100*r.AcknowledgedFraction)
+	addReason(r.FailedSearches > 0, "%d searches failed", r.FailedSearches)
+	addReason(r.WriteStallSeconds > maxWriteStallSeconds,
+		"writes stalled for %.1f s, expected at most %d", r.WriteStallSeconds, maxWriteStallSeconds)
 	addReason(r.RestartSeconds > 0 && !r.Converted, "the conversion did not finish")
 	r.Valid = len(r.InvalidReasons) == 0
 

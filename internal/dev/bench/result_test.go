@@ -10,11 +10,13 @@ import (
 
 func TestRunCountsOnlyWithRecallWritesConversionAndNoViolation(t *testing.T) {
 	for expected, damage := range map[string]func(*Result){
-		"":             func(*Result) {},
-		"recall":       func(r *Result) { r.Recall = 0.949 },
-		"acknowledged": func(r *Result) { r.AcknowledgedFraction = 0.989 },
-		"conversion":   func(r *Result) { r.Converted = false },
-		"violations":   func(r *Result) { r.Violations = 1 },
+		"":                func(*Result) {},
+		"recall":          func(r *Result) { r.Recall = 0.949 },
+		"acknowledged":    func(r *Result) { r.AcknowledgedFraction = 0.989 },
+		"conversion":      func(r *Result) { r.Converted = false },
+		"violations":      func(r *Result) { r.Violations = 1 },
+		"searches failed": func(r *Result) { r.FailedSearches = 1 },
+		"stalled":         func(r *Result) { r.WriteStallSeconds = 73 },
 	} {
 		result := Result{Recall: 0.95, AcknowledgedFraction: 0.99, RestartSeconds: 1, Converted: true}
 		damage(&result)

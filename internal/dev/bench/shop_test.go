@@ -57,3 +57,14 @@ func TestShopSearchesHaveConjunctionsAndPeaks(t *testing.T) {
 	}
 	require.InDelta(t, peakPeriod.Seconds(), factorSum, 1e-9)
 }
+
+func TestCheckerDetectsTooFewHitsOfAProductFilter(t *testing.T) {
+	m := newShopModel()
+	row := m.describeVersion(7, 7, make([]float32, 16))
+	for brand, expectedCount := range map[string]int{row.brand: 1, "unused": 0} {
+		var c checker
+		plan := &searchPlan{limit: 1, filter: rowFilter{products: productFilter{brands: [3]string{brand}}}}
+		c.checkSearch(&answer{model: m}, plan)
+		require.Equal(t, expectedCount, c.violationCount, brand)
+	}
+}
