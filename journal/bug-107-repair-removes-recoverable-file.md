@@ -10,6 +10,9 @@ a query node without that shard had it in its cache.
 **Fix.** A remedy that loses data needs identical findings 5 s apart. The audit asks every query node. Just before a removal, each registered query node
 must state that neither its cache nor its own download gives the intact file. An upload, silence, a failed upload, or a cluster without a query node keeps the file.
 
+**Failed attempt.** The first fix asked only the registered nodes. A second tester (a model) showed that a paused node's registration expires during those 5 s (BUG-636). A node
+that the leader has seen in the last 5 minutes now keeps the file too (`TestRepairKeepsAFileForAQueryNodeWhoseRegistrationHasExpired`), so a repair waits that long after a node's loss.
+
 **Rejected.** A quarantine copy of the file: it would copy the bad read.
 
 **Tests.** `TestRepairKeepsAFileUntilEveryQueryNodeHasAnswered`, `TestRepairKeepsAFileWhoseReadsFailForASecond`, `TestFailedUploadOfACachedFileIsUnavailable`,
@@ -18,4 +21,4 @@ must state that neither its cache nor its own download gives the intact file. An
 **Cost.** A repair with a loss takes 5 s longer. Each query node downloads a corrupt file without a copy twice. A query node of the first release
 cannot answer, so no file is removed while one is registered.
 
-**Remains.** The cache of a node that is not registered is not examined. A store that gives every node the same wrong response for over 5 s cannot be told from a lost object.
+**Remains.** The cache of a node that has been absent for longer, or since before the election, is not examined. A store that gives every node the same wrong response for over 5 s cannot be told from a lost object.

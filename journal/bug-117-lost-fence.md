@@ -25,4 +25,15 @@ strong reads in a handover at 250 ms of store latency; they now run beside it.
 
 **Cost.** A takeover from a crashed owner takes one more round trip, and needs a PUT below `shadows/`. A write whose owner is replaced during its PUT more often has an unknown outcome. Not measured.
 
-**Remains.** Owners of earlier releases keep the fault. If a fence is lost within the 1.1 s of its takeover, and the predecessor writes to its key, a replica that has already passed the fence may lack that chunk until the next flush. That was not reproduced.
+**Remains.** Owners of earlier releases keep the fault.
+
+## A fence that is lost during its takeover (BUG-640)
+
+A second tester (a model) deleted the fence 80 ms after its PUT. The predecessor, whose lease still held, acknowledged a delete at that key. Replicas had passed the fence, and
+returned the row in 10 of 10 Strong reads, also after a flush.
+
+A successor that must outlast a lease now states and reports no end before then, and a read index from the bucket leaves out the last fences
+(`TestNoReaderPassesAFenceWhileThePredecessorCanTakeItsKey`). After a crash, readers use the bucket for 1.1 s longer, with one more GET if the end has advanced.
+
+Three tests took the successor's report or stated end as the sign that its wait had begun. They now take its ownership key. `TestOwnerStopsStatingTheEndBeforeItsRelease` ignores the PUT
+of the stored end. The tester also showed that no test failed if a lease counted from a PUT's end, so `TestLeaseCountsFromTheFirstPutAttempt` exists again, without a successor.

@@ -39,6 +39,8 @@ type Auditor struct {
 	clusterDamage *catalog.Damage
 	// clusterRevision is the revision of the cluster record at the last step.
 	clusterRevision uint64
+	// queryNodeTimes has the last time at which each query node was registered, for absentNodeTimeout.
+	queryNodeTimes map[string]time.Time
 }
 
 type collectionState struct {
@@ -56,6 +58,7 @@ type collectionState struct {
 func New(cluster *state.Cluster, runner *jobs.Runner) *Auditor {
 	return &Auditor{
 		cluster: cluster, runner: runner, sweepWake: make(chan struct{}, 1), collections: map[uint64]*collectionState{},
+		queryNodeTimes: map[string]time.Time{},
 	}
 }
 
@@ -64,6 +67,7 @@ func (a *Auditor) ScheduleAuditsLocked(now time.Time) {
 	state.FollowCollectionsLocked(a.cluster, a.collections, func(collection *state.Collection) *collectionState {
 		return &collectionState{Collection: collection}
 	})
+	a.recordQueryNodesLocked(now)
 	if revision := a.cluster.Record.GetHeader().GetRevision(); revision != a.clusterRevision {
 		a.clusterRevision = revision
 		a.runner.StartJob(func() error { return a.auditClusterRecord(a.cluster.Context) }, func(err error) {

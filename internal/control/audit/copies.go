@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -18,7 +20,11 @@ import (
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
-const uploadConcurrency = 8
+const (
+	uploadConcurrency = 8
+	// absentNodeTimeout is how long a query node whose registration has ended keeps a repair from removing files.
+	absentNodeTimeout = 5 * time.Minute
+)
 
 // uploadCachedFiles asks the query nodes to store their copies of the damaged files. A node without a copy downloads
 // the object, so only the collection's replicas are asked again for a corrupt file that is in previousDamages.
@@ -86,7 +92,29 @@ func isCopyAbsent(err error) bool {
 		(strings.Contains(message, objstore.ErrNotFound.Error()) || strings.Contains(message, format.ErrCorrupt.Error()))
 }
 
-// confirmLoss returns nil only if every registered query node states that it cannot read an intact copy of a file.
+func (a *Auditor) recordQueryNodesLocked(now time.Time) {
+	for nodeID, member := range a.runner.Pool.Nodes {
+		if member.HasCapability(node.CapabilityQuery) {
+			a.queryNodeTimes[nodeID] = now
+		}
+	}
+	maps.DeleteFunc(a.queryNodeTimes, func(_ string, seenAt time.Time) bool { return now.Sub(seenAt) > absentNodeTimeout })
+}
+
+// checkAbsentNodes returns an error for each recent query node that registeredIDs lacks.
+func (a *Auditor) checkAbsentNodes(registeredIDs []string) (err error) {
+	a.cluster.Mutex.Lock()
+	defer a.cluster.Mutex.Unlock()
+	for nodeID, seenAt := range a.queryNodeTimes {
+		if !slices.Contains(registeredIDs, nodeID) {
+			err = errors.Join(err, fmt.Errorf("node %s may have an intact copy, and is not registered: start it, or wait %s",
+				nodeID, time.Until(seenAt.Add(absentNodeTimeout)).Round(time.Second)))
+		}
+	}
+	return err
+}
+
+// confirmLoss returns nil only if every recent query node states that it cannot read an intact copy of a file.
 func (a *Auditor) confirmLoss(ctx context.Context, collectionID uint64, damage catalog.Damage) error {
 	nodeIDs := slices.Concat(a.listQueryNodes(collectionID))
 	if len(nodeIDs) == 0 {
@@ -96,5 +124,5 @@ func (a *Auditor) confirmLoss(ctx context.Context, collectionID uint64, damage c
 	if uploaderID != "" {
 		return fmt.Errorf("node %s has uploaded an intact copy", uploaderID)
 	}
-	return err
+	return errors.Join(err, a.checkAbsentNodes(nodeIDs))
 }

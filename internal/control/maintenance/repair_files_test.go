@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -138,5 +139,21 @@ func TestRepairWritesALostSegmentAgainFromTheLog(t *testing.T) {
 		replica := c.loadReplica(nil, c.newCache(t.TempDir()), 1)
 		requireVectors(t, c.expected[1], searchAllRows(t.Context(), replica))
 		require.False(t, repaired[0].GetLosesData())
+	})
+}
+
+func TestRepairKeepsAFileForAQueryNodeWhoseRegistrationHasExpired(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		c.change(func() {
+			c.nodes["paused"] = &testNode{registration: newRegistration("paused", 2, node.CapabilityQuery)}
+		})
+		c.createIndexedCollection()
+		c.change(func() { delete(c.nodes, "paused") })
+		c.replaceObject(c.getFirstSegmentKey(), nil)
+		result := c.repair()
+		require.Empty(t, result.GetRepaired())
+		require.Contains(t, result.GetRemaining()[0].GetRemedy(), "node paused may have an intact copy")
+		time.Sleep(5 * time.Minute)
+		require.Len(t, c.repair().GetRepaired(), 1)
 	})
 }

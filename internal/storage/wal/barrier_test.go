@@ -136,7 +136,7 @@ func TestBarrierWaitsUntilThePredecessorStatesNoReadIndex(t *testing.T) {
 		first, second := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
 		first.bucketDown.Store(true)
 		c.assignLog(second, second)
-		c.waitUntil("b is established", func() bool { return second.getStatedEnd() != 0 })
+		c.waitUntil("the fence is validated", second.hasWrittenKey)
 		require.NotZero(c, first.getStatedEnd())
 		c.runBarrier()
 		require.Zero(c, first.getStatedEnd())

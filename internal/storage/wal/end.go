@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -44,14 +45,29 @@ func (b bucketLog) findRecentEnd(ctx context.Context, knownEnd uint64) (uint64, 
 	return max(probedEnd, listedEnd, storedEnd), err
 }
 
-// storeEnds stores the log's end periodically while it advances, until the term ends.
+// storeEnds stores the log's end periodically while it advances, and after the last chunk of a reassigned term.
 func (t *term) storeEnds() {
 	storedEnd := t.fenceSequence + 1
-	for syncutil.Sleep(t.ctx, housekeepingInterval) {
-		if end := t.getEnd(); end > storedEnd && t.config.Catalog.RaiseLogEnd(t.ctx, t.bucket.log, end) == nil {
+	storeEnd := func(ctx context.Context) {
+		if end := t.getEnd(); end > storedEnd && t.config.Catalog.RaiseLogEnd(ctx, t.bucket.log, end) == nil {
 			storedEnd = end
 		}
 	}
+	for syncutil.SleepOrWake(t.ctx, housekeepingInterval, t.handover.offered) && !syncutil.IsClosed(t.handover.offered) {
+		storeEnd(t.ctx)
+	}
+}
+
+// excludeLastFences lowers end past the fences just below it, at most to knownEnd. A fence has no record. If it is lost
+// before the predecessor's lease ends, that owner can still acknowledge a chunk at its key.
+func (b bucketLog) excludeLastFences(ctx context.Context, knownEnd, end uint64) (uint64, error) {
+	for ; end > max(knownEnd, firstSequence+1); end-- {
+		prefix, _, err := b.probeChunk(ctx, end-1)
+		if err != nil || len(prefix) != chunk.FenceSize {
+			return end, err
+		}
+	}
+	return end, nil
 }
 
 // findListedEnd returns the sequence after the last listed chunk that a GET confirms, and at least from.
@@ -149,6 +165,14 @@ func (b bucketLog) skipChunks(ctx context.Context, end, minStep uint64) (uint64,
 // findEnd returns a read index from the bucket.
 func (l *logClient) findEnd(ctx context.Context) (uint64, error) {
 	knownEnd := l.feed.getKnownEnd()
+	end, err := l.findEndWithFences(ctx, knownEnd)
+	if err != nil {
+		return 0, err
+	}
+	return l.bucket.excludeLastFences(ctx, knownEnd, end)
+}
+
+func (l *logClient) findEndWithFences(ctx context.Context, knownEnd uint64) (uint64, error) {
 	if l.IsFresh(l.bucket.log, knownEnd) {
 		return l.bucket.findRecentEnd(ctx, knownEnd)
 	}

@@ -100,12 +100,18 @@ func TestSuccessorOutlastsTheLeaseIfAnotherFenceFollowsThePredecessor(t *testing
 	})
 }
 
+// hasWrittenKey reports whether the owner has validated its fence, and begun to wait for the previous lease.
+func (o *testOwner) hasWrittenKey() bool {
+	value, _ := o.GetValue(o.cluster.ctx, formatKeyName(testLog))
+	return parseKeyAddress(value) == o.name
+}
+
 func TestOwnerOffersNoHandoverBeforeItsOwnWait(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		c.startOwner("a", Limits{}).kill()
 		second, third := c.addOwner("b", Limits{}), c.addOwner("c", Limits{})
 		c.assignLog(second, second)
-		c.waitUntil("the fence is validated", func() bool { return len(second.CollectReports()) == 1 })
+		c.waitUntil("the fence is validated", second.hasWrittenKey)
 		time.Sleep(storeLatency)
 		reassignedAt := time.Now()
 		c.assignLog(third, second, third)

@@ -1,9 +1,13 @@
 package wal
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func TestSeveralLostChunksAreNotTheEndForAFreshReader(t *testing.T) {
@@ -19,5 +23,24 @@ func TestSeveralLostChunksAreNotTheEndForAFreshReader(t *testing.T) {
 		end, err := c.client.ReadIndex(c.ctx, testLog)
 		require.NoError(c, err)
 		require.EqualValues(c, 7, end)
+	})
+}
+
+func TestLeaseCountsFromTheFirstPutAttempt(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		c.appendValues("2")
+		owner.etcdDown.Store(true)
+		startedAt := time.Now()
+		owner.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			if request.Method != "PUT" || time.Since(startedAt) < leaseDuration/2 {
+				return errInjected
+			}
+			return apply()
+		})
+		c.appendValues("3")
+		require.NotZero(c, owner.getStatedEnd())
+		time.Sleep(leaseDuration + leaseMargin - time.Since(startedAt))
+		require.Zero(c, owner.getStatedEnd())
 	})
 }
