@@ -299,7 +299,8 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 		return err
 	}
 	identity := &p.binding.identity
-	server := NewServer(append(p.config.Security.GetNodeServerOptions(), identity.GetServerOptions()...)...)
+	options := append(p.config.Security.GetNodeServerOptions(), identity.GetServerOptions()...)
+	server := NewServer(append(options, grpc.UnknownServiceHandler(refuseUnservedMethod))...)
 	seguepb.RegisterPeerServer(server, peerService{env: p.env})
 	defer func() {
 		timer := time.AfterFunc(serverStopTimeout, server.Stop)

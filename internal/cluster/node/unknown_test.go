@@ -38,3 +38,22 @@ func TestCallWithAnUnknownFieldOrFieldTypeDoesNotReachItsHandler(t *testing.T) {
 		require.Equal(t, expected, status.Code(err), "task %v: %v", task, err)
 	}
 }
+
+func TestMethodOfAnotherRoleIsUnavailable(t *testing.T) {
+	f := newFixture(t)
+	f.startNode()
+	f.waitForStart()
+	nodes, err := f.registry.ListNodes(t.Context())
+	require.NoError(t, err)
+	peers := NewPeers()
+	defer peers.Close()
+	connection, err := peers.GetConnection(nodes[0].GetAddress())
+	require.NoError(t, err)
+	for method, expected := range map[string]codes.Code{
+		"/segue.Admin/GetStatus": codes.Unavailable, "/segue.Admin/LaterMethod": codes.Unimplemented,
+	} {
+		request, response := &seguepb.GetStatusRequest{}, &seguepb.ClusterStatus{}
+		err := connection.Invoke(t.Context(), method, request, response, grpc.WaitForReady(true))
+		require.Equal(t, expected, status.Code(err), "%s: %v", method, err)
+	}
+}
