@@ -146,6 +146,7 @@ func TestUnreachableLeaderResigns(t *testing.T) {
 }
 
 func TestKnownBugOutageAfterTheProbeMovesALog(t *testing.T) {
+	var violation error
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 1)
 		time.Sleep(2 * rebalanceDelay)
@@ -161,12 +162,11 @@ func TestKnownBugOutageAfterTheProbeMovesALog(t *testing.T) {
 		c.requestDrain("log-0")
 		time.Sleep(time.Second)
 		require.True(c, isDown.Load())
-		var violation error
 		if !slices.Contains(c.listLogOwners(), "log-0") {
 			violation = errors.New("a log has left its working owner, and the successor cannot write a fence")
 		}
-		knownbug.ExpectFailure(c, "BUG-306", violation)
 	})
+	knownbug.ExpectFailure(t, "BUG-306", violation)
 }
 
 func TestUnreachableReplacementDoesNotCountTowardsAPermit(t *testing.T) {

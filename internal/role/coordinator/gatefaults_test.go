@@ -63,6 +63,7 @@ func TestDelayedGateSwapDoesNotUndoALaterCall(t *testing.T) {
 }
 
 func TestKnownBugRefusedFirstWriteEndsRollback(t *testing.T) {
+	var violation error
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(2, 2)
 		require.NoError(c, c.finalizeUpgrade(false))
@@ -71,12 +72,11 @@ func TestKnownBugRefusedFirstWriteEndsRollback(t *testing.T) {
 		require.NoError(c, writer.Check(c.ctx))
 		_, err := writer.AcquireWriteGeneration(c.ctx)
 		require.NoError(c, err)
-		var violation error
 		if !c.getStatus().GetRollbackAllowed() {
 			violation = errors.New("rollback has ended, although nothing is stored in a new format")
 		}
-		knownbug.ExpectFailure(c, "BUG-405", violation)
 	})
+	knownbug.ExpectFailure(t, "BUG-405", violation)
 }
 
 func TestFinalizeRefusesAStandaloneNodeWhosePeerIsLost(t *testing.T) {

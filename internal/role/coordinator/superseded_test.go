@@ -52,6 +52,7 @@ func TestLeaderWithoutTheBucketAndItsStandbyMayBeSuperseded(t *testing.T) {
 }
 
 func TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd(t *testing.T) {
+	var violation error
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 1)
 		c.failLeaderRequests("")
@@ -59,10 +60,9 @@ func TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd(t *testing.T) {
 		_, err := catalog.New(c.store).AcquireEpoch(c.ctx)
 		require.NoError(c, err)
 		time.Sleep(time.Minute)
-		var violation error
 		if !c.getDirective("log-0").GetMayBeSuperseded() {
 			violation = errors.New("the owners of a superseded leader renew their leases through the old etcd")
 		}
-		knownbug.ExpectFailure(c, "BUG-219", violation)
 	})
+	knownbug.ExpectFailure(t, "BUG-219", violation)
 }
