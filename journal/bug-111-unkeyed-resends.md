@@ -16,8 +16,7 @@ reports an unknown outcome, which is true of a resend and of a new call.
 **Tests.** `TestResendOfPymilvusChangesNoRow` fails without the hashes. `TestEqualCallsOfPymilvusAllApply` guards the ordinary case.
 `test_resend_of_pymilvus_without_a_request_id_writes_nothing` uses the SDK.
 
-**Cost.** A SHA-256 of each write of pymilvus. After a reconnect, which follows every `UNAVAILABLE`, each write makes four more calls to each log for 10 s. A new call in that time that
-equals a recent write gets the error too, as can the second and later writes of a forked process or dedicated client that has the schema already.
+**Cost.** A SHA-256 of each write of pymilvus. After a reconnect, which follows every `UNAVAILABLE`, each write makes four more calls to each log for 10 s. [BUG-638](bug-638-false-resends.md) has the new calls that can still get the error.
 
 **Remaining.** Go, Java, pymilvus versions that do not reconnect, and Node's inserts with automatic keys: their resend has the bytes of a new, equal call after the routine
 renewal of a connection, so no server can tell them apart, and a refusal would fail correct programs every minute. For pymilvus 3: a delete by filter, an interrupted attempt that

@@ -10,6 +10,7 @@ import (
 
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
+	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 // appendAfterKeyCheck repeats the token, the request's CheckKeys and the append, for the parts that conflict.
@@ -69,4 +70,23 @@ func (o *writeOperation) checkLogForExcludedContent(ctx context.Context, log uin
 		}
 	}
 	return nil
+}
+
+// forgetContentAfterDelivery withdraws the content hash of an unkeyed write once no resend can follow. The first
+// calls of a new connection can look like resends, and must not be refused for an equal write that has ended.
+func (o *writeOperation) forgetContentAfterDelivery(ctx context.Context) {
+	if o.request.ContentHash == 0 || o.template.DependsOnRead {
+		return
+	}
+	// The callback retains no rows.
+	logs, requests := o.logs, make([]wal.Request, len(o.parts))
+	for index, part := range o.parts {
+		requests[index] = o.template
+		requests[index].Log = part.request.Log
+	}
+	unary.RunAfterDelivery(ctx, func() {
+		for index := range requests {
+			logs.ForgetRequestPrefix(&requests[index])
+		}
+	})
 }

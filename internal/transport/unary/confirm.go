@@ -1,6 +1,12 @@
 package unary
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// deliveryTimeout bounds the wait of RunAfterDelivery for an ACK.
+const deliveryTimeout = 10 * time.Second
 
 // confirmations has at most one PING in flight, since clients limit the PINGs that they have yet to answer.
 type confirmations struct {
@@ -33,6 +39,24 @@ func ConfirmCaller(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+// RunAfterDelivery calls action, on another goroutine, if the client acknowledges a PING that follows the end of the
+// call of ctx. The client has then received the response, unless it has reset the call.
+func RunAfterDelivery(ctx context.Context, action func()) {
+	call, isCall := ctx.Value(callKey{}).(*Call)
+	if !isCall {
+		return
+	}
+	context.AfterFunc(call.GetContext(), func() {
+		var acknowledged chan struct{}
+		call.session.runLocked(func() { acknowledged = call.session.requestConfirmation() })
+		select {
+		case <-acknowledged:
+			action()
+		case <-time.After(deliveryTimeout):
+		}
+	})
 }
 
 // requestConfirmation returns a channel that is closed at the ACK of a PING that is sent after the call.

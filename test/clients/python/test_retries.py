@@ -5,6 +5,7 @@ import subprocess
 import sys
 import urllib.request
 from collections.abc import Iterator
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -139,6 +140,22 @@ def test_resend_of_pymilvus_without_a_request_id_writes_nothing(
             interrupted.insert(name, [row] * 3)
         interrupted.close()
     assert len(read_labels(client, name)) == 3
+
+
+def test_new_client_repeats_a_delete_whose_response_was_delivered(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    create_collection(client, name)
+    row = {"id": 1, "vector": [1, 2], "label": LABEL}
+    client.upsert(name, row)
+    client.delete(name, ids=[1])
+    # The proxy reports the delivery to the log in the background.
+    for _ in range(50):
+        client.upsert(name, row)
+    uri = f"http://{cluster.read_state()['endpoint']}"
+    with closing(MilvusClient(uri, dedicated=True)) as new_client:
+        new_client.delete(name, filter="id in [1]")
+    assert read_labels(client, name) == {}
 
 
 def test_equal_calls_with_one_trace_id_all_apply(
