@@ -67,7 +67,7 @@ func (a *RequestArchiver) ArchiveRequests(ctx context.Context, trimPoint, end ui
 		}
 		from, a.archivedEnd = archiveEnd, archiveEnd
 	}
-	return nil
+	return a.bucket.deleteCheckpoints(ctx, end)
 }
 
 func (a *RequestArchiver) deleteExpiredArchives(ctx context.Context) error {
@@ -102,8 +102,8 @@ func (b bucketLog) listArchiveEnds(ctx context.Context) (ends []uint64, err erro
 	return ends, err
 }
 
-func (b bucketLog) readArchive(ctx context.Context, end uint64) (*chunk.RequestArchive, error) {
-	object, _, err := objstore.Read(ctx, b.store, formatArchiveKey(b.log, end))
+func (b bucketLog) readArchive(ctx context.Context, key string) (*chunk.RequestArchive, error) {
+	object, _, err := objstore.Read(ctx, b.store, key)
 	if err != nil {
 		return nil, err
 	}

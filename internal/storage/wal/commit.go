@@ -175,6 +175,7 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	t.advanceEndLocked(records)
 	t.requests.addChunk(index, t.config.Clock())
 	t.requests.evictExpired(t.config.Limits.RequestCount, t.config.Clock())
+	t.addToCheckpoint(index)
 	t.usage.addChunk(index)
 	// The throttle compares these durations over time, and those of large chunks measure their size.
 	if len(object) < smallChunkBytes && len(t.putLatencies) < maxLatencyCount {

@@ -1,9 +1,11 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -45,20 +47,23 @@ func (t *term) waitForRequestIDs(ctx context.Context, request *seguepb.AppendReq
 // recoverRequestIDs loads what earlier terms have logged. An incomplete table would admit a resend as a new
 // request, so it ends early only with the term.
 func (t *term) recoverRequestIDs() {
-	if !t.retryRecoveryStep(t.recoverRecentChunks) {
+	checkpointEnd := t.fenceSequence - t.fenceSequence%checkpointChunkCount
+	loader := &resendWindowLoader{term: t, end: checkpointEnd}
+	var checkpoints sync.WaitGroup
+	checkpoints.Go(func() { t.retryRecoveryStep(loader.loadCheckpoints) })
+	if t.retryRecoveryStep(t.recoverRecentChunks) {
+		close(t.recovered)
+	}
+	checkpoints.Wait()
+	if t.fenceSequence > firstSequence && t.ctx.Err() == nil {
+		t.retryRecoveryStep(func() error { return loader.loadRemainingChunks(checkpointEnd) })
+		// The archives come last, so they cover each chunk that is trimmed before it is read.
+		t.retryRecoveryStep(loader.loadArchives)
+	}
+	if t.ctx.Err() != nil {
 		return
 	}
-	close(t.recovered)
-	t.mutex.Lock()
-	loader := &resendWindowLoader{term: t, end: t.requests.start}
-	t.mutex.Unlock()
-	if t.fenceSequence > firstSequence {
-		// The archives come second, so they cover each chunk that is trimmed before it is read.
-		if !t.retryRecoveryStep(loader.loadUntrimmedChunks) || !t.retryRecoveryStep(loader.loadArchives) {
-			return
-		}
-	}
-	slices.Reverse(loader.chunks)
+	slices.SortFunc(loader.chunks, func(left, right chunkRequests) int { return cmp.Compare(left.sequence, right.sequence) })
 	t.mutex.Lock()
 	t.requests.chunks = append(loader.chunks, t.requests.chunks...)
 	t.mutex.Unlock()
@@ -81,34 +86,55 @@ func (t *term) retryRecoveryStep(step func() error) bool {
 	}
 }
 
-// resendWindowLoader indexes the request IDs of earlier terms, from the newest to the oldest.
+// resendWindowLoader indexes the request IDs of earlier terms.
 type resendWindowLoader struct {
 	term *term
-	// end bounds the chunks that it has yet to read.
+	// end bounds the checkpoints that it has yet to read.
 	end          uint64
 	trimPoint    uint64
 	chunks       []chunkRequests
 	requestCount int
 }
 
-func (l *resendWindowLoader) loadUntrimmedChunks() (err error) {
+// loadCheckpoints loads the untrimmed chunks below l.end, from the newest to the oldest.
+func (l *resendWindowLoader) loadCheckpoints() error {
 	t := l.term
 	windowStart := t.fenceSequence - min(t.fenceSequence, resendWindowChunkCount)
-	for {
-		if l.trimPoint, err = t.bucket.readTrimPoint(t.ctx); err != nil {
+	for l.end > windowStart && l.requestCount < resendWindowRequestCount {
+		trimPoint, err := t.bucket.readTrimPoint(t.ctx)
+		if err != nil || trimPoint >= l.end {
 			return err
 		}
-		from := max(l.trimPoint, windowStart, l.end-min(l.end, maxArchiveChunkCount))
-		if from >= l.end || l.requestCount >= resendWindowRequestCount {
-			return nil
-		}
-		archive, err := t.bucket.readRequestIDs(t.ctx, from, l.end)
+		from := max(trimPoint, windowStart, l.end-min(l.end, readConcurrency*checkpointChunkCount))
+		checkpoints, err := t.bucket.readCheckpoints(t.ctx, from, l.end)
 		if err != nil {
 			return err
 		}
-		l.indexArchive(archive)
-		l.end = from
+		for _, checkpoint := range checkpoints {
+			l.indexArchive(checkpoint)
+		}
+		l.end = from - from%checkpointChunkCount
 	}
+	return nil
+}
+
+// loadRemainingChunks loads the chunks at or above from that precede a gap at which recoverRecentChunks has stopped.
+func (l *resendWindowLoader) loadRemainingChunks(from uint64) (err error) {
+	t := l.term
+	t.mutex.Lock()
+	end := min(t.requests.start, t.fenceSequence)
+	t.mutex.Unlock()
+	l.trimPoint, err = t.bucket.readTrimPoint(t.ctx)
+	if from = max(from, l.trimPoint); err != nil || from >= end {
+		return err
+	}
+	archive, err := t.bucket.readRequestIDs(t.ctx, from, end)
+	if err != nil {
+		return err
+	}
+	l.indexArchive(archive)
+	l.trimPoint, err = t.bucket.readTrimPoint(t.ctx)
+	return err
 }
 
 // loadArchives reads the listed archives. A listing can omit one, so it also follows the chain from the trim point.
@@ -146,10 +172,10 @@ func (l *resendWindowLoader) readArchives(ends []uint64) ([]*chunk.RequestArchiv
 	t := l.term
 	archives := make([]*chunk.RequestArchive, len(ends))
 	err := runParallel(t.ctx, len(ends), func(ctx context.Context, index int) (err error) {
-		archives[index], err = t.bucket.readArchive(ctx, ends[index])
+		key := formatArchiveKey(t.bucket.log, ends[index])
+		archives[index], err = t.bucket.readArchive(ctx, key)
 		if errors.Is(err, format.ErrCorrupt) {
-			t.logger.Error("the resends of a corrupt archive's requests cannot be recognized",
-				"key", formatArchiveKey(t.bucket.log, ends[index]), "error", err)
+			t.logger.Error("the resends of a corrupt archive's requests cannot be recognized", "key", key, "error", err)
 		}
 		return ignoreDamage(err)
 	})

@@ -44,7 +44,9 @@ func TestWritesOfAReservedKeyAreLoggedInTheOrderOfTheirArrival(t *testing.T) {
 		c.requireLogged(makeBlindWrite("0", "z"))
 		time.Sleep(reservationTimeout / 2)
 		c.requireLogged(reserved)
+		loggedTime := time.Now()
 		writers.Wait()
+		assert.LessOrEqual(c, time.Since(loggedTime), storeLatency, "the waiting writes join the next chunk")
 		assert.Equal(c, []string{"x0", "z0", "x1", "y1", "y2", "y3", "y4"}, c.readValues())
 	})
 }

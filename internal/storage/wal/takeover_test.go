@@ -338,7 +338,7 @@ func TestTakeoverOfALongLogWaitsOnlyForRecentChunks(t *testing.T) {
 			c.putChunk(sequence, data)
 		}
 		owner := c.addOwner("a", Limits{})
-		// After the fence, no read of an older chunk returns.
+		// After the fence, no read of an older chunk or of its checkpoint returns.
 		var hasFence atomic.Bool
 		var stalledCount atomic.Int64
 		owner.setInterceptor(func(ctx context.Context, request objstore.Request, apply func() error) error {
@@ -347,7 +347,8 @@ func TestTakeoverOfALongLogWaitsOnlyForRecentChunks(t *testing.T) {
 			}
 			isOlder := request.Key < catalog.FormatChunkKey(testLog, chunkCount+1-recoveryChunkCount)
 			isChunkRead := request.Method == "GET" && strings.HasPrefix(request.Key, catalog.LogsPrefix)
-			if hasFence.Load() && isChunkRead && isOlder {
+			isCheckpoint := strings.HasPrefix(request.Key, formatCheckpointPrefix(testLog))
+			if hasFence.Load() && isChunkRead && isOlder || isCheckpoint {
 				stalledCount.Add(1)
 				<-ctx.Done()
 				return ctx.Err()

@@ -49,6 +49,8 @@ type term struct {
 	handover      *handoverState
 
 	keys keyTables
+	// checkpointIDs has the request IDs of the chunks of the next checkpoint. It belongs to commitChunk.
+	checkpointIDs [][]chunk.RequestID
 
 	mutex sync.Mutex
 	// tail.getEnd() is the sequence of the next chunk. It is 0 before the term is established.

@@ -1,0 +1,89 @@
+package wal
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+// A checkpoint is a request archive of untrimmed chunks, which their owner writes from its memory. It only spares a
+// successor the reads of those chunks.
+
+const (
+	// checkpointChunkCount is the length of every checkpoint, and divides its bounds.
+	checkpointChunkCount = recoveryChunkCount
+	// maxMissingCheckpointReads bounds the missing checkpoints whose chunks are read at once.
+	maxMissingCheckpointReads = 4
+)
+
+func formatCheckpointPrefix(log uint32) string { return fmt.Sprintf("trim/checkpoints/%d/", log) }
+
+func formatCheckpointKey(log uint32, end uint64) string {
+	return fmt.Sprintf("%s%016d", formatCheckpointPrefix(log), end)
+}
+
+// addToCheckpoint starts to write a checkpoint if index completes one whose chunks are all of this term.
+func (t *term) addToCheckpoint(index *chunk.Index) {
+	t.checkpointIDs = append(t.checkpointIDs, index.RequestIDs)
+	end := index.Sequence + 1
+	if end%checkpointChunkCount != 0 {
+		return
+	}
+	requestIDs := t.checkpointIDs
+	t.checkpointIDs = nil
+	if len(requestIDs) != checkpointChunkCount {
+		return
+	}
+	checkpoint := &chunk.RequestArchive{Log: index.Log, FirstSequence: end - checkpointChunkCount, RequestIDs: requestIDs}
+	go func() {
+		key := formatCheckpointKey(index.Log, end)
+		err := objstore.Create(t.ctx, t.bucket.store, key, chunk.EncodeRequestArchive(checkpoint), nil)
+		if err != nil && t.ctx.Err() == nil {
+			t.logger.Warn("could not write a checkpoint of request IDs", "key", key, "error", err)
+		}
+	}()
+}
+
+// readCheckpoints returns, in ascending order, the request IDs of the chunks in [from, end). checkpointChunkCount
+// divides end. It reads the chunks of each checkpoint that is absent or corrupt.
+func (b bucketLog) readCheckpoints(ctx context.Context, from, end uint64) ([]*chunk.RequestArchive, error) {
+	firstNumber := from / checkpointChunkCount
+	checkpoints := make([]*chunk.RequestArchive, end/checkpointChunkCount-firstNumber)
+	getEnd := func(index int) uint64 { return (firstNumber + uint64(index) + 1) * checkpointChunkCount }
+	err := runParallel(ctx, len(checkpoints), func(ctx context.Context, index int) (err error) {
+		checkpoints[index], err = b.readArchive(ctx, formatCheckpointKey(b.log, getEnd(index)))
+		return ignoreDamage(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxMissingCheckpointReads)
+	for index := range checkpoints {
+		group.Go(func() (err error) {
+			if end := getEnd(index); checkpoints[index] == nil {
+				checkpoints[index], err = b.readRequestIDs(ctx, max(from, end-checkpointChunkCount), end)
+			}
+			return err
+		})
+	}
+	return checkpoints, group.Wait()
+}
+
+// deleteCheckpoints deletes the listed checkpoints whose chunks are all below end.
+func (b bucketLog) deleteCheckpoints(ctx context.Context, end uint64) error {
+	objects, err := objstore.List(ctx, b.store, formatCheckpointPrefix(b.log), "", listPageSize)
+	if err != nil {
+		return err
+	}
+	return runParallel(ctx, len(objects), func(ctx context.Context, index int) error {
+		if objects[index].Key > formatCheckpointKey(b.log, end) {
+			return nil
+		}
+		return objstore.Delete(ctx, b.store, objects[index].Key)
+	})
+}

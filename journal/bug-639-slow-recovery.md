@@ -1,0 +1,17 @@
+# BUG-639: keyed writes stalled or failed after a planned restart
+
+The fix of [BUG-104](bug-104-forgotten-request-ids.md) caused it; no release had it.
+
+**Finder.** An independent tester (a model) of that fix.
+
+**Symptom.** After the handover of a log with 14,573 untrimmed chunks, writes with an idempotency key failed after 15 s.
+
+**Cause.** They waited until the successor had read the index of every untrimmed chunk.
+
+**Fix.** An owner writes a checkpoint of the request IDs of each 256 chunks. A successor reads those, in parallel with the last chunks, and reads chunks only where a checkpoint is missing.
+
+**Test.** `TestTakeoverOfALongLogReadsCheckpointsInsteadOfItsChunks` fails without the checkpoints. `TestTakeoverOfALongLogWaitsOnlyForRecentChunks` now stalls their reads too.
+
+**Cost.** One PUT and one DELETE per 256 chunks, and one LIST per trim.
+
+**Remaining.** Released owners write no checkpoints, so the first takeover from one still reads every untrimmed chunk, now 256 at a time.
