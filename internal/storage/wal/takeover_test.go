@@ -266,7 +266,7 @@ func TestOwnerWritesNoReleaseBeforeItsOwnWait(t *testing.T) {
 		c.startOwner("a", Limits{}).kill()
 		second := c.addOwner("b", Limits{})
 		c.assignLog(second, second)
-		c.waitUntil("the fence is validated", func() bool { return len(second.CollectReports()) == 1 })
+		c.waitUntil("the fence is validated", second.hasWrittenKey)
 		second.Close()
 		require.Equal(c, map[uint64]chunk.Type{1: chunk.Fence, 2: chunk.Fence}, c.readTypes())
 		startedAt := time.Now()
@@ -280,7 +280,7 @@ func TestOwnerStopsStatingTheEndBeforeItsRelease(t *testing.T) {
 		owner := c.startOwner("a", Limits{})
 		var statedEnds []uint64
 		owner.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-			if request.Method == "PUT" {
+			if isChunkRequest(request, "PUT", 2) || isChunkRequest(request, "PUT", 3) {
 				statedEnds = append(statedEnds, owner.getStatedEnd())
 			}
 			return apply()

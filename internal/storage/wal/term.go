@@ -138,12 +138,19 @@ func (t *term) run() (err error) {
 	background.Go(t.runAudits)
 	background.Go(t.storeEnds)
 	background.Go(t.recoverRequestIDs)
+	// If the fence is lost, a predecessor that has not stopped writing can take its key until its lease ends.
+	// So no reader and no coordinator learns an end above the fence before then.
+	markEstablished := sync.OnceFunc(func() { close(t.established) })
+	if previous.handoverTerm != 0 || fence.followsRelease {
+		markEstablished()
+	}
 	skipsWait := t.finishHandover(previous) || fence.followsRelease
 	if !skipsWait {
 		if err := t.waitForPreviousLease(); err != nil {
 			return err
 		}
 	}
+	markEstablished()
 	background.Go(func() { t.runHousekeeping(skipsWait) })
 	close(t.active)
 	t.logger.Info("acquired the log", "fence_sequence", fence.sequence, "follows_release", skipsWait,
