@@ -56,6 +56,11 @@ func (t *term) storeEnds() {
 	for syncutil.SleepOrWake(t.ctx, housekeepingInterval, t.handover.offered) && !syncutil.IsClosed(t.handover.offered) {
 		storeEnd(t.ctx)
 	}
+	if syncutil.IsClosed(t.handover.offered) {
+		ctx, cancel := context.WithTimeout(t.server.ctx, releaseTimeout)
+		defer cancel()
+		storeEnd(ctx)
+	}
 }
 
 // excludeLastFences lowers end past the fences just below it, at most to knownEnd. A fence has no record. If it is lost

@@ -26,6 +26,17 @@ func TestSeveralLostChunksAreNotTheEndForAFreshReader(t *testing.T) {
 	})
 }
 
+func TestOwnerStoresTheEndWhenItStops(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		lastSequence := c.appendValues("2", "3")
+		owner.Close()
+		storedEnd, err := c.catalog.ReadLogEnd(c.ctx, testLog)
+		require.NoError(c, err)
+		require.Greater(c, storedEnd, lastSequence)
+	})
+}
+
 func TestLeaseCountsFromTheFirstPutAttempt(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
