@@ -19,7 +19,7 @@
 
 **Tests.** `callorder_test.go` in the coordinator and `edittoken_test.go` in the proxy; each test fails with the checks disabled. The three cases and their controls pass.
 
-**Cost.** Each call takes one more round trip to the leader and one to the client (not measured). A load of a loaded collection needs the leader and the bucket.
+**Cost.** Each call takes one more round trip to the leader and one to the client (not measured).
 
 **Remains.** An SDK's or `seguectl`'s own resend is a new call. REST has no PING, so a request that is delayed before it has a token is stopped only by a noticed
 cancellation. `TestKnownBugDelayedRESTDropRemovesTheNextCollection` shows that. The rules need a fixed proxy and leader.

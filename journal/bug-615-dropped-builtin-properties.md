@@ -8,4 +8,4 @@
 
 **Test.** `TestDroppedDescriptionAndLevelReturnToTheirDefaults`, which fails without the fix. The case and its control pass.
 
-No attempt failed, the fix has no cost, and nothing remains.
+That first fix caused BUG-648: a drop now restores the replaced value.

@@ -26,7 +26,7 @@ func writeExport(t *testing.T, fixture exportFixture) (path, text string) {
 		text += fmt.Sprintf(`{%q:%d,"vector":[1.0,2.0]}`+"\n", fixture.keyName, key)
 	}
 	definition := fmt.Sprintf(`{"schema": {"fields": [{"name": %q, "dataType": "Int64", "isPrimaryKey": true}, %s %s],
-		"properties": [%s]}, "shard_count": 1, "consistency_level": "Bounded", "indexes": [%s]}`,
+		"enableDynamicField": true, "properties": [%s]}, "shard_count": 1, "consistency_level": "Bounded", "indexes": [%s]}`,
 		fixture.keyName, fixture.extraFields, vectorFieldDefinition, fixture.properties, fixture.indexes)
 	path = filepath.Join(t.TempDir(), "rows.jsonl")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
@@ -72,7 +72,7 @@ func TestExportOfAnyCollectionRestores(t *testing.T) {
 			extraFields: `{"name": "a", "dataType": "Int64", "nullable": true, "isPartitionKey": true},
 				{"name": "true", "dataType": "Int64", "nullable": true, "isPartitionKey": true},`,
 			properties: `{"key": "collection.replica.number", "value": "2"}, {"key": "owner", "value": "search"}`,
-			indexes: `{"name": "true", "field": "true", "parameters": [{"key": "metric_type", "value": "L2"}]},
+			indexes: `{"name": "true", "field": "true"}, {"name": "unit", "field": "unit"},
 				{"field": "vector", "parameters": [{"key": "typo", "value": "1"},
 				{"key": "params", "value": "{\"nlist\": 8, \"nested_typo\": 1}"}]}`,
 		})
@@ -85,7 +85,7 @@ func TestExportOfAnyCollectionRestores(t *testing.T) {
 		}
 		require.Equal(t, `["id","a","b","vector"]`, queryDefinition("upgraded", "schema.fields.#.name"))
 		require.Equal(t, `["owner"]`, queryDefinition("upgraded", "schema.properties.#.key"))
-		require.Equal(t, `["b","vector"]`, queryDefinition("upgraded", "indexes.#.field"))
+		require.Equal(t, `["b","unit","vector"]`, queryDefinition("upgraded", "indexes.#.field"))
 	})
 	t.Run("key named like a keyword", func(t *testing.T) {
 		for _, keyName := range []string{"and", "not", "exists"} {

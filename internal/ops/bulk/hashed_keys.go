@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -78,17 +80,25 @@ func (i *importer) hashFirstRows(file *input) (rows column.Batch, keys []int64, 
 // checkFilesNotMoved refuses a file if the collection has one of its first rows only from a directory outside this
 // import. That is either a moved file, whose rows would be duplicated, or another file with an equal name and row.
 func (i *importer) checkFilesNotMoved(ctx context.Context) error {
-	isImported := map[int64]bool{}
+	isImported, pathsByFirstRange := map[int64]bool{}, map[int64][]string{}
 	var hashedPaths []string
 	err := i.visitInputs(i.options.Paths, func(file *input) error {
 		_, keys, err := i.hashFirstRows(file)
+		if len(keys) == 0 || isImported[keys[0]] {
+			return err
+		}
 		for _, key := range keys {
 			isImported[key] = true
 		}
-		if len(keys) > 0 {
-			hashedPaths = append(hashedPaths, file.file.Name())
+		path, firstRange := file.file.Name(), keys[0]&^directoryKeyMask
+		for _, other := range pathsByFirstRange[firstRange] {
+			if os.SameFile(i.surveyedFiles[path], i.surveyedFiles[other]) {
+				return fmt.Errorf("%s is the same file, whose rows would be duplicated; omit one path", other)
+			}
 		}
-		return err
+		pathsByFirstRange[firstRange] = append(pathsByFirstRange[firstRange], path)
+		hashedPaths = append(hashedPaths, path)
+		return nil
 	})
 	if err != nil {
 		return err

@@ -64,3 +64,11 @@ func TestMovedFileWithACorrectedFirstRowDuplicatesNoRow(t *testing.T) {
 		"another directory")
 	require.Len(t, service.rowsByKey, 3)
 }
+
+func TestFileWithTwoPathsInOneImportIsRefused(t *testing.T) {
+	path, link := writeInput(t, "rows.jsonl", rowsWithoutKeys), filepath.Join(t.TempDir(), "latest")
+	require.NoError(t, os.Symlink(filepath.Dir(path), link))
+	service := &memoryService{}
+	require.ErrorContains(t, service.importFile(t, path, filepath.Join(link, "rows.jsonl")), "same file")
+	require.Empty(t, service.rowsByKey)
+}

@@ -2,6 +2,7 @@ package milvusapi
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,12 +25,16 @@ func getClientIdentifier(ctx context.Context) int64 {
 	return identifier
 }
 
+// keyListPattern matches one list of numbers or strings.
+var keyListPattern = regexp.MustCompile(`(?s)^\[(?:[^]"']|"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*')*]$`)
+
 // checkKeyFilter refuses the filter that an SDK builds from a list of keys, if it names the key of an earlier
 // collection. That name would select other rows.
 func checkKeyFilter(ctx context.Context, collection *Collection, text string) error {
 	name := GetRequestedName(collection)
 	for _, keyName := range catalog.ListPreviousKeys(collection.GetCollection(), name) {
-		if strings.HasPrefix(text, keyName+" in [") && strings.HasSuffix(text, "]") && getHeader(ctx, "user-agent") != "" {
+		list, hasKey := strings.CutPrefix(text, keyName+" in ")
+		if hasKey && keyListPattern.MatchString(list) && getHeader(ctx, "user-agent") != "" {
 			return NewError(ErrSchemaMismatch, "%q was the primary key of an earlier collection named %q. Restart the "+
 				"client to clear its schema cache, or put the filter in parentheses if it is intended", keyName, name)
 		}

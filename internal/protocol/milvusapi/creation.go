@@ -25,13 +25,20 @@ func checkCreationIsSatisfied(creation *seguepb.CreateCollectionRequest, existin
 		return NewError(ErrAlreadyExists, "collection %q has %d shards, but shards_num is %d",
 			creation.GetName(), shardCount, creation.GetShardCount())
 	}
+	// The first release stored the description and the level of a creation's properties as labels.
+	labels := map[string][]byte{}
+	for name, value := range decodeAttributes[string](existing, propertyPrefix) {
+		_ = addProperties(labels, existingSchema, []*commonpb.KeyValuePair{{Key: name, Value: value}})
+	}
 	for _, key := range slices.Sorted(maps.Keys(creation.GetAttributes())) {
 		requested, stored := creation.GetAttributes()[key], getAttribute(existing, key)
 		name := strings.TrimPrefix(strings.TrimPrefix(key, propertyPrefix), "milvus.")
 		// The SDKs send Bounded if the application gives no level.
 		isDefaultLevel := key == consistencyKey && string(requested) == commonpb.ConsistencyLevel_Bounded.String()
 		hasNoEffect := ignoredProperties[name] || strings.HasPrefix(key, fieldSettingsPrefix)
-		if !isDefaultLevel && !hasNoEffect && !bytes.Equal(requested, stored) {
+		isStored := bytes.Equal(requested, stored) || labels[key] != nil && bytes.Equal(requested, labels[key])
+		isAlreadyOff := stored == nil && !IsLabelProperty(name) && bytes.EqualFold(requested, []byte(`"false"`))
+		if !isDefaultLevel && !hasNoEffect && !isStored && !isAlreadyOff {
 			return NewError(ErrAlreadyExists, "collection %q has another value of %.255q; alter its properties instead",
 				creation.GetName(), name)
 		}

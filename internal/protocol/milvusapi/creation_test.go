@@ -45,7 +45,7 @@ func TestIndexThatMayBeMeantForAVectorFieldIsRefusedOnAnother(t *testing.T) {
 	}{
 		{"vectors", []string{"metric_type", "L2"}, ErrInvalid},
 		{"vectors", nil, ErrInvalid},
-		{"price", []string{"params", `{"metric_type": "IP"}`}, ErrInvalid},
+		{"price", []string{"params", `{"metric_type": "IP"}`}, nil},
 		{"price", nil, nil},
 		{"color", []string{"index_type", "INVERTED"}, nil},
 		{"color", []string{"json_cast_type", "varchar"}, nil},

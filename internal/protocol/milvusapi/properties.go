@@ -9,6 +9,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 )
@@ -19,7 +20,12 @@ const (
 	consistencyProperty = "consistency_level"
 )
 
+// originalPrefix precedes the name of a property in overriddenKeys. The value is the JSON string that it has replaced.
+const originalPrefix = "milvus.original."
+
 var (
+	// overriddenKeys has the attribute that a property replaces.
+	overriddenKeys = map[string]string{descriptionProperty: descriptionKey, consistencyProperty: consistencyKey}
 	// switchPrefixes start the properties of unsupported features, which can only be turned off.
 	switchPrefixes = []string{"collection.ttl", "ttl_field", "cipher.", "namespace."}
 	// reservedPrefixes start the other names that Milvus or Segue interprets. Any remaining name is a label.
@@ -54,17 +60,27 @@ func addProperties(
 	return nil
 }
 
-// removeProperties stores the removal of each named property in attributes.
-func removeProperties(attributes map[string][]byte, names []string) {
-	for _, name := range names {
+// planPropertyChange returns the attributes that remove the properties removedNames, and then set properties.
+func planPropertyChange(
+	collection *Collection, removedNames []string, properties []*commonpb.KeyValuePair,
+) (attributes map[string][]byte, err error) {
+	attributes, originals := map[string][]byte{}, decodeAttributes[string](collection, originalPrefix)
+	for _, name := range removedNames {
 		attributes[propertyPrefix+name] = nil
-		switch name {
-		case descriptionProperty:
-			attributes[descriptionKey] = nil
-		case consistencyProperty:
-			attributes[consistencyKey] = nil
+		if original, isOverridden := originals[name]; isOverridden {
+			attributes[overriddenKeys[name]], attributes[originalPrefix+name] = []byte(original), nil
 		}
 	}
+	for name := range toMap(properties) {
+		if key := overriddenKeys[name]; key != "" {
+			original, isOverridden := originals[name]
+			if !isOverridden {
+				original = string(getAttribute(collection, key))
+			}
+			attributes[originalPrefix+name] = jsonvalue.AppendString(nil, original)
+		}
+	}
+	return attributes, addProperties(attributes, getSchema(collection), properties)
 }
 
 // IsLabelProperty reports whether neither Milvus nor Segue interprets the property with name.
