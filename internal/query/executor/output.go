@@ -8,6 +8,7 @@ import (
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/query/shard"
+	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
@@ -45,7 +46,7 @@ func (e *executor) copyOutputs() error {
 		if totalBytes > MaxResponseBytes {
 			return newTooLargeError(len(e.hits))
 		}
-		if e.checkpoint.ShouldStop(time.Duration(50*len(rows)*len(e.outputs) + byteCount/4)) {
+		if e.checkpoint.ShouldStop(time.Duration(250*len(rows)*len(e.outputs) + byteCount/4)) {
 			return e.checkpoint.Err()
 		}
 		for output, columnIndex := range e.outputs {
@@ -53,11 +54,37 @@ func (e *executor) copyOutputs() error {
 				stored.part.CopyValue(&e.columns[output], columnIndex, stored.row)
 			}
 		}
+		if err := e.verifyRows(rows); err != nil {
+			return err
+		}
 	}
 	for output, values := range e.columns {
 		data := e.response.Columns[output]
 		data.FieldId, data.Width = values.FieldID, uint32(values.Width)
 		data.Data, data.Offsets, data.Nulls = values.Data, values.Offsets, values.Nulls
+	}
+	return nil
+}
+
+// verifyRows checks each value of rows that the read has returned, filtered on or scored. It follows their use,
+// because an evicted page is read from the disk again.
+func (e *executor) verifyRows(rows []storedRow) error {
+	columns := e.program.GetColumns()
+	if search := e.request.GetSearch(); search != nil {
+		columns |= filter.GetColumnSet(filter.GetColumnIndex(e.schema, search.GetFieldId()))
+	}
+	for _, columnIndex := range e.outputs {
+		columns |= filter.GetColumnSet(columnIndex)
+	}
+	for columnIndex := range rows[0].part.Table.Columns {
+		if columns&filter.GetColumnSet(columnIndex) == 0 {
+			continue
+		}
+		for _, stored := range rows {
+			if err := stored.part.VerifyValue(columnIndex, stored.row); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/search/keyindex"
+	"github.com/segue-db/segue/internal/storage/filecache"
 )
 
 // openSegment is a decoded segment. It aliases its files.
@@ -26,6 +27,7 @@ type openSegment struct {
 	metadata *seguepb.Segment
 	reader   segment.Reader
 	scratch  segment.Scratch
+	verifier filecache.BlockVerifier
 }
 
 // hasSameFiles reports whether the segment was opened from the files of metadata.
@@ -44,8 +46,10 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 		return nil, err
 	}
 	var files [][]byte
+	var openFiles []*filecache.File
 	for _, reference := range metadata.GetFiles() {
 		files = append(files, l.next.files.getData(reference))
+		openFiles = append(openFiles, l.next.files.byKey[reference.GetKey()].File)
 	}
 	reader, err := segmentCodec.Open(l.config.Schema, files)
 	if err != nil {
@@ -57,7 +61,7 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 	columns := schema.NewBatch(l.config.Schema)
 	result := &openSegment{metadata: metadata, reader: reader}
 	result.segment = result
-	result.scratch = l.next.files.byKey[metadata.GetFiles()[0].GetKey()].Derive
+	result.scratch = openFiles[0].Derive
 	result.Table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}}
 	result.Vectors = make([]ivf.Source, len(columns))
 	for index, layout := range columns {
@@ -70,6 +74,7 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 			return nil, err
 		}
 	}
+	result.verifier = filecache.NewBlockVerifier(openFiles)
 	for _, reference := range metadata.GetIndexes() {
 		if err := l.decodeIndex(result, reference); err != nil {
 			return nil, fmt.Errorf("index %s: %w", reference.GetFile().GetKey(), err)

@@ -3,8 +3,6 @@ package filecache
 import (
 	"cmp"
 	"os"
-
-	"github.com/segue-db/segue/internal/format"
 )
 
 // Derive returns the sizeBytes bytes that generate emits, which must depend only on the file and on key. They
@@ -38,8 +36,9 @@ func (c *Cache) storeUnnamedFile(sizeBytes int, generate func(emit func([]byte))
 		return nil, err
 	}
 	_ = os.Remove(file.Name())
-	mapped := &mapping{file: file}
-	if mapped.checksum, err = c.writeGenerated(file, generate); err == nil {
+	mapped := &mapping{file: file, blocks: newBlockChecksums(sizeBytes)}
+	if err = c.writeGenerated(file, &mapped.blocks, generate); err == nil {
+		mapped.checksum = mapped.blocks.getTotal()
 		mapped.data, err = mapPages(file, sizeBytes)
 	}
 	if err != nil {
@@ -49,17 +48,18 @@ func (c *Cache) storeUnnamedFile(sizeBytes int, generate func(emit func([]byte))
 	return mapped, nil
 }
 
-// writeGenerated writes in parts of partBytes, and returns the checksum.
-func (c *Cache) writeGenerated(file *os.File, generate func(emit func([]byte))) (checksum uint32, err error) {
+// writeGenerated writes in parts of partBytes, and adds them to blocks.
+func (c *Cache) writeGenerated(file *os.File, blocks *blockChecksums, generate func(emit func([]byte))) error {
 	buffer, err := c.buffers.takeBuffer()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer c.buffers.returnBuffer(buffer)
 	length := 0
 	flushBuffer := func() {
 		_, writeError := file.Write(buffer[:length])
-		checksum, length, err = format.UpdateChecksum(checksum, buffer[:length]), 0, cmp.Or(err, writeError)
+		blocks.addPart(buffer[:length])
+		length, err = 0, cmp.Or(err, writeError)
 	}
 	generate(func(part []byte) {
 		for len(part) > 0 && err == nil {
@@ -71,5 +71,5 @@ func (c *Cache) writeGenerated(file *os.File, generate func(emit func([]byte))) 
 		}
 	})
 	flushBuffer()
-	return checksum, err
+	return err
 }

@@ -90,8 +90,10 @@ func (c *Cache) mapFile(ctx context.Context, path string, reference *seguepb.Fil
 // page faults.
 func verifyMapping(ctx context.Context, mapped *mapping, reference *seguepb.FileReference) error {
 	var yieldError error
+	mapped.blocks = newBlockChecksums(len(mapped.data))
 	err := mapped.verifyParts(func(offset, end int) ([]byte, error) {
 		yieldError = preempt.Yield(ctx)
+		mapped.blocks.addPart(mapped.data[offset:end])
 		return mapped.data[offset:end], yieldError
 	})
 	if err != nil && yieldError == nil {

@@ -19,6 +19,7 @@ var errOpenForWriting = errors.New("the file is open for writing")
 type mapping struct {
 	data     []byte
 	checksum uint32
+	blocks   blockChecksums
 	// file is nil for anonymous memory. It stays open, because its name can be removed.
 	file     *os.File
 	hasLease bool

@@ -1,0 +1,68 @@
+package filecache
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"github.com/segue-db/segue/internal/format"
+)
+
+// blockBytes is the unit of a BlockVerifier. It is the size of a page, so a check reads nothing more from the disk.
+const blockBytes = 4 << 10
+
+// blockChecksums has, at index i, the checksum of the first i blocks of a mapping.
+type blockChecksums []uint32
+
+func newBlockChecksums(sizeBytes int) blockChecksums {
+	return make(blockChecksums, 1, sizeBytes/blockBytes+2)
+}
+
+func (b blockChecksums) getTotal() uint32 { return b[len(b)-1] }
+
+// addPart adds the next bytes of the mapping. Only the last part may end within a block.
+func (b *blockChecksums) addPart(part []byte) {
+	for block := range slices.Chunk(part, blockBytes) {
+		*b = append(*b, format.UpdateChecksum(b.getTotal(), block))
+	}
+}
+
+// BlockVerifier checks single values of some open files. It is safe for concurrent use.
+type BlockVerifier struct{ mappings []entryMapping }
+
+type entryMapping struct {
+	*mapping
+	entry *entry
+}
+
+// NewBlockVerifier covers files, and the results of File.Derive so far.
+func NewBlockVerifier(files []*File) (verifier BlockVerifier) {
+	for _, file := range files {
+		for _, mapped := range file.entry.listMappings() {
+			verifier.mappings = append(verifier.mappings, entryMapping{mapped, file.entry})
+		}
+	}
+	return verifier
+}
+
+// VerifyBytes returns ErrDamaged if data aliases a block that has changed since its file was opened. It accepts
+// data that is in none of the files. RunGuarded must enclose the call.
+func (v BlockVerifier) VerifyBytes(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	address := uintptr(unsafe.Pointer(unsafe.SliceData(data)))
+	for _, mapped := range v.mappings {
+		if !mapped.containsAddress(address) {
+			continue
+		}
+		offset := int(address - uintptr(unsafe.Pointer(unsafe.SliceData(mapped.data))))
+		first, end := offset/blockBytes, (offset+len(data)+blockBytes-1)/blockBytes
+		blocks := mapped.data[first*blockBytes : min(end*blockBytes, len(mapped.data))]
+		if format.UpdateChecksum(mapped.blocks[first], blocks) != mapped.blocks[end] {
+			return mapped.entry.markDamaged(fmt.Errorf("the %d bytes at offset %d have changed", len(blocks), first*blockBytes))
+		}
+		break
+	}
+	return nil
+}
