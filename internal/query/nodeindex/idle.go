@@ -14,17 +14,17 @@ const (
 	idleDelayPerRow = 10 * time.Microsecond
 )
 
-// scheduleIdleRebuild follows each load.
+// scheduleIdleRebuild follows each load, and each change of the groups.
 func (r *indexedReplica) scheduleIdleRebuild() {
 	current, rowCount := r.acquireGroup(), 0
 	defer current.release()
 	for _, view := range current.views {
 		rowCount += view.CountLiveRows()
 	}
-	if r.idleTimer != nil {
-		r.idleTimer.Stop()
+	timer := time.AfterFunc(max(minIdleDelay, time.Duration(rowCount)*idleDelayPerRow), r.rebuildIdleGroup)
+	if previous := r.idleTimer.Swap(timer); previous != nil {
+		previous.Stop()
 	}
-	r.idleTimer = time.AfterFunc(max(minIdleDelay, time.Duration(rowCount)*idleDelayPerRow), r.rebuildIdleGroup)
 }
 
 // rebuildIdleGroup skips a group with unflushed rows, whose flush schedules it again.

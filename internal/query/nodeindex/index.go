@@ -45,8 +45,8 @@ type indexedReplica struct {
 	// ctx is the context of the background work.
 	ctx                                    context.Context
 	isUpdateScheduled, isIndexingUnflushed atomic.Bool
-	// idleTimer calls rebuildIdleGroup. Only loads use it, which do not overlap.
-	idleTimer *time.Timer
+	// idleTimer calls rebuildIdleGroup.
+	idleTimer atomic.Pointer[time.Timer]
 }
 
 // NewReplica is shard.NewReplica for a replica of the index. Its background work runs under ctx.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/segue-db/segue/internal/base/paging"
 	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/model/column"
@@ -89,6 +91,7 @@ func buildMerged(ctx context.Context, set *partSet, pending []pendingPart, neede
 		inputs = append(inputs, ivf.MergeInput{
 			Index: vectors.Index, Vectors: vectors.Vectors,
 			IsDeleted: pending[index].isExcluded, LiveRowCount: part.rowCount,
+			HashRow: func(row uint32) uint64 { return xxhash.Sum64(part.GetKeys().Bytes(int(row))) },
 		})
 	}
 	inputs = inputs[:ivf.CountMergeable(inputs)]

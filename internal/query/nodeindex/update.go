@@ -54,6 +54,7 @@ func (x *Index) wrapContext(ctx context.Context) context.Context {
 func (x *Index) scheduleUpdates() {
 	for _, r := range x.listReplicas() {
 		r.scheduleUpdate()
+		r.scheduleIdleRebuild()
 	}
 }
 

@@ -1,6 +1,7 @@
 package ivf
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -68,6 +69,37 @@ type MergeInput struct {
 	// IsDeleted is false for exactly LiveRowCount rows.
 	IsDeleted    func(row uint32) bool
 	LiveRowCount int
+	// HashRow orders the rows of a list. It may be nil to keep the order of the inputs.
+	HashRow func(row uint32) uint64
+}
+
+// mergedRow is a live row of a MergeInput.
+type mergedRow struct {
+	hash             uint64
+	member, position uint32
+}
+
+// appendListRows appends the live rows of one list. Estimates and regions sample rows by position, so the hits of a
+// search depend on their order, which therefore must not depend on that of the inputs.
+func appendListRows(rows []mergedRow, inputs []MergeInput, list uint32, checkpoint *preempt.Checkpoint) []mergedRow {
+	const rowTime = 100 * time.Nanosecond
+	for member, input := range inputs {
+		source := &input.Index.layout
+		start, end := source.GetListRange(list)
+		if checkpoint.ShouldStop(1 + time.Duration(end-start)*rowTime) {
+			return nil
+		}
+		for position := start; position < end; position++ {
+			if row := source.GetRow(position); !input.IsDeleted(row) {
+				rows = append(rows, mergedRow{uint64(len(rows)), uint32(member), position})
+				if input.HashRow != nil {
+					rows[len(rows)-1].hash = input.HashRow(row)
+				}
+			}
+		}
+	}
+	slices.SortFunc(rows, func(left, right mergedRow) int { return cmp.Compare(left.hash, right.hash) })
+	return rows
 }
 
 // CountMergeable returns how many of the first inputs fit into one merged index.
@@ -93,24 +125,22 @@ func MergeIndexes(inputs []MergeInput, checkpoint *preempt.Checkpoint) *Index {
 	layout := rabitq.Layout{Offsets: make([]uint32, codebook.ListCount()+1), Codes: paging.Allocate[byte](rabitq.GetCodesSize(rowCount, codebook.Dimension()))}
 	origins := Origins{paging.Allocate[uint32](rowCount)[:0], uint32(shift)}
 	words, rowWords := column.Cast[uint32](layout.Codes), rabitq.GetCodeRowSize(codebook.Dimension())/4
+	var rows []mergedRow
 	for list := range uint32(codebook.ListCount()) {
-		for member, input := range inputs {
-			source := &input.Index.layout
-			start, end := source.GetListRange(list)
-			if checkpoint.ShouldStop(time.Duration(1 + int(end-start)*2*rowWords)) {
+		if rows = appendListRows(rows[:0], inputs, list, checkpoint); checkpoint.Err() != nil {
+			return nil
+		}
+		for _, row := range rows {
+			if checkpoint.ShouldStop(time.Duration(2 * rowWords)) {
 				return nil
 			}
-			for position := start; position < end; position++ {
-				row := source.GetRow(position)
-				if input.IsDeleted(row) {
-					continue
-				}
-				to, from := words[simd.GetRowOffset(uint32(len(origins.entries)), rowWords):], column.Cast[uint32](source.Codes)[simd.GetRowOffset(position, rowWords):]
-				for word := 0; word < rowWords*simd.GroupRows; word += simd.GroupRows {
-					to[word] = from[word]
-				}
-				origins.entries = append(origins.entries, uint32(member)<<shift|row)
+			source := &inputs[row.member].Index.layout
+			to := words[simd.GetRowOffset(uint32(len(origins.entries)), rowWords):]
+			from := column.Cast[uint32](source.Codes)[simd.GetRowOffset(row.position, rowWords):]
+			for word := 0; word < rowWords*simd.GroupRows; word += simd.GroupRows {
+				to[word] = from[word]
 			}
+			origins.entries = append(origins.entries, row.member<<shift|source.GetRow(row.position))
 		}
 		layout.Offsets[list+1] = uint32(len(origins.entries))
 	}
