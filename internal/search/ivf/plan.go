@@ -139,7 +139,8 @@ func (s *Searcher) describeSource(sourceIndex int, codebook *Codebook) probedSou
 	s.states[sourceIndex] = sourceState{filter: filter}
 	probed.estimateFilter(filter)
 	probed.exactCost = exactRowCount * (exactRowCost + exactDimensionCost*dimension)
-	if source.isRefinable() {
+	// The index version must not change the plan, because pages by offset can span a conversion.
+	if source.regionRows == nil && source.Index != nil && len(source.Index.layout.Rows) == 0 {
 		probed.exactCost = probed.matchCount * min(refinedRowCost+refinedDimensionCost*dimension, exactRowCost+exactDimensionCost*dimension)
 	}
 	return probed

@@ -32,6 +32,9 @@ type collector struct {
 	upperBounds hitHeap
 	// finalists are refined rows that await an exact distance; Distance is their lower bound.
 	finalists []hitEntry
+	// overestimated are rows whose code bound exceeds their distance, and that are not in hits yet.
+	overestimated []hitEntry
+	sortedHits    []Hit
 	// foundCount counts the rows that are certain to match, up to at least k.
 	foundCount int
 	// No row that is farther than threshold is needed.
@@ -49,6 +52,7 @@ func (c *collector) resetCollector(query *Query, hitCount, pruneCount int, thres
 	c.hits.reset(hitCount, query.CompareTies)
 	c.upperBounds.reset(pruneCount, nil)
 	c.finalists, c.foundCount, c.duplicateBound = c.finalists[:0], 0, noCodeBound
+	c.overestimated = c.overestimated[:0]
 	c.minDistance, c.maxDistance, c.hasMaxDistance = -infinity, infinity, query.MaxDistance != nil
 	if query.MinDistance != nil {
 		c.minDistance = *query.MinDistance
@@ -59,7 +63,10 @@ func (c *collector) resetCollector(query *Query, hitCount, pruneCount int, thres
 	c.threshold, c.belowRangeCount = threshold, 0
 }
 
-func (c *collector) addUpperBound(distance float32) {
+func (c *collector) addUpperBound(distance, codeBound float32) {
+	if codeBound > distance {
+		distance = codeBound
+	}
 	c.upperBounds.offerEntry(hitEntry{Hit: Hit{Distance: distance}})
 	if c.foundCount++; c.foundCount >= c.hits.capacity {
 		c.threshold = min(c.threshold, c.upperBounds.entries[0].Distance)
@@ -67,10 +74,37 @@ func (c *collector) addUpperBound(distance float32) {
 }
 
 func (c *collector) addHit(entry hitEntry) {
+	if entry.codeBound > entry.Distance {
+		c.overestimated = append(c.overestimated, entry)
+		return
+	}
 	if c.hits.isFull() && entry.Distance == c.hits.entries[0].Distance && entry.codeBound == c.hits.entries[0].codeBound {
 		c.duplicateBound = entry.codeBound
 	}
 	c.hits.offerEntry(entry)
+}
+
+// addOverestimated adds the overestimated rows that a search in the order of the code bounds would have scored. Whether
+// it has found the others depends on how fast the threshold fell, which differs between the index versions.
+func (c *collector) addOverestimated() {
+	slices.SortFunc(c.overestimated, func(left, right hitEntry) int {
+		return cmp.Compare(left.codeBound, right.codeBound)
+	})
+	c.sortedHits = c.hits.appendSorted(c.sortedHits[:0])
+	// nearerCount hits and lowerCount overestimated rows are below the code bound of entry.
+	nearerCount, lowerCount := 0, 0
+	for _, entry := range c.overestimated {
+		for nearerCount < len(c.sortedHits) && c.sortedHits[nearerCount].Distance < entry.codeBound {
+			nearerCount++
+		}
+		for c.overestimated[lowerCount].codeBound < entry.codeBound {
+			lowerCount++
+		}
+		if nearerCount+lowerCount >= c.hits.capacity {
+			break
+		}
+		c.hits.offerEntry(entry)
+	}
 }
 
 // isLosingDuplicate reports whether entry repeats the vector of the worst hit and loses the tie.
@@ -99,7 +133,7 @@ func (s *Searcher) scoreRow(entry hitEntry) {
 		s.belowRangeCount++
 	case s.hasMaxDistance && entry.Distance >= s.maxDistance:
 	case entry.Distance <= s.threshold:
-		s.addUpperBound(entry.Distance)
+		s.addUpperBound(entry.Distance, entry.codeBound)
 		s.addHit(entry)
 	}
 }
@@ -130,7 +164,7 @@ func (s *Searcher) rerankRow(p *plan, row *pendingRow) {
 		// Only the exact distance shows that the row is in the range.
 		s.scoreRow(row.hitEntry)
 	default:
-		s.addUpperBound(upper)
+		s.addUpperBound(upper, row.codeBound)
 		row.Distance = lower
 		if s.finalists = append(s.finalists, row.hitEntry); len(s.finalists) >= 8*s.hitCount+64 {
 			s.scoreFinalists()

@@ -130,6 +130,9 @@ func (s *Searcher) searchSources(query *Query, sources []Source) {
 		}
 	}
 	s.scoreFinalists()
+	if len(s.overestimated) > 0 {
+		s.addOverestimated()
+	}
 	// Regions overlap, so a row can be found twice.
 	s.results = slices.Compact(s.hits.appendSorted(s.results))
 	s.results = s.results[:min(len(s.results), s.hitCount)]

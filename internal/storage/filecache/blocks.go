@@ -60,7 +60,8 @@ func (v BlockVerifier) VerifyBytes(data []byte) error {
 		first, end := offset/blockBytes, (offset+len(data)+blockBytes-1)/blockBytes
 		blocks := mapped.data[first*blockBytes : min(end*blockBytes, len(mapped.data))]
 		if format.UpdateChecksum(mapped.blocks[first], blocks) != mapped.blocks[end] {
-			return mapped.entry.markDamaged(fmt.Errorf("the %d bytes at offset %d have changed", len(blocks), first*blockBytes))
+			cause := fmt.Errorf("the %d bytes at offset %d have another checksum", len(blocks), first*blockBytes)
+			return mapped.entry.markDamaged(cause)
 		}
 		break
 	}

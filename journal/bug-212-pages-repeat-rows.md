@@ -1,0 +1,24 @@
+# BUG-212: pages by offset repeat rows of an unchanged collection
+
+**Finders:** independent testers (models) of reads and of the documented limits.
+
+**Symptom.** Without any write, pages repeated a row in up to 42 of 200 searches after a rebalance, 44 of 2,400 after a merge and a restart, and 15 of 3,000 across a conversion.
+
+**Cause.** A page repeats the searches of the earlier ones, and [needs the same hits](offset-pages.md). Three things changed them:
+
+| Dependence | Fix |
+| --- | --- |
+| Filter estimates and regions sample rows by position, and the order within a merged list followed the replica's history. | A merged list is ordered by the hashes of its keys. A change of a node's groups also schedules the idle rebuild. |
+| A row whose code bound exceeds its distance was found only if the threshold was still high, and that falls later in index version 2. | Such a row counts with its bound, and is a hit only if a search in the order of the bounds would have scored it. |
+| An exact scan had another price in each version, and so the plans differed. | Both use the price of version 2. |
+
+**Rejected option.** Rebuilding after each merge, instead of ordering the rows, would leave the replicas different until then.
+
+**Tests:** `TestMergedIndexDoesNotDependOnTheOrderOfShardsOrSegments`, `TestHitsDoNotDependOnTheIndexVersion`. The three scripts find no repeat.
+
+**Cost.** The mean of the 85 recalls that the recall tests log fell from 0.9960 to 0.9955, and the lowest from 0.981 to 0.979. A merge sorts each list, and version 1 scans exactly for
+more filters; neither was timed.
+
+**Remaining.** Pages can still repeat a row if the index itself changes between them: at a flush, a new codebook, the idle rebuild, a move of replicas or a new scalar index
+(`TestKnownBugHitsDoNotChangeWhenTheRowsAreIndexed`). An offset carries no state, and a first page is an ordinary search, so only making every search exact would prevent that. By the
+code, a conversion can still change a rare search: one that abandons its probing near the cost limit, or has regions, or a key list or `range_filter` on several nodes.
