@@ -6,7 +6,7 @@
 
 **Cause.** The SDK types a list by its first element. The captured queries for `[5, 19.99]` and `[5, 19]` are the same 45 bytes: `long_data { data: 5 data: 19 }`.
 
-**Fix.** A delete from Node is refused if it has a template list of integers, and compares a list with anything but an integer field. The error says to write the list in the filter.
+**Fix.** A delete from Node is refused if it compares a template list of integers with anything but an integer. The error says to write the list in the filter.
 Unescaped string keys are [BUG-624](bug-624-unescaped-string-keys.md).
 
 **Test:** `TestNodeDeleteWithAListThatMayBeTruncatedIsRefused`.

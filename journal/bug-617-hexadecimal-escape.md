@@ -6,6 +6,6 @@
 
 **Cause.** The lexer read the escape as one byte, as C does.
 
-**Fix.** If the bytes do not form UTF-8, and so equal no stored string, the escapes are code points.
+**Fix.** If the bytes do not form UTF-8, and so equal no stored string, the escapes are code points, [except](bug-642-byte-escape-in-a-range.md) in an ordering or a pattern.
 
 **Test:** `TestBackslashesAndByteEscapesMatchTheirOwnRows`. The parser's test of invalid UTF-8 in a list now uses a raw byte. No attempt failed, and nothing remains. The cost was not measured.

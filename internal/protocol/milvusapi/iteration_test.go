@@ -163,3 +163,15 @@ func TestKnownBugIteratorOfTheGoSDKSurvivesALostView(t *testing.T) {
 	_, err := NewServer(backend).Search(ctx, request)
 	knownbug.ExpectFailure(t, "BUG-404", err)
 }
+
+func TestIteratorsWithTheSameRadiusHaveTheirOwnIDs(t *testing.T) {
+	backend, _ := startIterator(t.Context(), t)
+	request := makeSearch(t, []float32{1, 0}, "topk", "1", "metric_type", "L2", "iterator", "True", "radius", "5")
+	ids := map[uint64]bool{}
+	for range 20 {
+		response, err := NewServer(backend).Search(t.Context(), request)
+		require.NoError(t, err)
+		ids[response.GetSessionTs()>>fingerprintBits] = true
+	}
+	require.Greater(t, len(ids), 10)
+}

@@ -15,8 +15,10 @@ import (
 const (
 	// The IDs from firstUnboundedID on mark an iteration without a radius. As the bits of a radius, they are NaN.
 	firstUnboundedID = iterationIDCount - 1<<16
-	// A fingerprint offset of 1 to radiusOffsetCount has the low bits of the radius, and the ID then has the others.
-	radiusOffsetCount = 1 << 32 / iterationIDCount
+	// A fingerprint offset of 1 to radiusOffsetCount has the low bits of the radius. The ID then has the others, and
+	// one of radiusIDCount random numbers that gives each iterator its own view.
+	radiusOffsetCount = 1 << 16
+	radiusIDCount     = iterationIDCount * radiusOffsetCount >> 32
 )
 
 // searchRangePage returns a page of the first protocol.
@@ -32,13 +34,15 @@ func (i *iteration) searchRangePage(ctx context.Context, search SearchRequest, r
 		// The filter excludes each returned row that has this rounded score.
 		search.MinDistance = new(findFirstUnrounded(*search.MinDistance, roundDecimal))
 	}
-	i.maxFingerprintOffset = radiusOffsetCount
+	if i.id < firstUnboundedID {
+		i.maxFingerprintOffset = radiusOffsetCount
+	}
 	page, err := i.runSearch(ctx, search)
 	switch {
 	case err != nil || len(page.Distances) > 0:
 		return page, err
 	case i.fingerprintOffset > 0:
-		search.MaxDistance = new(math.Float32frombits(i.id*radiusOffsetCount + i.fingerprintOffset - 1))
+		search.MaxDistance = new(math.Float32frombits(i.id/radiusIDCount*radiusOffsetCount + i.fingerprintOffset - 1))
 	case i.id >= firstUnboundedID:
 		search.MaxDistance = nil
 	default:
@@ -53,10 +57,11 @@ func (i *iteration) searchFirstRangePage(ctx context.Context, search SearchReque
 		return i.runSearch(ctx, search)
 	}
 	bounded, radiusBits := *i, math.Float32bits(*search.MaxDistance)
-	bounded.id, bounded.fingerprintOffset = radiusBits/radiusOffsetCount, radiusBits%radiusOffsetCount+1
+	bounded.id = radiusBits/radiusOffsetCount*radiusIDCount + rand.Uint32N(radiusIDCount)
+	bounded.fingerprintOffset = radiusBits%radiusOffsetCount + 1
 	page, err := bounded.runSearch(ctx, search)
 	if err == nil && page.Views == nil {
-		// A node that describes no view answers a first page from any view with its ID, so it needs a random one.
+		// A node that describes no view answers a first page from any view with its ID, so all bits must be random.
 		return i.runSearch(ctx, search)
 	}
 	*i = bounded

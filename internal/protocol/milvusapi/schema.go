@@ -150,7 +150,9 @@ func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
 		return nil, newInvalidError("a primary or partition key must be Int64 or VarChar, not %s", source.GetDataType())
 	case field.PrimaryKey && (field.Nullable || hasDefault):
 		return nil, newInvalidError("a primary key cannot be nullable or have a default value")
-	case source.GetDefaultValue() != nil && !hasDefault && (dataType == schema.TypeJSON || dataType == schema.TypeArray):
+	case field.Nullable && source.GetDefaultValue() != nil && !hasDefault &&
+		(dataType == schema.TypeJSON || dataType == schema.TypeArray):
+		// A row without a value would get null instead of the default. Without Nullable, it is refused.
 		return nil, newInvalidError("default_value has no data; the Node SDK cannot send one of type %s, so omit it",
 			source.GetDataType())
 	case field.AutoId && !field.PrimaryKey:

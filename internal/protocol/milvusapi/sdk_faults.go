@@ -1,13 +1,14 @@
 package milvusapi
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -44,38 +45,46 @@ func (s *Server) checkEscapedKeys(
 // checkNodeTemplates refuses a delete whose numbers the Node SDK may have truncated. That SDK sends a list as
 // integers if its first element is whole.
 func checkNodeTemplates(
-	ctx context.Context, collection *Collection, templates map[string]*schemapb.TemplateValue,
-	expression *seguepb.Expression,
+	ctx context.Context, collection *Collection, request *milvuspb.DeleteRequest, expression *seguepb.Expression,
 ) error {
-	if !isNodeSDK(getHeader(ctx, userAgentHeader)) || !hasFractionalList(getSchema(collection), expression) {
+	if !isNodeSDK(getHeader(ctx, userAgentHeader)) {
 		return nil
 	}
-	for name, template := range templates {
-		if hasIntegerList(template.GetArrayVal()) {
-			return newInvalidError("filter template %.255q: the Node SDK truncates every number of a list that starts "+
-				"with a whole one, and the filter compares a list with values that can have a fraction; "+
-				"write the list in the text of the filter", name)
+	// The constants that grow with the templates' lists of integers are those that come from them.
+	extended := proto.CloneOf(request).GetExprTemplateValues()
+	for _, template := range extended {
+		extendIntegerLists(template.GetArrayVal())
+	}
+	extendedExpression, err := parseFilter(collection, request.GetExpr(), extended)
+	if err != nil || countFractionalBytes(collection, extendedExpression) == countFractionalBytes(collection, expression) {
+		return err
+	}
+	return newInvalidError("the Node SDK truncates every number of a template list that starts with a whole one, and " +
+		"the filter compares such a list with values that can have a fraction; write the list in the text of the filter")
+}
+
+// extendIntegerLists repeats an element of each list of several integers.
+func extendIntegerLists(array *schemapb.TemplateArrayValue) {
+	if list := array.GetLongData(); len(list.GetData()) > 1 {
+		list.Data = append(list.Data, list.Data[0])
+	}
+	for _, element := range array.GetArrayData().GetData() {
+		extendIntegerLists(element)
+	}
+}
+
+// countFractionalBytes returns the size of the constants that expression compares with anything but integers.
+func countFractionalBytes(collection *Collection, expression *seguepb.Expression) (byteCount int) {
+	for _, operand := range expression.GetOperands() {
+		field := schema.FindField(getSchema(collection), operand.GetFieldId())
+		dataType := cmp.Or(field.GetElementType(), field.GetType())
+		isLength := operand.GetOperator() == seguepb.FilterOperator_FILTER_OPERATOR_ARRAY_LENGTH
+		if !isLength && (dataType < schema.TypeInt8 || dataType > schema.TypeInt64) {
+			byteCount += proto.Size(expression.GetValues())
 		}
+		byteCount += countFractionalBytes(collection, operand)
 	}
-	return nil
-}
-
-func hasIntegerList(array *schemapb.TemplateArrayValue) bool {
-	return len(array.GetLongData().GetData()) > 1 || slices.ContainsFunc(array.GetArrayData().GetData(), hasIntegerList)
-}
-
-// hasFractionalList reports whether expression compares several numbers with anything but a field of integers.
-func hasFractionalList(collectionSchema *seguepb.Schema, expression *seguepb.Expression) bool {
-	values := expression.GetValues()
-	isList := len(values.GetIntegers())+len(values.GetFloats()) > 1 || len(values.GetArrays()) > 0
-	isInteger := func(dataType seguepb.DataType) bool {
-		return schema.TypeInt8 <= dataType && dataType <= schema.TypeInt64
-	}
-	return slices.ContainsFunc(expression.GetOperands(), func(operand *seguepb.Expression) bool {
-		field := schema.FindField(collectionSchema, operand.GetFieldId())
-		return isList && !isInteger(field.GetType()) && !isInteger(field.GetElementType()) ||
-			hasFractionalList(collectionSchema, operand)
-	})
+	return byteCount
 }
 
 // resolveSearchedName keeps a search iterator of the Node SDK on its collection after its name or alias has moved.

@@ -91,6 +91,10 @@ func TestNodeDeleteWithAListThatMayBeTruncatedIsRefused(t *testing.T) {
 	_, err := server.Delete(newNodeContext(t), request)
 	require.NoError(t, err)
 	server = NewServer(newKeyBackend(t))
+	for _, request.Expr = range []string{"stock in {list} and cost in [9.99, 5]", "array_length(sizes) in {list}"} {
+		_, err = server.Delete(newNodeContext(t), request)
+		require.NoError(t, err)
+	}
 	for _, request.Expr = range []string{"cost in {list}", "cost not in {list}", "costs == {list}"} {
 		_, err = server.Delete(newNodeContext(t), request)
 		require.ErrorContains(t, err, "the Node SDK truncates")
@@ -190,4 +194,11 @@ func TestJSONDefaultMayBeSentAsAString(t *testing.T) {
 	decoded, err := decodeDefaultValue(&seguepb.Field{Type: schema.TypeJSON}, text)
 	require.NoError(t, err)
 	require.Equal(t, `{"a":1}`, string(decoded))
+}
+
+func TestEmptyDefaultOfARequiredJSONFieldIsAccepted(t *testing.T) {
+	source := makeSchema()
+	source.Fields[5].Nullable, source.Fields[5].DefaultValue = false, &schemapb.ValueField{}
+	_, err := decodeSchema(source)
+	require.NoError(t, err)
 }

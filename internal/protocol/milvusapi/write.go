@@ -121,7 +121,7 @@ func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest)
 	if filter.IsAlwaysTrue(expression) {
 		return nil, newInvalidError("the filter of a delete must not be empty or always true")
 	}
-	if err := checkNodeTemplates(ctx, collection, request.GetExprTemplateValues(), expression); err != nil {
+	if err := checkNodeTemplates(ctx, collection, request, expression); err != nil {
 		return nil, err
 	}
 	if err := s.checkEscapedKeys(ctx, collection, request.GetExpr(), expression); err != nil {

@@ -17,6 +17,8 @@ type operand struct {
 	expression *seguepb.Expression
 	constant   value
 	elements   []value
+	// byteText is that of the token of a string constant.
+	byteText string
 	// field and name are set for a field reference.
 	field *seguepb.Field
 	name  string
@@ -30,6 +32,14 @@ func makeConstant(offset int, constant value) operand {
 func (o operand) toValue() value {
 	if o.kind == kindArray {
 		return makeArray(o.elements)
+	}
+	return o.constant
+}
+
+// getByteConstant returns the constant for an ordering or a pattern, in which any bytes have a meaning.
+func (o operand) getByteConstant() value {
+	if o.byteText != "" {
+		return makeString(o.byteText)
 	}
 	return o.constant
 }
@@ -215,7 +225,8 @@ func (p *parser) buildOrdering(operator token, left, right operand) operand {
 		left, right = right, left
 	}
 	isInclusive := len(operator.text) == 2
-	left.constant, right.constant = right.adaptConstant(left.constant), left.adaptConstant(right.constant)
+	left.constant = right.adaptConstant(left.getByteConstant())
+	right.constant = left.adaptConstant(right.getByteConstant())
 	switch {
 	case left.expression == nil && right.expression == nil:
 		order := compareValues(left.constant, right.constant)
@@ -297,8 +308,8 @@ func (p *parser) buildLike(subject, pattern operand) operand {
 	if len(pattern.constant.text) > maxPatternLength {
 		p.fail(pattern.offset, "the pattern of %d bytes exceeds the limit of %d", len(pattern.constant.text), maxPatternLength)
 	}
-	pattern.constant.text = backslashEscaper.Replace(pattern.constant.text)
-	if text := subject.constant.text; subject.expression == nil {
+	pattern.constant.text = backslashEscaper.Replace(pattern.getByteConstant().text)
+	if text := subject.getByteConstant().text; subject.expression == nil {
 		canFold := p.countFoldingSteps(subject.offset, (len(pattern.constant.text)+1)*len(text))
 		return makeConstant(subject.offset, makeBoolean(canFold && matchPattern(pattern.constant.text, text, nil)))
 	}

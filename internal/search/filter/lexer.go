@@ -23,6 +23,8 @@ type token struct {
 	offset int
 	// text is the decoded content of a string, and otherwise the source text.
 	text string
+	// byteText is empty, or the content of a string whose escapes form no UTF-8 as bytes, and are code points in text.
+	byteText string
 }
 
 func isDigit(character byte) bool { return '0' <= character && character <= '9' }
@@ -61,9 +63,9 @@ func (p *parser) advance() token {
 		for p.offset++; p.offset < len(p.text) && isWordCharacter(p.text[p.offset]); {
 			p.offset++
 		}
-		p.token = token{tokenIdentifier, start, p.text[start:p.offset]}
+		p.token = token{kind: tokenIdentifier, offset: start, text: p.text[start:p.offset]}
 		if keyword := findKeyword(p.token.text); keyword != "" {
-			p.token = token{tokenSymbol, start, keyword}
+			p.token = token{kind: tokenSymbol, offset: start, text: keyword}
 		}
 	case first == '"' || first == '\'':
 		p.scanString()
@@ -83,7 +85,7 @@ func (p *parser) scanNumber() {
 			break
 		}
 	}
-	p.token = token{tokenNumber, start, p.text[start:p.offset]}
+	p.token = token{kind: tokenNumber, offset: start, text: p.text[start:p.offset]}
 }
 
 // convertNumber returns the value of a number token, negated if negative is set.
@@ -123,7 +125,7 @@ func (p *parser) scanString() {
 		p.fail(start, "the string has no closing quote")
 		return
 	}
-	p.token = token{tokenString, start, p.text[start+1 : p.offset]}
+	p.token = token{kind: tokenString, offset: start, text: p.text[start+1 : p.offset]}
 	p.offset++
 	if hasEscape {
 		p.decodeEscapes()
@@ -139,7 +141,7 @@ func ParseString(text string) (decoded string, isValid bool) {
 }
 
 // decodeEscapes reads a hexadecimal or octal escape as a byte, as C does. If the string is then not UTF-8, and so
-// equals no stored one, it reads them as code points, as Python does.
+// equals no stored one, an equality reads them as code points, as Python does.
 func (p *parser) decodeEscapes() {
 	var decoded, codePoints []byte
 	for rest := p.token.text; rest != ""; {
@@ -172,7 +174,7 @@ func (p *parser) decodeEscapes() {
 		codePoints = append(codePoints, decoded[start:]...)
 	}
 	if !utf8.Valid(decoded) {
-		decoded = codePoints
+		p.token.byteText, decoded = string(decoded), codePoints
 	}
 	p.token.text = string(decoded)
 }
@@ -215,5 +217,5 @@ func (p *parser) scanSymbol() {
 		p.fail(start, "unexpected character %.1q", p.text[start:])
 		return
 	}
-	p.token = token{tokenSymbol, start, text}
+	p.token = token{kind: tokenSymbol, offset: start, text: text}
 }

@@ -223,7 +223,7 @@ func (p *parser) resolveKeywordField() {
 	lookahead.advance()
 	isLiteral := lookahead.token.kind == tokenNumber || lookahead.token.kind == tokenString
 	if isComparison && (isLiteral || slices.ContainsFunc([]string{"-", "[", "{"}, lookahead.isSymbol)) {
-		p.token = token{tokenIdentifier, p.token.offset, name}
+		p.token = token{kind: tokenIdentifier, offset: p.token.offset, text: name}
 	}
 }
 
@@ -278,7 +278,9 @@ func (p *parser) parsePrimary() operand {
 	case p.token.kind == tokenNumber:
 		return makeConstant(offset, p.convertNumber(p.advance(), false))
 	case p.token.kind == tokenString:
-		return makeConstant(offset, makeString(p.advance().text))
+		constant := makeConstant(offset, makeString(p.token.text))
+		constant.byteText = p.advance().byteText
+		return constant
 	case p.token.kind == tokenIdentifier:
 		if strings.HasPrefix(strings.TrimSpace(p.text[p.offset:]), "(") {
 			return p.parseCall()
