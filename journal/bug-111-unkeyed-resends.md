@@ -8,7 +8,7 @@
 
 **Fix.** The proxy refuses to guess. pymilvus 3 calls `Connect` before a resend and keeps its cached schema, whereas a new process describes the collection before it writes
 rows. Its writes now log a hash of their rows and the period of 5 minutes, as the prefix of their ID. For 10 s after a reconnect, a write revokes the collection's tokens, which
-stops a first attempt in transit, and asks each log for that prefix. If one has it, nothing is written. The call succeeds if a strong read shows its rows in place, and otherwise
+stops a first attempt in transit, and asks each log for that prefix. If one has it, no row changes. The call succeeds if a strong read shows its rows in place, and otherwise
 reports an unknown outcome, which is true of a resend and of a new call.
 
 **Rejected.** At first no write logged its hash within those 10 s, so a second interruption applied twice. Suspecting every new client would fail a script that is run twice. Confining automatic keys to one log would unbalance the shards.

@@ -19,7 +19,7 @@ import (
 )
 
 // Some calls may be resends, but cannot be dropped as such: they may also be new, or their first attempt may be
-// incomplete. If a log has an equal write, such a call writes nothing. It succeeds if a strong read shows that it
+// incomplete. If a log has an equal write, such a call changes no row. It succeeds if a strong read shows that it
 // would change nothing, and fails with ErrEqualWrite otherwise.
 
 // contentHashPeriod exceeds the 210 s for which pymilvus retries. Equal writes of one period share their hash.

@@ -305,3 +305,15 @@ func TestRefusedChangeOfTheJavaSDKIsRetriedAndEndsWithACodeThatItThrows(t *testi
 		})
 	}
 }
+
+func TestSuccessfulResendOfPymilvusIsLogged(t *testing.T) {
+	server, backend := newRowServer(t, false)
+	require.NoError(t, startSDK(t, server, "grpc-python").upsertRow(1))
+	backend.rowMutex.Lock()
+	backend.mutations = nil
+	backend.rowMutex.Unlock()
+	require.NoError(t, reconnectSDK(t, server, "grpc-python").upsertRow(1))
+	backend.rowMutex.Lock()
+	defer backend.rowMutex.Unlock()
+	assert.Len(t, backend.mutations, 1, "only a logged write stops an abandoned attempt")
+}

@@ -67,9 +67,17 @@ func (s *Server) writeResendable(ctx context.Context, collection *Collection, mu
 		return s.writeForNode(ctx, callKey, request)
 	}
 	_, err := s.writeUnlessEqual(ctx, *request, mutation)
-	if errors.Is(err, ErrEqualWrite) && s.isMutationInEffect(ctx, collection, mutation) {
+	if !errors.Is(err, ErrEqualWrite) {
+		return err
+	}
+	// The call may be new. Unless it is logged, an abandoned attempt of an earlier call could follow it.
+	request.CheckKeys = func(ctx context.Context, _ *column.Column) error {
+		if !s.isMutationInEffect(ctx, collection, mutation) {
+			return ErrEqualWrite
+		}
 		return nil
 	}
+	_, err = s.backend.Write(ctx, request)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
 	"github.com/segue-db/segue/internal/transport/unary"
@@ -54,12 +55,19 @@ func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
 }
 
 func (o *writeOperation) checkLogForExcludedContent(ctx context.Context, log uint32) error {
-	// The revocation keeps an earlier attempt that is still in transit from being logged after the lookup.
+	// The revocation keeps an earlier blind attempt that is in transit from being logged after the lookup.
 	lookup := wal.Request{Log: log, CollectionID: o.template.CollectionID, DependsOnRead: true, RevokesTokens: true}
 	if err := o.logs.AcquireToken(ctx, &lookup); err != nil {
 		return err
 	}
+	return o.findExcludedContent(ctx, lookup)
+}
+
+// findExcludedContent is checkExcludedContent for the log of lookup, which has a token.
+func (o *writeOperation) findExcludedContent(ctx context.Context, lookup wal.Request) error {
 	for _, hash := range o.request.ExcludedContentHashes {
+		// The ID of a part would end its reservation.
+		lookup.ID = chunk.RequestID{}
 		binary.LittleEndian.PutUint64(lookup.ID[:wal.RequestIDPrefixBytes], hash)
 		isLogged, err := o.logs.HasRequestPrefix(ctx, &lookup)
 		if err != nil {

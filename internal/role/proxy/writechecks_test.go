@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -105,4 +106,26 @@ func TestDeleteByFilterNeverDisregardsAProxyOfTheFirstRelease(t *testing.T) {
 		return keys
 	})
 	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+}
+
+func TestKeyedDeleteFindsAFirstAttemptThatIsLoggedDuringItsRead(t *testing.T) {
+	f := startLogFixture(t)
+	w, other := f.addWriter(), f.addWriter()
+	deleteRow := func(w *writer, afterRead func()) error {
+		_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
+			Collection: f.collection, Mutation: record.Mutation{Operation: record.Delete},
+			ContentHash: 5, ExcludedContentHashes: []uint64{5},
+			ReadRows: func(context.Context) (column.Batch, error) {
+				afterRead()
+				return makeRows(0, 7)[:1], nil
+			},
+		})
+		return err
+	}
+	err := deleteRow(w, sync.OnceFunc(func() {
+		assert.NoError(t, deleteRow(other, func() {}))
+		assert.NoError(t, f.upsertRows(other, 2, 7))
+	}))
+	require.ErrorIs(t, err, milvusapi.ErrEqualWrite)
+	assert.EqualValues(t, 2, f.readValue(7))
 }

@@ -17,6 +17,8 @@ const (
 	reservationTimeoutPerKey = 50 * time.Microsecond
 	// unreleasedReservationTimeout replaces reservationTimeout for a released proxy, which never ends a reservation.
 	unreleasedReservationTimeout = 100 * time.Millisecond
+	// extendedReservationTimeout replaces that after maxStrictConflictCount conflicts: the client may be distant.
+	extendedReservationTimeout = time.Second
 )
 
 // These headers are the gRPC metadata of an attempt with an uncached token. Released proxies send neither.
@@ -119,6 +121,9 @@ func (t *term) reserveKeysUntilTimeoutLocked(ctx context.Context, r *reservation
 	timeout := reservationTimeout
 	if _, hasStartTime := findNumericHeader(ctx, startTimeHeader); !hasStartTime {
 		timeout = unreleasedReservationTimeout
+		if request.IgnoresPlainAppends {
+			timeout = extendedReservationTimeout
+		}
 	}
 	timeout += time.Duration(len(request.KeyHashes)/keyHashBytes) * reservationTimeoutPerKey
 	reservation.timer = time.AfterFunc(timeout, func() {

@@ -165,3 +165,26 @@ func TestOnlyABlindWriteDisregardsAWriteThatArrivedBeforeItsToken(t *testing.T) 
 		})
 	}
 }
+
+func TestHotKeyDoesNotStarveADistantClientOfAReleasedProxy(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for range 300 {
+				c.appendUntilLogged(makeBlindWrite("0", "x"), time.Millisecond)
+			}
+		})
+		request, result := makeBlindWrite("1", "x"), ErrConflict
+		for attemptCount := 0; result != nil && attemptCount < maxStrictConflictCount+2; attemptCount++ {
+			message := c.acquireToken(request).encodeMessage()
+			time.Sleep(300 * time.Millisecond)
+			message.Append.SeenSequence = owner.getStatedEnd()
+			response, err := owner.AppendIf(c.ctx, message)
+			require.NoError(c, err)
+			result = request.applyResponse(response)
+		}
+		assert.NoError(c, result)
+		writer.Wait()
+	})
+}
