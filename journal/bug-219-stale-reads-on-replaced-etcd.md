@@ -19,3 +19,9 @@ owner that has read the new cluster record also [ignores the old etcd](bug-304-r
 exactly what they receive in an outage of the bucket. Reads must continue in that outage, so no rule can stop them here.
 `TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd` shows it. Also, an owner notices a silent loss of its leader only at the keepalive
 timeout of 15 s, so a replacement within that time can overlap. Stopping the old etcd first excludes both.
+
+## Follow-up: BUG-655
+
+An independent tester (a model) of failover found that reads failed in a bucket outage within a minute after a standby was replaced under another ID. Only the same ID cleared a loss.
+A new ID now clears one while the leader reads the bucket (`TestCoordinatorWithANewIDReplacesALostOne`). A zone that starts a replacement, and loses the bucket only afterwards, thereby
+belongs to the remainder above at once instead of after a minute. A replacement that connects before the leader has noticed the loss does not clear it.

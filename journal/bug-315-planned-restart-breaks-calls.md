@@ -10,3 +10,8 @@
 **Tests.** `TestAProxyGetsItsDrainDelayBeforeOtherComponentsStop` and `TestAStandaloneNodeRequestsAPermitOnlyIfItHasASubstitute`.
 
 **Cost.** After SIGTERM to all of several standalone nodes, the last one needs a second signal, like the last node of any role.
+
+## Follow-up: BUG-656
+
+An independent tester (a model) of failover found that two standalone nodes both exited at SIGTERM while etcd was down: a failed listing counted as empty. A node now waits for a permit if its
+last directive names another log owner or replica (`TestAStandaloneNodeWithoutEtcdFindsItsPeerInTheDirective`).

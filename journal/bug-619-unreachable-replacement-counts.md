@@ -13,3 +13,12 @@ fault, and its replicas do not count as serving.
 **Test.** `TestUnreachableReplacementDoesNotCountTowardsAPermit`.
 
 **Limit.** The leader calls a query node only until its first answer in a term.
+
+## Follow-ups
+
+An independent tester (a model) of failover found both.
+
+| Bug | Symptom and cause | Fix | Test |
+| --- | --- | --- | --- |
+| BUG-654 | A shard stayed unloaded, because the leader alone could not dial the only remaining query node. | That node gets a shard without another running node or candidate. A reachable node later gets an extra replica. | `TestUnreachableQueryNodeGetsOnlyAShardWithoutAnotherCandidate` |
+| BUG-658 | Data nodes with a wrong address got their permits, because the leader did not call them. | It also calls data and index nodes. | `TestUnreachableWorkerDoesNotCountTowardsAPermit` |

@@ -11,3 +11,8 @@
 **Test.** `TestFinalizeRefusesAStandaloneNodeWhosePeerIsLost`.
 
 **Limit.** After its own restart, the survivor counts as a single standalone node.
+
+## Follow-up: BUG-657
+
+An independent tester (a model) of failover found that the only standalone node could not finalize after a restart under another ID: its previous ID counted as a lost peer.
+A node that held every replica of the stored assignment, and has not reported in this term, no longer counts (`TestFinalizeAcceptsASingleStandaloneNodeWithANewID`).

@@ -215,12 +215,29 @@ func (p *process) requestDrain(ctx context.Context) {
 
 // hasSubstitutes reports whether other registered nodes are known to have each capability of this one.
 func (p *process) hasSubstitutes(ctx context.Context) bool {
-	nodes, _ := p.env.Membership.ListNodes(ctx) // Without etcd, no permit is granted.
+	nodes, err := p.env.Membership.ListNodes(ctx)
+	if err != nil {
+		return namesOtherNode(p.env.GetDirective(), p.env.Registration.GetAddress())
+	}
 	return !slices.ContainsFunc(p.config.Capabilities, func(capability string) bool {
 		return !slices.ContainsFunc(nodes, func(other *seguepb.NodeRegistration) bool {
 			return other.GetId() != p.config.ID && slices.Contains(other.GetCapabilities(), capability)
 		})
 	})
+}
+
+// namesOtherNode reports whether directive has a log owner or a serving replica at another address than ownAddress.
+func namesOtherNode(directive *seguepb.NodeDirective, ownAddress string) bool {
+	var addresses []string
+	for _, log := range directive.GetLogs() {
+		addresses = append(addresses, log.GetOwnerAddress())
+	}
+	for _, collection := range directive.GetRouting().GetCollections() {
+		for _, shard := range collection.GetShards() {
+			addresses = append(addresses, shard.GetAddresses()...)
+		}
+	}
+	return slices.ContainsFunc(addresses, func(address string) bool { return address != "" && address != ownAddress })
 }
 
 // joinCluster returns when the node is registered and has passed its checks.

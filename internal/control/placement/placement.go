@@ -51,7 +51,10 @@ type Node struct {
 	WarmingUp bool
 	// Faulty marks a node that cannot use the bucket, or accepts no connection. It gets no new replica or log.
 	Faulty bool
-	Leader bool
+	// IsLastResort marks a faulty node that only the leader is known not to reach. It gets a shard that has no other
+	// running node and no other candidate.
+	IsLastResort bool
+	Leader       bool
 	// DrainRequested is set from the request until the process exits.
 	DrainRequested bool
 	// Leaving marks a drain request for good. The node gets its permit once its replicas have moved.

@@ -33,9 +33,10 @@ func (s *shardPlan) getPermanentHolders() []*queryNode {
 	return s.holders[:min(len(s.holders), s.ReplicaCount)]
 }
 
-func (s *shardPlan) canAssign(node *queryNode) bool {
-	return node.IsAvailable() && !node.Leaving && !node.Faulty &&
-		node.Reads.Covers(&s.Versions) && !slices.Contains(s.holders, node)
+func (s *shardPlan) canAssign(node *queryNode) bool { return !node.Faulty && s.canLoadOn(node) }
+
+func (s *shardPlan) canLoadOn(node *queryNode) bool {
+	return node.IsAvailable() && !node.Leaving && node.Reads.Covers(&s.Versions) && !slices.Contains(s.holders, node)
 }
 
 type replicaPlanner struct {
@@ -118,11 +119,21 @@ func appendHolder(shard *shardPlan, node *queryNode) {
 // findTarget returns the least loaded node that can take shard, or nil. Nodes that wait for a permit come
 // last. Ties go to the first node, which puts shards on the same sets of nodes and so widens restart waves.
 func (p *replicaPlanner) findTarget(shard *shardPlan) *queryNode {
+	target := p.findLeastLoaded(shard.canAssign)
+	if target == nil && !slices.ContainsFunc(shard.holders, (*queryNode).isRunning) {
+		return p.findLeastLoaded(func(node *queryNode) bool { return node.IsLastResort && shard.canLoadOn(node) })
+	}
+	return target
+}
+
+func (n *queryNode) isRunning() bool { return n.Live || n.Reconnecting }
+
+func (p *replicaPlanner) findLeastLoaded(isCandidate func(*queryNode) bool) *queryNode {
 	var best *queryNode
 	for _, node := range p.nodes {
 		better := best == nil || best.DrainRequested && !node.DrainRequested ||
 			best.DrainRequested == node.DrainRequested && node.load < best.load
-		if better && !node.evacuating && shard.canAssign(node) {
+		if better && !node.evacuating && isCandidate(node) {
 			best = node
 		}
 	}
@@ -193,7 +204,7 @@ func (p *replicaPlanner) replaceUnusableReplica(shard *shardPlan) {
 	if len(shard.holders) == 0 {
 		return
 	}
-	if !slices.ContainsFunc(shard.holders, func(node *queryNode) bool { return node.Live || node.Reconnecting }) {
+	if !slices.ContainsFunc(shard.holders, func(node *queryNode) bool { return node.isRunning() && !node.IsLastResort }) {
 		if target := p.findTarget(shard); target != nil {
 			shard.holders = append(shard.holders, target)
 			target.load += shard.weight
@@ -252,7 +263,7 @@ func dropTemporaryReplicas(shard *shardPlan) {
 		if !node.Serving[shard.Key] {
 			node.incomingMoves++
 		}
-		complete = complete && node.IsAvailable() && !node.DrainRequested && node.Serving[shard.Key]
+		complete = complete && node.IsAvailable() && !node.DrainRequested && !node.IsLastResort && node.Serving[shard.Key]
 	}
 	if complete {
 		shard.holders = shard.getPermanentHolders()

@@ -91,6 +91,9 @@ func (s *scheduler) restoreAssignment(stored *seguepb.Assignment) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.restored = true
+	if nodeIDs := stored.GetNodeIds(); len(nodeIDs) == 1 {
+		s.soleQueryNodeID = nodeIDs[0]
+	}
 	for _, id := range stored.GetWithdrawnPermitIds() {
 		s.withdrawnPermits[id] = true
 	}

@@ -369,7 +369,8 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 	for _, id := range s.nodeIDs {
 		node := s.nodes[id]
 		if s.isExpired(node, now) {
-			s.hasLostQueryNode = s.hasLostQueryNode || node.hasCapability(placement.CapabilityQuery) && !node.isLeaving
+			isReplaced := node.isLeaving || id == s.soleQueryNodeID && node.report == nil
+			s.hasLostQueryNode = s.hasLostQueryNode || node.hasCapability(placement.CapabilityQuery) && !isReplaced
 			if node.session == nil && s.registrations[id] == nil {
 				goneIDs = append(goneIDs, id)
 			}
@@ -393,6 +394,7 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 			UsedCores:      node.estimateUsedCores(now),
 			CoreCount:      float64(node.registration.GetCoreCount()),
 		}
+		planned.IsLastResort = planned.Faulty && node.report.GetBucketError() == ""
 		planned.Host, _, _ = net.SplitHostPort(node.registration.GetAddress())
 		if node.hasCapability(placement.CapabilityProxy) && now.Sub(node.readySince) < proxyWarmupPeriod {
 			planned.WarmingUp, s.timerPending = true, true

@@ -96,9 +96,10 @@ type portState struct {
 
 func (p portState) isUnreachable() bool { return p.failureCount >= maxPortFailureCount }
 
-// acceptsCalls reports whether other nodes depend on this one's internal port to serve.
+// acceptsCalls reports whether other nodes depend on this one's internal port.
 func (n *nodeState) acceptsCalls() bool {
-	return n.hasCapability(placement.CapabilityQuery) || n.canOwnRole()
+	return n.hasCapability(placement.CapabilityQuery) || n.canOwnRole() ||
+		n.hasCapability(node.CapabilityCompact) || n.hasCapability(node.CapabilityIndex)
 }
 
 // canOwnRole reports whether the node can be the only one that a request can use.
@@ -122,7 +123,7 @@ func (t *term) probePorts() {
 }
 
 // beginPortProbes returns the address of each node whose probe is due. Query nodes, of which there can be a
-// thousand, are probed only until they answer.
+// thousand, and workers are probed only until they answer.
 func (s *scheduler) beginPortProbes() map[*nodeState]string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -101,6 +101,8 @@ type scheduler struct {
 	withdrawnPermits map[string]bool
 	// coordinatorLossTimes has, by node ID, when each coordinator stopped being live without a permit.
 	coordinatorLossTimes map[string]time.Time
+	// seenCoordinatorIDs has each coordinator that has been live in this term.
+	seenCoordinatorIDs map[string]bool
 
 	replicas placement.Replicas
 	// logs has a constant length, which may be read without the mutex.
@@ -116,6 +118,8 @@ type scheduler struct {
 	queryAbsenceTime time.Time
 	// hasLostQueryNode is set once placement has stopped waiting for a query node that was not decommissioned.
 	hasLostQueryNode bool
+	// soleQueryNodeID is set if the predecessor had assigned every replica to that node.
+	soleQueryNodeID string
 	// hasAdoptedWork is set if a node served before this term, so that the cluster is not starting.
 	hasAdoptedWork bool
 	// capacityWaitTime is since when a drain has waited for capacity without a permit for any query node, or zero.
@@ -144,6 +148,7 @@ func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *c
 		logs:              make([]logState, cluster.GetLogCount()),
 
 		coordinatorLossTimes: map[string]time.Time{},
+		seenCoordinatorIDs:   map[string]bool{},
 		portProbeRequested:   make(chan struct{}, 1),
 		withdrawnPermits:     map[string]bool{},
 		writeProbeRequested:  make(chan struct{}, 1),

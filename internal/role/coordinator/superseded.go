@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/segue-db/segue/internal/control/placement"
@@ -13,9 +14,16 @@ const lostCoordinatorRetention = time.Minute
 // recordCoordinatorLivenessLocked follows each change of node.live.
 func (s *scheduler) recordCoordinatorLivenessLocked(node *nodeState, now time.Time) {
 	id := node.registration.GetId()
-	if node.live {
+	switch {
+	case !node.hasCapability(placement.CapabilityCoordinate):
+	case node.live:
+		// A coordinator with a new ID replaces a lost one. It needs the bucket to start, so no isolated zone has one.
+		if !s.seenCoordinatorIDs[id] && s.bucketReachable && len(s.coordinatorLossTimes) > 0 {
+			delete(s.coordinatorLossTimes, slices.Min(slices.Collect(maps.Keys(s.coordinatorLossTimes))))
+		}
 		delete(s.coordinatorLossTimes, id)
-	} else if node.hasCapability(placement.CapabilityCoordinate) && !node.drain.delivered {
+		s.seenCoordinatorIDs[id] = true
+	case !node.drain.delivered:
 		s.coordinatorLossTimes[id] = now
 	}
 }
