@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -35,13 +36,16 @@ func buildBinaries(t *testing.T, directory string, arguments ...string) {
 
 // buildServers returns the directory of the servers with the defect.
 func buildServers(t *testing.T, d defect) string {
-	path, changedSource := applyDefect(t, d)
-	directory := t.TempDir()
-	changedPath, overlayPath := filepath.Join(directory, "changed.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: changedPath}})
+	changedPaths := map[string]string{}
+	for path, changedSource := range applyDefect(t, d) {
+		changedPaths[path] = filepath.Join(t.TempDir(), "changed.go")
+		require.NoError(t, os.WriteFile(changedPaths[path], changedSource, 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": changedPaths})
 	require.NoError(t, err)
+	directory := t.TempDir()
+	overlayPath := filepath.Join(directory, "overlay.json")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	require.NoError(t, os.WriteFile(changedPath, changedSource, 0o600))
 	buildBinaries(t, directory, "-overlay", overlayPath, "./cmd/segue", "./cmd/segue-gen1")
 	return directory
 }
@@ -62,19 +66,22 @@ func TestCheckerDetectsEachDefect(t *testing.T) {
 			if d.faults == nil {
 				config.Faults = []string{"restart-order"}
 			}
+			expectedMessage := regexp.MustCompile(d.expectedMessage)
 			for config.Seed = 1; config.Seed <= maxSeedCount; config.Seed++ {
 				config.Directory = t.TempDir()
 				result, err := verify.Run(ctx, config)
 				require.NoError(t, err)
 				t.Logf("seed %d: %v", config.Seed, result.ViolationCounts)
 				for _, violation := range result.Violations {
-					if slices.Contains(d.expectedRules, violation.Rule) {
+					hasExpectedRule := slices.Contains(d.expectedRules, violation.Rule)
+					if hasExpectedRule && expectedMessage.MatchString(violation.Message) {
 						t.Log(violation)
 						return
 					}
 				}
+				t.Log(result.Violations)
 			}
-			t.Fatalf("%d seeds reported none of %v", maxSeedCount, d.expectedRules)
+			t.Fatalf("%d seeds reported none of %v with a match of %q", maxSeedCount, d.expectedRules, expectedMessage)
 		})
 	}
 }

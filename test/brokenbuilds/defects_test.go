@@ -19,8 +19,12 @@ type defect struct {
 	// original must occur exactly once in the file.
 	original, replacement string
 	expectedRules         []history.Rule
+	// expectedMessage, if set, is a regular expression that selects among the several checks of a rule.
+	expectedMessage string
 	// faults and faultRoles shorten the search. Without faults, the nodes are only restarted out of order.
 	faults, faultRoles []string
+	// nextChange removes, in another file, a second check that would mask the defect.
+	nextChange *defect
 }
 
 var lostWriteRules = []history.Rule{history.RuleMissingRow, history.RuleStaleRow}
@@ -69,9 +73,10 @@ var defects = []defect{
 	},
 	{
 		name: "collector-keeps-retired-files", path: "internal/control/gc/gc.go",
-		original:      "	p.plan.DeletedKeys = slices.Sorted(maps.Keys(deleted))",
-		replacement:   "	p.plan.DeletedKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(deleted)), func(key string) bool { return key[len(key)-1] == 'n' })",
-		expectedRules: []history.Rule{history.RuleBucket},
+		original:        "	p.plan.DeletedKeys = slices.Sorted(maps.Keys(deleted))",
+		replacement:     "	p.plan.DeletedKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(deleted)), func(key string) bool { return key[len(key)-1] == 'n' })",
+		expectedRules:   []history.Rule{history.RuleBucket},
+		expectedMessage: "objects are unreferenced",
 	},
 	{
 		name: "snapshot-skips-flush", path: "internal/control/snapshot/snapshot.go",
@@ -81,17 +86,25 @@ var defects = []defect{
 	},
 	{
 		name: "trim-passes-flush-sequence", path: "internal/control/compaction/flush.go",
-		original:    "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence())",
-		replacement: "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence()+1<<20)",
-		// The audit reports the manifests, and no replica skips the trimmed rows.
-		expectedRules: []history.Rule{history.RuleBucket},
-		faults:        []string{"kill"}, faultRoles: []string{"data", "stream"},
+		original:      "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence())",
+		replacement:   "endSequence = min(endSequence, shard.Manifest.GetContents().GetFlushSequence()+1<<20)",
+		expectedRules: []history.Rule{history.RuleTrimPoint},
+		faults:        []string{"flush-stall"},
 	},
 	{
 		name: "old-binary-skips-gate", path: "internal/cluster/gate/gate.go",
-		original:      "minGeneration > generation {",
-		replacement:   "minGeneration > generation+1 {",
-		expectedRules: []history.Rule{history.RuleRollback},
+		original:        "minGeneration > generation {",
+		replacement:     "minGeneration > generation+1 {",
+		expectedRules:   []history.Rule{history.RuleRollback},
+		expectedMessage: "the old node .* after the commit",
+		nextChange: &defect{
+			path:     "internal/cluster/gate/bound.go",
+			original: "node *seguepb.NodeRegistration) error {",
+			replacement: `node *seguepb.NodeRegistration) error {
+	if node.GetGeneration() < GetWriteGeneration(cluster.GetGate()) {
+		return nil
+	}`,
+		},
 	},
 	{
 		name: "new-binary-skips-finalize", path: "internal/cluster/gate/keeper.go",
@@ -99,7 +112,8 @@ var defects = []defect{
 		replacement: `func(gate *seguepb.Gate) bool {
 		return Propose(gate, k.generation) && Arm(gate, gate.GetProposalNumber())
 	})`,
-		expectedRules: []history.Rule{history.RuleRollback},
+		expectedRules:   []history.Rule{history.RuleRollback},
+		expectedMessage: "before any finalize request",
 	},
 	{
 		name: "strong-read-skips-read-index", path: "internal/role/query/admission.go",
@@ -154,16 +168,46 @@ var defects = []defect{
 		replacement:   "isTokenValid := request.DependsOnRead || request.Token.Term == t.nonce",
 		expectedRules: []history.Rule{history.RuleCallOrder},
 	},
+	{
+		name: "write-skips-ping", path: "internal/role/proxy/writeoperation.go",
+		original:      "if err := o.confirmCaller(ctx); err != nil {",
+		replacement:   "if err := ctx.Err(); err != nil {",
+		expectedRules: []history.Rule{history.RuleCallOrder},
+	},
+	{
+		name: "catalog-call-skips-ping", path: "internal/role/proxy/edittoken.go",
+		original:        "return unary.ConfirmCaller(ctx)",
+		replacement:     "_ = unary.ConfirmCaller\n	return ctx.Err()",
+		expectedRules:   []history.Rule{history.RuleMissingRow},
+		expectedMessage: "^late_.*_drop_",
+	},
+	{
+		name: "chunk-reorders-overlapping-ranges", path: "internal/format/chunk/chunk.go",
+		original:      "other.Start < key.End && key.Start < other.End",
+		replacement:   "other == key",
+		expectedRules: []history.Rule{history.RuleCallOrder},
+	},
+	{
+		name: "owner-forgets-trimmed-requests", path: "internal/storage/wal/recovery.go",
+		original:        " || !t.retryRecoveryStep(loader.loadArchives)",
+		expectedRules:   []history.Rule{history.RuleStaleRow},
+		expectedMessage: "keyed resend",
+	},
 }
 
-// applyDefect returns the absolute path of the defect's file, and its source with the defect.
-func applyDefect(t *testing.T, d defect) (path string, changedSource []byte) {
-	path, err := filepath.Abs(filepath.Join(moduleRoot, d.path))
-	require.NoError(t, err)
-	source, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), d.original), "occurrences of %q in %s", d.original, d.path)
-	return path, []byte(strings.Replace(string(source), d.original, d.replacement, 1))
+// applyDefect returns the source of each file that the defect changes, by absolute path.
+func applyDefect(t *testing.T, d defect) map[string][]byte {
+	changedSources := map[string][]byte{}
+	for change := &d; change != nil; change = change.nextChange {
+		path, err := filepath.Abs(filepath.Join(moduleRoot, change.path))
+		require.NoError(t, err)
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		matchCount := strings.Count(string(source), change.original)
+		require.Equal(t, 1, matchCount, "occurrences of %q in %s", change.original, change.path)
+		changedSources[path] = []byte(strings.Replace(string(source), change.original, change.replacement, 1))
+	}
+	return changedSources
 }
 
 // This test needs no build tag, so that `make test` reports an edit that invalidates a defect.

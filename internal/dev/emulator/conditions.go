@@ -29,6 +29,8 @@ type Conditions struct {
 	CorruptUploadFraction float64 `json:"corrupt_upload_fraction"`
 	// Listings omit the objects that were written, and include those that were deleted, within ListingLagSeconds.
 	ListingLagSeconds float64 `json:"listing_lag_seconds"`
+	// Every upload to a key that contains RefusedUploadKeyPart, if that is not empty, gets 503 SlowDown.
+	RefusedUploadKeyPart string `json:"refused_upload_key_part,omitempty"`
 	// Outage closes the connection of every request without applying it.
 	Outage bool `json:"outage"`
 }

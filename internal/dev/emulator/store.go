@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -133,9 +134,12 @@ func (s *store) admitRequest(request fiber.Ctx) (conditions Conditions, refused,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	conditions, counters := s.status.Conditions, &s.status.Counters
+	refused = drawWithProbability(conditions.ErrorFraction)
 	switch {
 	case request.Method() == http.MethodPut || request.Method() == http.MethodPost:
 		counters.PutCount++
+		keyPart := conditions.RefusedUploadKeyPart
+		refused = refused || keyPart != "" && strings.Contains(request.Path(), keyPart)
 	case request.Method() == http.MethodDelete:
 		counters.DeleteCount++
 	case request.Query("list-type") != "":
@@ -143,7 +147,7 @@ func (s *store) admitRequest(request fiber.Ctx) (conditions Conditions, refused,
 	default:
 		counters.GetCount++
 	}
-	if refused = drawWithProbability(conditions.ErrorFraction); refused || conditions.Outage {
+	if refused || conditions.Outage {
 		counters.ErrorCount++
 	} else if lost = drawWithProbability(conditions.LostResponseFraction); lost {
 		counters.LostResponseCount++

@@ -219,3 +219,17 @@ func TestLaggingListingMissesRecentWritesAndDeletions(t *testing.T) {
 	require.NoError(t, SetStoreConditions(t.Context(), endpoint, Conditions{}))
 	require.Equal(t, []string{"a/kept", "a/new"}, listKeys(t, client))
 }
+
+func TestOnlyUploadsWithTheRefusedKeyPartAreRefused(t *testing.T) {
+	client, endpoint := startStore(t)
+	putObject := func(key string) error {
+		_, err := client.Put(t.Context(), key, []byte("segue"), objstore.PutOptions{})
+		return err
+	}
+	require.NoError(t, putObject("a/data/1"))
+	require.NoError(t, SetStoreConditions(t.Context(), endpoint, Conditions{RefusedUploadKeyPart: "/data/"}))
+	require.Error(t, putObject("a/data/2"))
+	require.NoError(t, putObject("a/logs/1"))
+	_, _, err := client.Get(t.Context(), "a/data/1")
+	require.NoError(t, err)
+}

@@ -35,6 +35,8 @@ const (
 	RuleRowContent   Rule = "row-content"
 	RuleRollback     Rule = "rollback-boundary"
 	RuleBucket       Rule = "bucket"
+	RuleTrimPoint    Rule = "trim-point"
+	RuleInjection    Rule = "fault-injection"
 	RuleCrash        Rule = "crash"
 	RuleLiveness     Rule = "liveness"
 )

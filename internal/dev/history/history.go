@@ -69,6 +69,8 @@ type Operation struct {
 	// Ordered is set on a write that must not take effect after a later-called write of the same slot, even if it
 	// was abandoned or is still in progress. Either every write of a slot is ordered, or none is.
 	Ordered bool `json:"ordered,omitempty"`
+	// Uncounted excludes a request from the liveness rule: its client provokes failures, or the load has ended.
+	Uncounted bool `json:"uncounted,omitempty"`
 	// Snapshot is set on a scan of a restored snapshot. Call and Return are then those of its creation.
 	Snapshot  string `json:"snapshot,omitempty"`
 	FirstSlot int64  `json:"first_slot,omitempty"`

@@ -35,6 +35,8 @@ func CountClasses(operations []*Operation, start, end time.Duration) map[string]
 		switch {
 		case operation.Call < start || operation.Call >= end || operation.Snapshot != "" || !operation.IsRead() && !operation.IsWrite():
 			continue
+		case operation.Uncounted:
+			continue
 		case operation.IsWrite():
 			counts = classes[ClassWrite]
 		case operation.Strong:
@@ -65,7 +67,7 @@ func checkLiveness(report *Report, operations []*Operation) {
 	report.Classes = CountClasses(operations, minTime, maxTime)
 	start, end := maxTime, minTime
 	for _, operation := range operations {
-		if operation.IsWrite() {
+		if operation.IsWrite() && !operation.Uncounted {
 			start, end = min(start, operation.Call), max(end, operation.Return)
 		}
 	}

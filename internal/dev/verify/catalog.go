@@ -34,6 +34,12 @@ func (c *client) dropCollection(ctx context.Context, name string) error {
 	return err
 }
 
+func (c *client) flushCollection(ctx context.Context, name string) error {
+	request := &milvuspb.FlushRequest{CollectionNames: []string{name}}
+	_, err := callMethod(ctx, c, nil, milvuspb.MilvusServiceClient.Flush, request)
+	return err
+}
+
 func (c *client) listCollections(ctx context.Context) ([]string, error) {
 	request := &milvuspb.ShowCollectionsRequest{}
 	response, err := callMethod(ctx, c, nil, milvuspb.MilvusServiceClient.ShowCollections, request)

@@ -57,7 +57,7 @@ type client struct {
 	callCount   atomic.Uint64
 }
 
-func dialClient(config clientConfig) (*client, error) {
+func dialClient(config clientConfig, options ...grpc.DialOption) (*client, error) {
 	transport := insecure.NewCredentials()
 	if config.tls != nil {
 		transport = credentials.NewTLS(config.tls)
@@ -66,11 +66,12 @@ func dialClient(config clientConfig) (*client, error) {
 		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, MaxDelay: 250 * time.Millisecond},
 		MinConnectTimeout: requestTimeout,
 	}
+	options = append(options,
+		grpc.WithTransportCredentials(transport), grpc.WithNoProxy(), grpc.WithConnectParams(reconnection),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)))
 	c := &client{config: config}
 	for _, endpoint := range config.endpoints {
-		connection, err := grpc.NewClient("passthrough:///"+endpoint,
-			grpc.WithTransportCredentials(transport), grpc.WithNoProxy(), grpc.WithConnectParams(reconnection),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)))
+		connection, err := grpc.NewClient("passthrough:///"+endpoint, options...)
 		if err != nil {
 			c.close()
 			return nil, fmt.Errorf("dial %s: %w", endpoint, err)

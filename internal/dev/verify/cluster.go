@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/dev/bench"
 	"github.com/segue-db/segue/internal/dev/history"
@@ -29,6 +30,9 @@ import (
 // cleanupTimeout is the time in which an idle cluster must delete its old and unreferenced files.
 const cleanupTimeout = 90 * time.Second
 
+// maxSplitRowCount, times the scale, is the highest split threshold that a seed selects.
+const maxSplitRowCount = 1200
+
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|unexpected fault address).*`)
 
 // drawCoordinatorFlags returns thresholds at which the small collections flush, compact, train and split all the time.
@@ -39,7 +43,7 @@ func drawCoordinatorFlags(random *rand.Rand, scale int) []string {
 		"--flush-bytes=" + drawElement(random, "8192", "32768", "1048576"),
 		fmt.Sprint("--segment-bytes=", scale*drawElement(random, 32768, 131072, 1048576)),
 		"--min-training-rows=" + drawElement(random, "256", "512", "2048"),
-		fmt.Sprint("--split-rows=", scale*drawElement(random, 400, 700, 1200)),
+		fmt.Sprint("--split-rows=", scale*drawElement(random, 400, 700, maxSplitRowCount)),
 		"--gc-grace-period=" + drawElement(random, "-1s", "-1s", "1s", "10s"),
 		"--crash-grace-period=" + drawElement(random, "1s", "3s", "15s"),
 	}
@@ -164,8 +168,10 @@ func (r *run) connectStore() (objstore.Store, error) {
 	return state.ObjectStore.Connect()
 }
 
-// checkCollectionsConverted returns an error if a manifest of r.collections lists an old-format file.
-func (r *run) checkCollectionsConverted(ctx context.Context, records *catalog.Catalog) error {
+// checkManifests calls checkManifest concurrently for each shard of r.collections, and returns the first error.
+func (r *run) checkManifests(
+	ctx context.Context, records *catalog.Catalog, checkManifest func(string, *seguepb.Shard, *seguepb.Manifest) error,
+) error {
 	directory, err := records.ReadDirectory(ctx)
 	if err != nil {
 		return err
@@ -177,18 +183,59 @@ func (r *run) checkCollectionsConverted(ctx context.Context, records *catalog.Ca
 			for _, shard := range record.GetShards() {
 				group.Go(func() error {
 					manifest, err := records.ReadManifest(ctx, record.GetId(), shard.GetId())
-					for _, file := range catalog.ListFiles(manifest.GetContents()) {
-						if file.GetVersion() < format.GetVersion(localcluster.NewGeneration, format.Kind(file.GetKind())) {
-							return fmt.Errorf("collection %s still has %s, while restores continue", c.name, file.GetKey())
-						}
+					if err != nil {
+						return err
 					}
-					return err
+					return checkManifest(c.name, shard, manifest)
 				})
 			}
 			return err
 		})
 	}
 	return group.Wait()
+}
+
+// checkCollectionsConverted returns an error if a manifest of r.collections lists an old-format file.
+func (r *run) checkCollectionsConverted(ctx context.Context, records *catalog.Catalog) error {
+	return r.checkManifests(ctx, records, func(name string, _ *seguepb.Shard, manifest *seguepb.Manifest) error {
+		for _, file := range catalog.ListFiles(manifest.GetContents()) {
+			if file.GetVersion() < format.GetVersion(localcluster.NewGeneration, format.Kind(file.GetKind())) {
+				return fmt.Errorf("collection %s still has %s, while restores continue", name, file.GetKey())
+			}
+		}
+		return nil
+	})
+}
+
+// checkTrimPoints adds a violation for each shard whose log is trimmed past its flush sequence. The trim points are
+// read first, and a flush sequence never decreases. An error means that the bucket could not be read.
+func (r *run) checkTrimPoints(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	store, err := r.connectStore()
+	if err != nil {
+		return err
+	}
+	records := catalog.New(store)
+	cluster, err := records.ReadCluster(ctx)
+	if err != nil {
+		return err
+	}
+	trimPoints := make([]uint64, cluster.GetLogCount())
+	for log := range cluster.GetLogCount() {
+		trimPoints[log], err = records.ReadTrimPoint(ctx, log)
+		if err != nil {
+			return err
+		}
+	}
+	return r.checkManifests(ctx, records, func(name string, shard *seguepb.Shard, manifest *seguepb.Manifest) error {
+		flushSequence := max(manifest.GetContents().GetFlushSequence(), 1)
+		if trimPoint := trimPoints[shard.GetLog()]; trimPoint > flushSequence {
+			r.addViolation(history.RuleTrimPoint, "the trim point of log %d is %d, but shard %d of %s is flushed to %d",
+				shard.GetLog(), trimPoint, shard.GetId(), name, flushSequence)
+		}
+		return nil
+	})
 }
 
 // checkBucket requires that nothing is missing or corrupt, and that old and unreferenced files disappear.

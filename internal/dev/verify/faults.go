@@ -35,6 +35,7 @@ var faults = []fault{
 	{"store", 4, (*run).injectStoreFault},
 	{"listing", 2, (*run).injectListingLag},
 	{"upload", 2, (*run).injectUploadFaults},
+	{"flush-stall", 1, (*run).injectFlushStall},
 	{"write-crash", 8, (*run).injectWriteCrash},
 }
 
@@ -253,6 +254,7 @@ func (r *run) interruptWriter(ctx context.Context, random *rand.Rand, pattern st
 	stopProcesses, duration := drawElement(random, r.killNodes, r.killNodes, r.pauseNodes), drawFaultDuration(random)
 	request, err := emulator.WaitForTrap(ctx, state.ObjectStore.Endpoint, trap)
 	if err != nil {
+		r.addEvent("trapped no PUT: %v", err)
 		return
 	}
 	id, err := r.cluster.FindConnectionOwner(ctx, request.RemoteAddress)

@@ -16,17 +16,25 @@ import (
 
 const maxIteratedSlotCount = 400
 
+func (w *workload) runQueryIterator(ctx context.Context, random *rand.Rand) error {
+	return w.iterateRange(ctx, random, history.KindScan)
+}
+
+func (w *workload) runSearchIterator(ctx context.Context, random *rand.Rand) error {
+	return w.iterateRange(ctx, random, history.KindSearch)
+}
+
 // iterateRange records a whole iteration as one strong scan: it must return each row once, in a state that the row
 // had during the iteration. Consecutive pages use different proxies.
-func (w *workload) iterateRange(ctx context.Context, random *rand.Rand) {
+func (w *workload) iterateRange(ctx context.Context, random *rand.Rand, kind history.Kind) error {
 	c := drawElement(random, w.collections...)
 	firstSlot := drawElement(random, permanentSlotCount, random.Int64N(c.endSlot.Load()))
 	endSlot := firstSlot + 1 + random.Int64N(maxIteratedSlotCount)
 	operation := newScan(c.name, true, firstSlot, endSlot)
 	filter := formatRangeFilter(firstSlot, endSlot)
 	pageSize := 1 + (endSlot-firstSlot)/(2+random.Int64N(8))
-	_ = w.recordRequest(operation, func() error {
-		if random.IntN(2) == 0 {
+	return w.recordRequest(operation, func() error {
+		if kind == history.KindScan {
 			return w.client.iterateQuery(ctx, c.table, operation, filter, pageSize)
 		}
 		return w.client.iterateSearch(ctx, c.table, operation, filter, pageSize, w.drawQuery(random))

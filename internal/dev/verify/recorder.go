@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
@@ -19,6 +20,8 @@ type recorder struct {
 	startTime time.Time
 	// output receives a line for each event.
 	output io.Writer
+	// hasLoadEnded makes each later operation Uncounted.
+	hasLoadEnded atomic.Bool
 
 	mutex      sync.Mutex
 	operations []*history.Operation
@@ -29,6 +32,7 @@ func (r *recorder) getTime() time.Duration { return time.Since(r.startTime) }
 func (r *recorder) addOperation(operation *history.Operation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	operation.Uncounted = operation.Uncounted || r.hasLoadEnded.Load()
 	r.operations = append(r.operations, operation)
 	if !operation.IsRead() && !operation.IsWrite() {
 		clock := r.startTime.Add(operation.Call).Format("15:04:05.000")

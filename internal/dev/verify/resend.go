@@ -47,10 +47,14 @@ func (c *resendingClient) deleteRows(ctx context.Context, t table, operation *hi
 	})
 }
 
+func withIdempotencyKey(ctx context.Context, key string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "idempotency-key", key)
+}
+
 // resendWrite returns a refusalError only if every attempt was refused.
 func (c *resendingClient) resendWrite(ctx context.Context, send func(context.Context, *client) error) error {
 	if c.idempotencyKey != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, "idempotency-key", c.idempotencyKey)
+		ctx = withIdempotencyKey(ctx, c.idempotencyKey)
 	}
 	var err error
 	mayBeApplied := false

@@ -115,13 +115,13 @@ type run struct {
 	cluster *localcluster.Cluster
 
 	// snapshots belongs to exerciseSnapshots while that runs.
-	snapshots []*snapshot
-	// abandonedNames has the collections that dropUnused drops although they lack the prefix.
-	abandonedNames sync.Map
-	faultCount     atomic.Int64
-	stageCount     uint64
+	snapshots  []*snapshot
+	faultCount atomic.Int64
+	stageCount uint64
 	// conditionsMutex is held while a fault has changed the store's conditions.
 	conditionsMutex sync.Mutex
+	// hasStalledFlushes is set once the current stage has had a flush stall.
+	hasStalledFlushes atomic.Bool
 	// restoresPaused is set while conversion must finish: each restore of an old snapshot creates old files.
 	restoresPaused atomic.Bool
 	// finalizeRequested is set before the first call of FinalizeUpgrade, and committed after a status reported that.
@@ -237,6 +237,13 @@ func (r *run) runUnderLoad(ctx context.Context, random *rand.Rand) error {
 
 func (r *run) checkFinalState(ctx context.Context) error {
 	r.addEvent("final checks")
+	r.checkScriptsSucceed(ctx, append(r.listScripts(),
+		&script{name: "reuse of a name", run: r.recreateCollection}, &script{name: "REST calls", run: r.sendRESTCalls}))
+	if r.canForceSplit() {
+		if err := retryUntilSuccess(ctx, stageTimeout, r.writeAcrossSplit); err != nil {
+			return fmt.Errorf("write across a split: %w", err)
+		}
+	}
 	if err := errors.Join(r.scanCollections(ctx), r.checkSnapshots(ctx)); err != nil || r.cluster == nil {
 		return err
 	}
@@ -248,5 +255,8 @@ func (r *run) checkFinalState(ctx context.Context) error {
 	if err := r.restartCluster(ctx, true); err != nil {
 		return err
 	}
-	return r.scanCollections(ctx)
+	if err := r.scanCollections(ctx); err != nil {
+		return err
+	}
+	return r.resendKeyedWrites(ctx)
 }

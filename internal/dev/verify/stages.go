@@ -65,6 +65,7 @@ func (r *run) runUpgrade(ctx context.Context, random *rand.Rand) error {
 func (r *run) runStage(ctx context.Context, name string, minDuration time.Duration, action func(context.Context) error) error {
 	r.addEvent("stage: %s", name)
 	r.stageCount++
+	r.hasStalledFlushes.Store(false)
 	random := rand.New(rand.NewPCG(r.config.Seed, 100+r.stageCount))
 	actionContext, cancelAction := context.WithTimeout(ctx, stageTimeout)
 	defer cancelAction()

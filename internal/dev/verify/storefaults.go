@@ -17,16 +17,24 @@ const largeWriteRowCount = 17 << 20 / largePayloadBytes
 // baseConditions give the store enough latency for requests to overtake each other.
 var baseConditions = emulator.Conditions{LatencyP50Milliseconds: 2, LatencyP99Milliseconds: 25}
 
+// setConditions retries, because a concurrent fault may have paused or restarted the store.
+func (r *run) setConditions(ctx context.Context, conditions emulator.Conditions) {
+	err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
+		return r.cluster.SetStoreConditions(ctx, conditions)
+	})
+	if err != nil {
+		r.addViolation(history.RuleInjection, "set the store conditions %+v: %v", conditions, err)
+	}
+}
+
 // applyConditions waits until no other fault has changed the store's conditions, and sets them until restore.
 func (r *run) applyConditions(ctx context.Context, conditions emulator.Conditions) (restore func()) {
 	r.conditionsMutex.Lock()
+	r.setConditions(ctx, conditions)
 	r.addEvent("store conditions %+v", conditions)
-	_ = r.cluster.SetStoreConditions(ctx, conditions)
 	return func() {
 		defer r.conditionsMutex.Unlock()
-		_ = retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
-			return r.cluster.SetStoreConditions(ctx, baseConditions)
-		})
+		r.setConditions(ctx, baseConditions)
 		r.addEvent("store conditions restored")
 	}
 }
@@ -48,6 +56,23 @@ func (r *run) injectStoreFault(ctx context.Context, random *rand.Rand) {
 	}
 	defer r.applyConditions(ctx, conditions)()
 	syncutil.Sleep(ctx, duration)
+}
+
+// injectFlushStall refuses the uploads of data files while the logs grow. A trim point trails the end of its log by
+// up to 10 s, so only in a longer stall is a flush sequence certain to be what limits it.
+func (r *run) injectFlushStall(ctx context.Context, random *rand.Rand) {
+	// A stage has one stall. Consecutive ones would be an outage of uploads, in which conversion need not progress.
+	if r.hasStalledFlushes.Swap(true) {
+		syncutil.Sleep(ctx, time.Second)
+		return
+	}
+	conditions := baseConditions
+	conditions.RefusedUploadKeyPart = "/data/"
+	defer r.applyConditions(ctx, conditions)()
+	syncutil.Sleep(ctx, drawDuration(random, 12*time.Second, 14*time.Second))
+	if err := r.checkTrimPoints(ctx); err != nil {
+		r.addEvent("check the trim points: %v", err)
+	}
 }
 
 // listLogNodes returns the nodes that can own a log.

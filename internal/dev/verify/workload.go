@@ -24,10 +24,6 @@ const (
 
 	defaultWriteRate     = 40
 	defaultBatchRowCount = 32
-	// These are scripts and iterations per second.
-	writeScriptRate = 8
-	aliasSwitchRate = 0.5
-	iterationRate   = 2
 
 	// maxBacklog, times the rate, bounds the writes or the reads in progress.
 	maxBacklog = 4 * time.Second
@@ -62,6 +58,9 @@ type workload struct {
 	lastVersion, nameCount atomic.Int64
 	// writesPaused is set while a stage needs a cluster without new writes.
 	writesPaused atomic.Bool
+	// abandonedNames has the collections that dropUnused drops although they lack the prefix.
+	abandonedNames sync.Map
+	keyedWrites    keyedWrites
 }
 
 // loadCollections creates the collections with their initial rows.
@@ -131,12 +130,15 @@ func (w *workload) startClients(ctx context.Context) (stop func()) {
 	}
 	group.Go(func() { sendRequests(w.sendWrite, w.config.WriteRate, 2) })
 	group.Go(func() { sendRequests(w.sendRandomRead, w.config.ReadRate, 3) })
-	group.Go(func() { sendRequests(w.runWriteScript, writeScriptRate, 4) })
-	group.Go(func() { sendRequests(w.switchAlias, aliasSwitchRate, 5) })
-	group.Go(func() { sendRequests(w.iterateRange, iterationRate, 6) })
+	scripts := w.listScripts()
+	for index, script := range scripts {
+		group.Go(func() { sendRequests(script.runAndCount, script.rate, 4+uint64(index)) })
+	}
 	return func() {
 		cancel()
 		group.Wait()
+		w.hasLoadEnded.Store(true)
+		w.checkScriptCounts(scripts)
 	}
 }
 
