@@ -23,6 +23,9 @@ by running one command twice, with a changed link and an updated first row (`Tes
 **Tests.** `TestEqualRowsOfEquallyNamedFilesAreDistinct` and `TestRepeatedImportByAnotherPathDuplicatesNoRow` failed without the fix.
 `TestAnInterruptedImportWithoutKeysCanBeRepeated` failed the fifth call, which is now a query before any write. It fails the fourth upsert instead.
 
+An independent check found two of these new tests narrower after the second version: a repetition through a link, and a new file that shares one of
+its first 16 rows, used to succeed. Both are now refused, which `TestMovedFileWithACorrectedFirstRowDuplicatesNoRow` asserts for the second.
+
 **Cost.** Up to 16 strong queries for each file without keys, which needs a collection that is not released. A new file is refused, with the
 remedy, if an earlier import had a file with its name and one of those rows. A moved file whose first 16 rows have all been
 updated or deleted counts as a new file, and so does any file that an earlier `seguectl` imports again.

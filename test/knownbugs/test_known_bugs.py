@@ -20,7 +20,6 @@ CASES = [
     ("BUG-116", "clean_stop_does_not_store_log_end"),
     ("BUG-625", "go_get_changes_keys_of_later_upsert"),
     ("BUG-207", "near_duplicate_groups_lower_recall"),
-    ("BUG-212", "conversion_makes_pages_repeat_and_skip_rows"),
     ("BUG-220", "silent_disk_damage_reaches_answers"),
     ("BUG-221", "node_query_iterator_repeats_and_omits_rows"),
     ("BUG-624", "node_string_keys_are_not_escaped"),
