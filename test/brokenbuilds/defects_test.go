@@ -189,7 +189,7 @@ var defects = []defect{
 	},
 	{
 		name: "owner-forgets-trimmed-requests", path: "internal/storage/wal/recovery.go",
-		original:        " || !t.retryRecoveryStep(loader.loadArchives)",
+		original:        "t.retryRecoveryStep(loader.loadArchives)",
 		expectedRules:   []history.Rule{history.RuleStaleRow},
 		expectedMessage: "keyed resend",
 	},
