@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -52,6 +53,8 @@ type Client struct {
 	assignmentMutex sync.Mutex
 	localServer     atomic.Pointer[Server]
 	batches         openBatches
+	// windowRequests has maxWindowRequests.
+	windowRequests *semaphore.Weighted
 
 	nameCache atomic.Pointer[NameCache]
 	// namesExpiry is the clock value until which the name cache is fresh.
@@ -69,6 +72,7 @@ func NewClient(config ClientConfig) *Client {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{config: config, ctx: ctx, cancel: cancel}
+	client.windowRequests = semaphore.NewWeighted(maxWindowRequests)
 	client.batches.byKey = map[batchKey]*appendBatch{}
 	client.directoryReads.execute = client.fetchDirectory
 	return client

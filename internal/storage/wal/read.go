@@ -19,6 +19,8 @@ const (
 	// less than one chunk.
 	windowChunkCount = 128
 	windowBytes      = 32 << 20
+	// maxWindowRequests bounds the concurrent bucket requests of all range reads of a Client.
+	maxWindowRequests = 512
 	// tailHedgeDelay is how long a read waits for the owner's memory before it also reads the bucket.
 	tailHedgeDelay  = 250 * time.Millisecond
 	readTailTimeout = 10 * time.Second
@@ -78,6 +80,11 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 	var bucketErr error
 	windowEnd := min(end, from+windowChunkCount)
 	readBucket := func(ctx context.Context) (batch *seguepb.LogBatch, err error) {
+		requestCount := int64(min(windowEnd-from+1, readConcurrency))
+		if bucketErr = l.windowRequests.Acquire(ctx, requestCount); bucketErr != nil {
+			return nil, bucketErr
+		}
+		defer l.windowRequests.Release(requestCount)
 		batch, bucketErr = l.bucket.readWindow(ctx, selector, from, windowEnd)
 		return batch, bucketErr
 	}
