@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// maxScalarTargets bounds the scalar indexes that reads add, which use 5.6 bytes per row each.
+	// maxScalarTargets bounds the scalar indexes that reads add, which use 5.6 bytes per row each. It omits
+	// that of the primary key, without which each page of a query tests every row.
 	maxScalarTargets = 16
 	// maxInitialFields is the number of fields that are prepared before any filter reads them.
 	maxInitialFields = 6
@@ -35,8 +36,9 @@ const (
 
 // use is the need of one structure for one target.
 type use struct {
-	target    filter.IndexTarget
-	structure seguepb.FilterStructure
+	target       filter.IndexTarget
+	structure    seguepb.FilterStructure
+	isPrimaryKey bool
 	// isRead is set by a read, and cleared when expiryTime is extended for it.
 	isRead atomic.Bool
 
@@ -64,7 +66,7 @@ func newNeeds(uses []*use) *needs {
 			continue
 		}
 		needed.scalarTargets = append(needed.scalarTargets, known.target)
-		if !known.isDeclared {
+		if !known.isDeclared && !known.isPrimaryKey {
 			needed.undeclaredCount++
 		}
 	}
@@ -89,6 +91,7 @@ type useList struct {
 	schema *seguepb.Schema
 	// fieldTargets has the target of each scalar field.
 	fieldTargets []filter.IndexTarget
+	keyTarget    filter.IndexTarget
 	// mutex serializes the stores to needs, and guards initialExpiryTime.
 	mutex             sync.Mutex
 	needs             atomic.Pointer[needs]
@@ -103,6 +106,7 @@ func isInitialField(field *seguepb.Field) bool {
 
 func newUseList(collection *seguepb.Schema) *useList {
 	l := &useList{schema: collection, initialExpiryTime: time.Now().Add(useTimeout)}
+	l.keyTarget = filter.GetFieldTarget(collection, schema.FindPrimaryKey(collection).GetId())
 	l.needs.Store(&needs{})
 	for _, field := range collection.GetFields() {
 		if schema.IsVector(field) {
@@ -126,7 +130,7 @@ func (l *useList) ensureUseLocked(target filter.IndexTarget, structure seguepb.F
 	if known := needed.findUse(target, structure); known != nil {
 		return known
 	}
-	added := &use{target: target, structure: structure}
+	added := &use{target: target, structure: structure, isPrimaryKey: target.Equal(l.keyTarget)}
 	l.needs.Store(newNeeds(append(slices.Clone(needed.uses), added)))
 	return added
 }
@@ -138,7 +142,7 @@ func (l *useList) admitUseLocked(encoded *seguepb.FilterUse) *use {
 	if err != nil || structure != scalarIndex && structure != copiedColumn {
 		return nil
 	}
-	if needed := l.getNeeds(); needed.isFull(structure) {
+	if needed := l.getNeeds(); needed.isFull(structure) && !target.Equal(l.keyTarget) {
 		return needed.findUse(target, structure)
 	}
 	return l.ensureUseLocked(target, structure)
@@ -171,7 +175,7 @@ func (l *useList) recordUse(target filter.IndexTarget, structure seguepb.FilterS
 		}
 		return false
 	}
-	if needed.isFull(structure) {
+	if needed.isFull(structure) && !target.Equal(l.keyTarget) {
 		return false
 	}
 	l.mutex.Lock()

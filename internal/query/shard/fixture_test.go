@@ -219,6 +219,10 @@ func (c *testCluster) makeBatch(rows []storedRow) column.Batch {
 			batch[2].AppendNull()
 		}
 		batch[3].Append(column.Cast[byte](makeVector(row.serial)))
+		// A test may add nullable fields.
+		for index := 4; index < len(batch); index++ {
+			batch[index].AppendNull()
+		}
 	}
 	return batch
 }
@@ -283,7 +287,7 @@ func (c *testCluster) storeFile(kind format.Kind, version format.Version, data [
 func (c *testCluster) storeSegment(rows []storedRow, appliedSequence uint64) *seguepb.Segment {
 	batch := append(c.makeBatch(rows), column.Column{FieldID: schema.PositionFieldID, Width: 8})
 	for _, row := range rows {
-		batch[4].AppendInt64(int64(row.position))
+		batch.Find(schema.PositionFieldID).AppendInt64(int64(row.position))
 	}
 	result := &seguepb.Segment{Id: fmt.Sprint("segment", c.lastFileID), RowCount: uint64(len(rows)), DeletesAppliedSequence: appliedSequence, Range: wholeRange}
 	c.segmentRows[result.Id] = rows
