@@ -67,6 +67,8 @@ type WriteRequest struct {
 	// ReadRows, if set, computes the rows from a strong read. No row is written over a write of its key that
 	// the read has missed: Write then calls ReadRows again, and uses the rows of the logs that it has yet to write.
 	ReadRows func(context.Context) (column.Batch, error)
+	// Filter selects the rows of ReadRows. Nil stands for any row.
+	Filter *seguepb.Expression
 	// ResendID is the same in every resend of the call, or zero if a resend cannot be recognized.
 	ResendID chunk.RequestID
 	// FirstAutomaticID is set if ResendID is, and the keys are automatic. They all belong to one log.

@@ -61,6 +61,9 @@ func (s *Server) putRows(ctx context.Context, request putRequest, operation reco
 	if err != nil {
 		return nil, err
 	}
+	if result, err := s.findEarlierPut(ctx, collection, request, operation); result != nil || err != nil {
+		return result, err
+	}
 	if timestamp := request.GetSchemaTimestamp(); timestamp != 0 && timestamp != getSchemaTimestamp(collection) {
 		return nil, NewError(ErrSchemaMismatch, "the request was built for another collection named %q", request.GetCollectionName())
 	}
@@ -110,6 +113,9 @@ func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest)
 	collection, err := s.backend.FindCachedCollection(ctx, request.GetCollectionName())
 	if err != nil {
 		return nil, err
+	}
+	if result, err := s.findEarlierDelete(ctx, collection, request); result != nil || err != nil {
+		return result, err
 	}
 	if err := checkKeyFilter(ctx, collection, request.GetExpr()); err != nil {
 		return nil, err
