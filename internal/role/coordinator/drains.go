@@ -211,18 +211,24 @@ func (s *scheduler) requestHandoverLocked(leader *nodeState, pendingCount int) {
 	s.requestPass()
 }
 
-// includeDrainedOwnersLocked returns nodes, unless none of them can own a log. It then returns the log nodes that an
-// operator has drained and not stopped: a takeover is safe at any time, so they may still stop.
-func (s *scheduler) includeDrainedOwnersLocked(nodes []placement.Node) (candidates []placement.Node) {
-	if slices.ContainsFunc(nodes, func(node placement.Node) bool {
-		return node.IsAvailable() && node.HasCapability(placement.CapabilityLog)
-	}) {
-		return nodes
-	}
+// includeDrainedOwnersLocked adds to nodes each node that an operator has drained and not stopped, if no other one
+// can own its logs. A takeover is safe at any time, so it may still stop.
+func (s *scheduler) includeDrainedOwnersLocked(nodes []placement.Node, now time.Time) []placement.Node {
+	candidates := slices.Clip(nodes)
 	for _, id := range s.nodeIDs {
-		if node := s.nodes[id]; node.live && !node.report.GetDrainRequested() && node.describeFault() == "" {
-			capabilities := node.registration.GetCapabilities()
-			candidates = append(candidates, placement.Node{ID: id, Capabilities: capabilities, Live: true})
+		drained := s.nodes[id]
+		if !drained.live || !drained.drain.granted || drained.report.GetDrainRequested() || drained.describeFault() != "" {
+			continue
+		}
+		hasSuccessor := slices.ContainsFunc(nodes, func(node placement.Node) bool {
+			failureTime := s.nodes[node.ID].logFailureTime
+			hasFailed := failureTime.After(drained.drain.grantTime) && now.Sub(failureTime) < logFailureBackoff
+			return node.IsAvailable() && node.HasCapability(placement.CapabilityLog) && !node.Faulty && !hasFailed
+		})
+		if !hasSuccessor {
+			candidates = append(candidates, placement.Node{
+				ID: id, Capabilities: drained.registration.GetCapabilities(), Live: true, DrainRequested: true,
+			})
 		}
 	}
 	return candidates

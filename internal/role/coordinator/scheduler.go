@@ -369,7 +369,7 @@ func (s *scheduler) excludeFailedOwnersLocked(
 func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardState, now time.Time) {
 	// A takeover needs both the bucket and etcd. Without them it would only stop an owner that may still work.
 	canTakeOver := s.describeOutageLocked() == ""
-	nodes = s.excludeFailedOwnersLocked(s.includeDrainedOwnersLocked(nodes), canTakeOver, now)
+	nodes = s.excludeFailedOwnersLocked(s.includeDrainedOwnersLocked(nodes, now), canTakeOver, now)
 	rebalance := canTakeOver && now.Sub(s.logDisruptionTime) > rebalanceDelay && s.areLogsActiveLocked()
 	laggingLogs := s.findLaggingLogsLocked(shards)
 	for log, ownerID := range placement.PlanLogs(nodes, s.listLogOwnersLocked(), rebalance) {
