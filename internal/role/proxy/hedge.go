@@ -35,6 +35,12 @@ func getMaxHedgeDelay(class readClass) time.Duration {
 	return [readClassCount]time.Duration{lightRead: 15 * time.Millisecond, strongRead: 25 * time.Millisecond, heavyRead: time.Second}[class]
 }
 
+// isStalled reports whether the node of c has probably stopped: it has been silent for half of the call's duration.
+// Otherwise each short stall of an overloaded node would hedge its whole backlog.
+func (c *call) isStalled(now, hedgeDelay time.Duration) bool {
+	return c.node.getSilence(now) > max(minSilence, 2*hedgeDelay, (now-c.startTime)/2)
+}
+
 // latencyQuantile tracks the duration that one call in hedgeTailRatio exceeds, by stepping up for a
 // slower call and stepping down hedgeTailRatio times less for a faster one. Races only lose steps.
 type latencyQuantile struct{ estimate atomic.Int64 }

@@ -1,0 +1,29 @@
+package proxy
+
+import (
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// isRefused reports whether the read has processed a refusal of c for overload.
+func (c *call) isRefused() bool {
+	return c.state == callFailed && c.getResponse().GetError() == seguepb.ReadError_READ_ERROR_OVERLOADED
+}
+
+// findRefusedCall returns the first call for a shard that a node has refused for overload, or nil.
+func (r *read) findRefusedCall(shardIndex int) *call {
+	for _, c := range r.calls {
+		if c.isRefused() && c.hasShard(shardIndex) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (n *queryNode) recordRefusal() { n.refusalTime.Store(int64(readClock())) }
+
+// hasRefusedSince reports whether the node has refused any read for overload at or after startTime.
+func (n *queryNode) hasRefusedSince(startTime time.Duration) bool {
+	return time.Duration(n.refusalTime.Load()) >= startTime
+}

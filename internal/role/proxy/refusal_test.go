@@ -1,0 +1,83 @@
+package proxy
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+)
+
+func countRequests(nodes []*mockNode) (count int64) {
+	for _, mock := range nodes {
+		count += mock.requestCount.Load()
+	}
+	return count
+}
+
+// The refusals take longer than the retry delay, after which a read forgets its other failures.
+func TestReadAsksEachOverloadedReplicaAtMostOnce(t *testing.T) {
+	nodes := startNodes(t, 4)
+	collection := makeCollection(nodes)
+	r := newTestReader(t, Config{}, collection)
+	for _, mock := range nodes {
+		mock.setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
+			time.Sleep(4 * maxReadRetryDelay)
+			return refuseWith(seguepb.ReadError_READ_ERROR_OVERLOADED)(response)
+		})
+	}
+	_, err := r.Count(t.Context(), collection, milvusapi.ReadOptions{})
+	require.ErrorIs(t, err, errReadOverload)
+	assert.LessOrEqual(t, countRequests(nodes), int64(len(nodes)))
+}
+
+func TestRefusedReadSkipsOnlyTheReplicasThatHaveRefusedOthersMeanwhile(t *testing.T) {
+	collection := makeCollection(startNodes(t, 3))
+	target := newTestReader(t, Config{}, collection).router.table.Load().byID[1]
+	nodes := target.shards[0].nodes
+	newRefusedRead := func(node *queryNode, startTime time.Duration) *read {
+		refused := &call{node: node, startTime: startTime, shardIndexes: []uint32{0}, state: callFailed}
+		refused.getResponse().Error = seguepb.ReadError_READ_ERROR_OVERLOADED
+		node.recordRefusal()
+		r := &read{route: target}
+		r.calls = []*call{refused}
+		return r
+	}
+	newRefusedRead(nodes[2], readClock())
+	time.Sleep(time.Millisecond)
+
+	startTime := readClock()
+	newRefusedRead(nodes[1], startTime)
+	refused := newRefusedRead(nodes[0], startTime)
+	require.Same(t, nodes[2], refused.chooseNode(0, readClock()))
+	newRefusedRead(nodes[2], startTime)
+	require.Nil(t, refused.chooseNode(0, readClock()))
+	require.NotNil(t, (&read{route: target}).chooseNode(0, readClock()))
+}
+
+func TestRefusedReadDoesNotWaitForASilentReplica(t *testing.T) {
+	nodes := startNodes(t, 2)
+	collection := makeCollection(nodes)
+	r := newTestReader(t, Config{}, collection)
+	nodes[0].setHook(refuseWith(seguepb.ReadError_READ_ERROR_OVERLOADED))
+	nodes[1].setHook(dropResponse)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, err := r.Count(ctx, collection, milvusapi.ReadOptions{})
+	require.ErrorIs(t, err, errReadOverload)
+}
+
+func TestShortSilenceStallsOnlyTheRecentCallsOfABacklog(t *testing.T) {
+	const now, silence = time.Minute, 4 * minSilence
+	node := newQueryNode("")
+	node.callCount.Store(1000)
+	node.progressTime.Store(int64(now - silence))
+	assert.True(t, (&call{node: node, startTime: now - silence}).isStalled(now, minHedgeDelay))
+	oldCall := &call{node: node, startTime: now - time.Second}
+	assert.False(t, oldCall.isStalled(now, minHedgeDelay))
+	assert.True(t, oldCall.isStalled(now+time.Second, minHedgeDelay))
+}
