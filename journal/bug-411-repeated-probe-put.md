@@ -9,4 +9,4 @@
 **Fix.** Both read the object back. That costs one GET per conflict.
 
 **Test.** `TestPutThatAGatewayRepeatsIsRecognized`. `TestAFailedOrAmbiguousUploadIsNeverASuccess` expected a conflict from an
-upload of the stored bytes, which is now a success. It uploads other bytes instead.
+upload of the stored bytes, which is now a success. It asserts that success, and a conflict for other bytes.

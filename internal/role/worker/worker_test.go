@@ -137,6 +137,9 @@ func TestAFailedOrAmbiguousUploadIsNeverASuccess(t *testing.T) {
 				cancel()
 			}
 		}
+		repeated, err := f.worker.RunTask(t.Context(), task)
+		require.NoError(t, err, "the attempt's keys hold identical bytes")
+		require.EqualExportedValues(t, result, repeated)
 		// The attempt's keys hold other bytes than this task writes.
 		task.TargetSegmentBytes *= 2
 		f.requireFailure(t.Context(), task, objstore.ErrPreconditionFailed, codes.AlreadyExists)
