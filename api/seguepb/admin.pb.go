@@ -1019,7 +1019,7 @@ type ClusterStatus struct {
 	ConversionLimitBytesPerSecond uint64 `protobuf:"varint,11,opt,name=conversion_limit_bytes_per_second,json=conversionLimitBytesPerSecond,proto3" json:"conversion_limit_bytes_per_second,omitempty"`
 	// The logs that refuse writes for lagging replicas.
 	RefusingLogCount uint32 `protobuf:"varint,12,opt,name=refusing_log_count,json=refusingLogCount,proto3" json:"refusing_log_count,omitempty"`
-	// The names of the collections that refuse writes for compaction debt.
+	// The names of the collections that refuse writes for compaction debt or lagging replicas.
 	OverloadedCollections []string `protobuf:"bytes,25,rep,name=overloaded_collections,json=overloadedCollections,proto3" json:"overloaded_collections,omitempty"`
 	// The shards with fewer serving replicas than configured, also for a lack of query nodes.
 	IncompleteShardCount uint32    `protobuf:"varint,26,opt,name=incomplete_shard_count,json=incompleteShardCount,proto3" json:"incomplete_shard_count,omitempty"`

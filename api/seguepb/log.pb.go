@@ -1302,7 +1302,7 @@ type LogAssignment struct {
 	OwnerAddress string `protobuf:"bytes,3,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
 	// Only in the owner's directive: one entry for each shard of the log.
 	Shards []*ShardLogState `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	// Only in the owner's directive: every replica of one of the shards lags.
+	// Only in the owner's directive: every replica of one of the shards lags, and a proxy of the first release runs.
 	RefuseWrites bool `protobuf:"varint,5,opt,name=refuse_writes,json=refuseWrites,proto3" json:"refuse_writes,omitempty"`
 	// Only in the owner's directive: the coordinator cannot reach the previous owner, so it will not release.
 	PreviousOwnerDown bool `protobuf:"varint,6,opt,name=previous_owner_down,json=previousOwnerDown,proto3" json:"previous_owner_down,omitempty"`

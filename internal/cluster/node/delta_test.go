@@ -23,6 +23,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 	wholeBytes, deltaBytes := 0, 0
 	for step := range uint64(500) {
 		next := &seguepb.NodeDirective{Epoch: 1, Revision: step, DrainBlocker: "blocker", Routing: &seguepb.Routing{DirectoryRevision: step}}
+		next.MayBeSuperseded, next.RequestsUploadProbe = step%2 == 1, step%3 == 1
 		for collection, route := range routes {
 			if route == nil || random.IntN(20) == 0 {
 				record := &seguepb.CollectionRecord{Id: uint64(collection + 1), CreatedUnixMs: int64(step), Attributes: map[string][]byte{"padding": make([]byte, 200)}}
@@ -68,11 +69,16 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 // A field that EncodeDirective does not copy would reach a node only in a stream's first directive.
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
-		&seguepb.NodeDirective{}: 12, &seguepb.ReplicaAssignment{}: 6, &seguepb.Routing{}: 3,
-		// CollectionRoute.alias is never sent.
-		&seguepb.CollectionRoute{}: 8,
+		&seguepb.NodeDirective{}: 12, &seguepb.ReplicaAssignment{}: 6,
+		&seguepb.Routing{}: 3, &seguepb.CollectionRoute{}: 7,
 	} {
-		require.Equal(t, expectedCount, message.ProtoReflect().Descriptor().Fields().Len(), "%T has a field that delta.go does not handle", message)
+		fields := message.ProtoReflect().Descriptor().Fields()
+		for _, unsentName := range []protoreflect.Name{"alias", "name_loss_unix_ms"} {
+			if fields.ByName(unsentName) != nil {
+				expectedCount++
+			}
+		}
+		require.Equal(t, expectedCount, fields.Len(), "%T has a field that delta.go does not handle", message)
 	}
 }
 
@@ -90,9 +96,13 @@ func TestDeadRowCountsAreSentAfterAnIntervalOrWithANewManifest(t *testing.T) {
 		revision, count, expectedCount uint64
 	}{{0, 1, 1, 1}, {time.Second, 1, 2, 1}, {2 * time.Second, 2, 3, 3}, {3 * time.Second, 2, 4, 3}, {8 * time.Second, 2, 4, 4}, {time.Minute, 2, 4, 4}} {
 		report := &seguepb.NodeReport{Replicas: []*seguepb.ReplicaReport{{ServingRevision: step.revision, DeadRowCounts: map[string]uint64{"a": step.count}}}}
+		report.BucketError = new(step.elapsed.String())
+		report.AssignedShards = []*seguepb.ShardAssignment{{CollectionId: step.count}}
+		expected := proto.CloneOf(report)
+		expected.Replicas[0].DeadRowCounts["a"] = step.expectedCount
 		encoder.encodeReport(report, startTime.Add(step.elapsed))
 		DecodeReport(previous, report)
-		require.Equal(t, step.expectedCount, report.Replicas[0].DeadRowCounts["a"], step.elapsed)
+		require.True(t, proto.Equal(expected, report), "report is %v, expected %v", report, expected)
 		previous = report
 	}
 }

@@ -56,12 +56,13 @@ func (s *scheduler) updateRoutingLocked() {
 			s.updateShardRouteLocked(shard)
 			shardRoutes[shardIndex] = shard.route
 		}
+		isOverloaded := s.isOverloadedLocked(id)
 		if route := collection.route; route.GetName() != collection.name || route.GetCollection() != collection.routedRecord ||
-			route.GetDamage() != collection.damage || route.GetOverloaded() != s.overloadedIDs[id] ||
+			route.GetDamage() != collection.damage || route.GetOverloaded() != isOverloaded ||
 			!slices.Equal(route.GetShards(), shardRoutes) {
 			collection.route = &seguepb.CollectionRoute{
 				Name: collection.name, Collection: collection.routedRecord, Shards: shardRoutes, Damage: collection.damage,
-				Overloaded: s.overloadedIDs[id],
+				Overloaded: isOverloaded,
 			}
 		}
 		routes[index] = collection.route

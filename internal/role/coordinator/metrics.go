@@ -32,7 +32,7 @@ func (c *coordinator) collectMetrics(metrics chan<- prometheus.Metric) {
 	addGauge("segue_under_replicated_shards", "Shards with fewer serving replicas than assigned.", float64(cluster.GetUnderReplicatedShardCount()), nil)
 	addGauge("segue_logs_refusing_writes", "Logs that refuse writes for lagging replicas.",
 		float64(cluster.GetRefusingLogCount()), nil)
-	addGauge("segue_collections_refusing_writes", "Collections that refuse writes for compaction debt.",
+	addGauge("segue_collections_refusing_writes", "Collections that refuse writes for compaction debt or lagging replicas.",
 		float64(len(cluster.GetOverloadedCollections())), nil)
 	type nodeClass struct {
 		role       string

@@ -371,7 +371,7 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 	canTakeOver := s.describeOutageLocked() == ""
 	nodes = s.excludeFailedOwnersLocked(s.includeDrainedOwnersLocked(nodes, now), canTakeOver, now)
 	rebalance := canTakeOver && now.Sub(s.logDisruptionTime) > rebalanceDelay && s.areLogsActiveLocked()
-	laggingLogs := s.findLaggingLogsLocked(shards)
+	laggingLogs := s.findRefusingLogsLocked(shards)
 	for log, ownerID := range placement.PlanLogs(nodes, s.listLogOwnersLocked(), rebalance) {
 		state := &s.logs[log]
 		previous := s.nodes[state.ownerID]
@@ -406,28 +406,6 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 			}
 		}
 	}
-}
-
-// findLaggingLogsLocked returns the logs with a shard whose reads are about to fail as stale: a replica
-// lags, and no other one serves without lag. One slow or paused replica therefore delays no write.
-func (s *scheduler) findLaggingLogsLocked(shards []*shardState) map[uint32]bool {
-	laggingLogs := map[uint32]bool{}
-	for _, shard := range shards {
-		hasLagging, hasCurrent := false, false
-		for _, id := range s.replicas[shard.key] {
-			if node := s.nodes[id]; node != nil && node.live {
-				report := node.replicas[shard.key]
-				hasLagging = hasLagging || report.GetLagging()
-				if hasCurrent = report.GetServing() && !report.GetLagging(); hasCurrent {
-					break
-				}
-			}
-		}
-		if hasLagging && !hasCurrent {
-			laggingLogs[shard.shard.GetLog()] = true
-		}
-	}
-	return laggingLogs
 }
 
 // waitUntil returns when a pass that began after the call leaves conditionLocked true, or when ctx ends.
