@@ -942,8 +942,10 @@ type Routing struct {
 	DirectoryRevision uint64                 `protobuf:"varint,1,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
 	Collections       []*CollectionRoute     `protobuf:"bytes,2,rep,name=collections,proto3" json:"collections,omitempty"`
 	Aliases           map[string]uint64      `protobuf:"bytes,3,rep,name=aliases,proto3" json:"aliases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set only within a proxy: by collection ID, the last time at which the collection may have lost a name or an alias.
+	NameLossUnixMs map[uint64]int64 `protobuf:"bytes,4,rep,name=name_loss_unix_ms,json=nameLossUnixMs,proto3" json:"name_loss_unix_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Routing) Reset() {
@@ -997,6 +999,13 @@ func (x *Routing) GetAliases() map[string]uint64 {
 	return nil
 }
 
+func (x *Routing) GetNameLossUnixMs() map[uint64]int64 {
+	if x != nil {
+		return x.NameLossUnixMs
+	}
+	return nil
+}
+
 type CollectionRoute struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1009,7 +1018,7 @@ type CollectionRoute struct {
 	ShardIndexes     []uint32 `protobuf:"varint,5,rep,packed,name=shard_indexes,json=shardIndexes,proto3" json:"shard_indexes,omitempty"`
 	// Empty, or why the collection accepts no write until a repair.
 	Damage string `protobuf:"bytes,20,opt,name=damage,proto3" json:"damage,omitempty"`
-	// The compaction of a shard is far behind, so proxies refuse the collection's writes while they have a leader.
+	// A shard's compaction is far behind or its replicas lag, so proxies that have a leader refuse all writes.
 	Overloaded bool `protobuf:"varint,25,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// Set only within a proxy: the alias by which a client has named the collection.
 	Alias         string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -2092,14 +2101,18 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x03(\v2\x0f.segue.PathStepR\x04path\x12\x1f\n" +
 	"\vis_elements\x18\x04 \x01(\bR\n" +
 	"isElements\x12.\n" +
-	"\x13expiry_unix_seconds\x18\x05 \x01(\x03R\x11expiryUnixSeconds\"\xe5\x01\n" +
+	"\x13expiry_unix_seconds\x18\x05 \x01(\x03R\x11expiryUnixSeconds\"\xf7\x02\n" +
 	"\aRouting\x12-\n" +
 	"\x12directory_revision\x18\x01 \x01(\x04R\x11directoryRevision\x128\n" +
 	"\vcollections\x18\x02 \x03(\v2\x16.segue.CollectionRouteR\vcollections\x125\n" +
-	"\aaliases\x18\x03 \x03(\v2\x1b.segue.Routing.AliasesEntryR\aaliases\x1a:\n" +
+	"\aaliases\x18\x03 \x03(\v2\x1b.segue.Routing.AliasesEntryR\aaliases\x12M\n" +
+	"\x11name_loss_unix_ms\x18\x04 \x03(\v2\".segue.Routing.NameLossUnixMsEntryR\x0enameLossUnixMs\x1a:\n" +
 	"\fAliasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaa\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
+	"\x13NameLossUnixMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaa\x02\n" +
 	"\x0fCollectionRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\n" +
@@ -2226,7 +2239,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(*VersionRange)(nil),            // 1: segue.VersionRange
@@ -2259,84 +2272,86 @@ var file_seguepb_control_proto_goTypes = []any{
 	nil,                             // 28: segue.NodeReport.FilterUsesEntry
 	nil,                             // 29: segue.ReplicaReport.DeadRowCountsEntry
 	nil,                             // 30: segue.Routing.AliasesEntry
-	nil,                             // 31: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 32: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 33: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 34: segue.GraceTimes.CollectionsEntry
-	nil,                             // 35: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 36: segue.LogReport
-	(*ClusterRecord)(nil),           // 37: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 38: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 39: segue.CollectionRecord
-	(*Manifest)(nil),                // 40: segue.Manifest
-	(*PathStep)(nil),                // 41: segue.PathStep
-	(*Schema)(nil),                  // 42: segue.Schema
-	(*Segment)(nil),                 // 43: segue.Segment
-	(*Shard)(nil),                   // 44: segue.Shard
-	(Metric)(0),                     // 45: segue.Metric
+	nil,                             // 31: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 32: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 33: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 34: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 35: segue.GraceTimes.CollectionsEntry
+	nil,                             // 36: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 37: segue.LogReport
+	(*ClusterRecord)(nil),           // 38: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 39: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 40: segue.CollectionRecord
+	(*Manifest)(nil),                // 41: segue.Manifest
+	(*PathStep)(nil),                // 42: segue.PathStep
+	(*Schema)(nil),                  // 43: segue.Schema
+	(*Segment)(nil),                 // 44: segue.Segment
+	(*Shard)(nil),                   // 45: segue.Shard
+	(Metric)(0),                     // 46: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	26, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
 	27, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	2,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	4,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	36, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
+	37, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
 	28, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
 	24, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
 	29, // 7: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	37, // 8: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	38, // 9: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	38, // 8: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	39, // 9: segue.NodeDirective.logs:type_name -> segue.LogAssignment
 	6,  // 10: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
 	9,  // 11: segue.NodeDirective.routing:type_name -> segue.Routing
-	39, // 12: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	40, // 13: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	40, // 12: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	41, // 13: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
 	7,  // 14: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
 	8,  // 15: segue.FilterUses.uses:type_name -> segue.FilterUse
 	0,  // 16: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	41, // 17: segue.FilterUse.path:type_name -> segue.PathStep
+	42, // 17: segue.FilterUse.path:type_name -> segue.PathStep
 	10, // 18: segue.Routing.collections:type_name -> segue.CollectionRoute
 	30, // 19: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	39, // 20: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	11, // 21: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	42, // 22: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	31, // 23: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	32, // 24: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	33, // 25: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	43, // 26: segue.CollectionState.segments:type_name -> segue.Segment
-	24, // 27: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	25, // 28: segue.Assignment.drains:type_name -> segue.DrainRecord
-	34, // 29: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	35, // 30: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	44, // 31: segue.ShardAssignment.shard:type_name -> segue.Shard
-	2,  // 32: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	1,  // 33: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	1,  // 34: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	7,  // 35: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	45, // 36: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	23, // 37: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	3,  // 38: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	12, // 39: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	14, // 40: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	15, // 41: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	16, // 42: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	17, // 43: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	19, // 44: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	19, // 45: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	19, // 46: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	5,  // 47: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	13, // 48: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	18, // 49: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	18, // 50: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	18, // 51: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	18, // 52: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	20, // 53: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	20, // 54: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	20, // 55: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	47, // [47:56] is the sub-list for method output_type
-	38, // [38:47] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	31, // 20: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	40, // 21: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	11, // 22: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	43, // 23: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	32, // 24: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	33, // 25: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	34, // 26: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	44, // 27: segue.CollectionState.segments:type_name -> segue.Segment
+	24, // 28: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	25, // 29: segue.Assignment.drains:type_name -> segue.DrainRecord
+	35, // 30: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	36, // 31: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	45, // 32: segue.ShardAssignment.shard:type_name -> segue.Shard
+	2,  // 33: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	1,  // 34: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	1,  // 35: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 36: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	46, // 37: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	23, // 38: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	3,  // 39: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	12, // 40: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	14, // 41: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	15, // 42: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	16, // 43: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	17, // 44: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	19, // 45: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	19, // 46: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	19, // 47: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	5,  // 48: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	13, // 49: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	18, // 50: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	18, // 51: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	18, // 52: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	18, // 53: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	20, // 54: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	20, // 55: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	20, // 56: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	48, // [48:57] is the sub-list for method output_type
+	39, // [39:48] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -2355,7 +2370,7 @@ func file_seguepb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
