@@ -740,9 +740,13 @@ type AppendResponse struct {
 	// SUPERSEDED: ascending indexes of key_hashes.
 	SupersededRows []uint32 `protobuf:"varint,4,rep,packed,name=superseded_rows,json=supersededRows,proto3" json:"superseded_rows,omitempty"`
 	// LOGGED, with matches_id_prefix: the ID of the request that is logged.
-	RequestId     []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// CONFLICT, only if the attempt has asked for them and they are its only cause: the encoded filters of the deletes
+	// that have revoked its token, up to the admission number last_revocation. An empty one matches every row.
+	RevocationFilters [][]byte `protobuf:"bytes,6,rep,name=revocation_filters,json=revocationFilters,proto3" json:"revocation_filters,omitempty"`
+	LastRevocation    uint64   `protobuf:"varint,7,opt,name=last_revocation,json=lastRevocation,proto3" json:"last_revocation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
@@ -808,6 +812,20 @@ func (x *AppendResponse) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *AppendResponse) GetRevocationFilters() [][]byte {
+	if x != nil {
+		return x.RevocationFilters
+	}
+	return nil
+}
+
+func (x *AppendResponse) GetLastRevocation() uint64 {
+	if x != nil {
+		return x.LastRevocation
+	}
+	return 0
 }
 
 type AppendBatchRequest struct {
@@ -1801,14 +1819,16 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x0fdepends_on_read\x18\x06 \x01(\bR\rdependsOnRead\x12*\n" +
 	"\x11matches_id_prefix\x18\a \x01(\bR\x0fmatchesIdPrefix\x122\n" +
 	"\x15ignores_plain_appends\x18\b \x01(\bR\x13ignoresPlainAppends\x12\"\n" +
-	"\rcan_omit_rows\x18\t \x01(\bR\vcanOmitRows\"\xd1\x01\n" +
+	"\rcan_omit_rows\x18\t \x01(\bR\vcanOmitRows\"\xa9\x02\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.segue.AppendOutcomeR\aoutcome\x12+\n" +
 	"\x06status\x18\x03 \x01(\v2\x13.segue.AppendStatusR\x06status\x12'\n" +
 	"\x0fsuperseded_rows\x18\x04 \x03(\rR\x0esupersededRows\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\fR\trequestId\"H\n" +
+	"request_id\x18\x05 \x01(\fR\trequestId\x12-\n" +
+	"\x12revocation_filters\x18\x06 \x03(\fR\x11revocationFilters\x12'\n" +
+	"\x0flast_revocation\x18\a \x01(\x04R\x0elastRevocation\"H\n" +
 	"\x12AppendBatchRequest\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.segue.AppendIfRequestR\brequests\"q\n" +
 	"\x13AppendBatchResponse\x12+\n" +
