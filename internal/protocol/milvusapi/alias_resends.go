@@ -61,11 +61,19 @@ func (s *Server) findEarlierResult(
 	return nil, nil
 }
 
+// retargetedPut has the schema timestamp of target. REST, or an SDK after a refusal, builds a resend for the current one.
+type retargetedPut struct {
+	putRequest
+	target *Collection
+}
+
+func (r retargetedPut) GetSchemaTimestamp() uint64 { return getSchemaTimestamp(r.target) }
+
 func (s *Server) findEarlierPut(
 	ctx context.Context, collection *Collection, request putRequest, operation record.Operation,
 ) (*milvuspb.MutationResult, error) {
 	return s.findEarlierResult(ctx, collection, func(lookup *Server) (*milvuspb.MutationResult, error) {
-		return lookup.putRows(ctx, request, operation)
+		return lookup.putRows(ctx, retargetedPut{request, lookup.backend.(*lookupBackend).target}, operation)
 	})
 }
 
