@@ -1,7 +1,7 @@
 // Package filecache keeps verified copies of immutable objects on local disk and maps them into memory.
 // The disk is only a cache: a missing or damaged file is downloaded again, and a file that the disk
-// cannot hold is kept in anonymous memory. WatchFiles keeps verifying the open files, and a Group
-// tells their users of damage.
+// cannot hold is kept in anonymous memory, up to a limit. WatchFiles keeps verifying the open files,
+// and a Group tells their users of damage.
 package filecache
 
 import (
@@ -39,6 +39,9 @@ type Cache struct {
 	getMemoryUsage func() memory.Usage
 	// storedBytes is the last measured size of the directory, and openBytes that of the entries.
 	storedBytes, openBytes atomic.Int64
+	// anonymousBytes is the size of the files that are held in memory.
+	anonymousBytes atomic.Int64
+	lock           directoryLock
 
 	mutex sync.Mutex
 	// entries holds the files that are open or being opened, by path.

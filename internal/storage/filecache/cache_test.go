@@ -117,9 +117,15 @@ func TestDamagedCopyIsDownloadedAgain(t *testing.T) {
 	}
 }
 
+// replaceDirectoryWithFile makes every write of cache fail.
+func replaceDirectoryWithFile(t *testing.T, cache *Cache) {
+	require.NoError(t, os.RemoveAll(cache.directory))
+	require.NoError(t, os.WriteFile(cache.directory, nil, 0o600))
+}
+
 func TestUnwritableDiskStillServes(t *testing.T) {
 	cache, reference, data := newCache(t)
-	require.NoError(t, os.Remove(cache.directory))
+	replaceDirectoryWithFile(t, cache)
 	requireContents(t, cache, reference, data)
 }
 

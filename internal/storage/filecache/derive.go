@@ -30,6 +30,9 @@ func (f *File) Derive(key uint32, sizeBytes int, generate func(emit func([]byte)
 }
 
 func (c *Cache) storeUnnamedFile(sizeBytes int, generate func(emit func([]byte))) (*mapping, error) {
+	if err := c.restoreDirectory(); err != nil {
+		return nil, err
+	}
 	// The suffix lets RemoveUnused delete the file if the process ends before it has removed the name.
 	file, err := os.CreateTemp(c.directory, "*"+fileSuffix+".derived")
 	if err != nil {

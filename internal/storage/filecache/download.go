@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -21,12 +23,17 @@ const (
 	partBytes           = 4 << 20
 	downloadConcurrency = 4
 	maxFileBytes        = 1 << 40
+	// partialSuffix marks a download until it is verified.
+	partialSuffix = ".partial"
 )
 
 // load returns a verified mapping of the object.
 func (c *Cache) load(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) (*mapping, error) {
 	if size := reference.GetSizeBytes(); size == 0 || size > maxFileBytes {
 		return nil, format.NewCorruptError(format.Kind(reference.GetKind()), "the reference states %d bytes", size)
+	}
+	if err := c.restoreDirectory(); err != nil {
+		return c.downloadToMemory(ctx, reference, pacer, err)
 	}
 	mapped, err := c.mapFile(ctx, path, reference)
 	if err == nil {
@@ -42,8 +49,7 @@ func (c *Cache) load(ctx context.Context, path string, reference *seguepb.FileRe
 	if _, isDiskError := errors.AsType[*fs.PathError](err); !isDiskError {
 		return mapped, err
 	}
-	c.logger.Warn("the cache disk cannot hold a file; keeping it in memory", "key", reference.GetKey(), "error", err)
-	return c.downloadToMemory(ctx, reference, pacer)
+	return c.downloadToMemory(ctx, reference, pacer, err)
 }
 
 func getMappingArguments(file *os.File) (descriptor, protection, flags int) {
@@ -64,7 +70,8 @@ func (c *Cache) mapFile(ctx context.Context, path string, reference *seguepb.Fil
 			mapped.close()
 		}
 	}()
-	if mapped.hasLease, err = acquireLease(file); err != nil {
+	// A finished download has no writer. NFS without a delegation refuses its lease with the same error.
+	if mapped.hasLease, err = acquireLease(file); err != nil && !strings.HasSuffix(path, partialSuffix) {
 		return nil, err
 	}
 	info, err := file.Stat()
@@ -104,7 +111,7 @@ func verifyMapping(ctx context.Context, mapped *mapping, reference *seguepb.File
 
 // downloadToDisk needs no fsync, because every load verifies the checksum.
 func (c *Cache) downloadToDisk(ctx context.Context, path string, reference *seguepb.FileReference, pacer objstore.Pacer) (*mapping, error) {
-	file, err := os.OpenFile(path+".partial", os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	file, err := os.OpenFile(path+partialSuffix, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -123,16 +130,27 @@ func (c *Cache) downloadToDisk(ctx context.Context, path string, reference *segu
 	return mapped, err
 }
 
-func (c *Cache) downloadToMemory(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) (*mapping, error) {
-	data, err := mapPages(nil, int(reference.GetSizeBytes()))
+// downloadToMemory fails if the files in memory would take more than half of the process's memory limit.
+func (c *Cache) downloadToMemory(
+	ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer, diskError error,
+) (*mapping, error) {
+	sizeBytes, limitBytes := int64(reference.GetSizeBytes()), int64(c.getMemoryUsage().LimitBytes/2)
+	if c.anonymousBytes.Add(sizeBytes) > limitBytes {
+		c.anonymousBytes.Add(-sizeBytes)
+		return nil, fmt.Errorf("the cache disk cannot hold the file, and files in memory are limited to %d bytes: %w",
+			limitBytes, diskError)
+	}
+	c.logger.Warn("the cache disk cannot hold a file; keeping it in memory", "key", reference.GetKey(), "error", diskError)
+	data, err := mapPages(nil, int(sizeBytes))
 	if err != nil {
+		c.anonymousBytes.Add(-sizeBytes)
 		return nil, err
 	}
 	err = c.download(ctx, reference, pacer, func(part []byte, offset int64) error {
 		copy(data[offset:], part)
 		return nil
 	})
-	mapped := &mapping{data: data, checksum: reference.GetChecksum()}
+	mapped := &mapping{data: data, checksum: reference.GetChecksum(), anonymousBytes: &c.anonymousBytes}
 	if err == nil {
 		err = verifyMapping(ctx, mapped, reference)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/segue-db/segue/internal/format"
@@ -23,6 +24,8 @@ type mapping struct {
 	// file is nil for anonymous memory. It stays open, because its name can be removed.
 	file     *os.File
 	hasLease bool
+	// anonymousBytes, if set, counts data until close.
+	anonymousBytes *atomic.Int64
 }
 
 // memoryFault is the panic value of an access to an unreadable page under debug.SetPanicOnFault.
@@ -30,6 +33,9 @@ type memoryFault interface{ Addr() uintptr }
 
 func (m *mapping) close() {
 	unmapPages(m.data)
+	if m.anonymousBytes != nil {
+		m.anonymousBytes.Add(-int64(len(m.data)))
+	}
 	if m.file != nil {
 		_ = m.file.Close()
 	}

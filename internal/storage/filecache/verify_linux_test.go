@@ -168,6 +168,6 @@ func TestDerivedBytesAreSharedAndVerifiedWithTheirFile(t *testing.T) {
 
 func TestDerivedBytesNeedNoDisk(t *testing.T) {
 	f := openInGroup(t)
-	require.NoError(t, os.RemoveAll(f.cache.directory))
+	replaceDirectoryWithFile(t, f.cache)
 	require.Equal(t, slices.Repeat([]byte{1}, 1<<16), f.Derive(1, 1<<16, emitOnes(1<<16)))
 }
