@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/segue-db/segue/internal/base/memory"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	// targetCollectionInterval is the time that the headroom should last at the current allocation rate.
 	targetCollectionInterval = 2 * time.Second
 	defaultGCPercent         = 100
+	// minGCPercent bounds the processor time that collections take near the memory limit.
+	minGCPercent = 20
 )
 
 // heapTuner keeps a busy process with little live data from collecting garbage many times a second. An
@@ -24,6 +28,7 @@ type heapTuner struct {
 	collectionTime time.Time
 	allocatedBytes uint64
 	gcPercent      int
+	monitor        memory.Monitor
 }
 
 // startHeapTuner does nothing if the operator has set GOGC.
@@ -44,6 +49,7 @@ func (t *heapTuner) adjustPercent() {
 	metrics.Read(samples)
 	now, liveBytes, allocatedBytes := time.Now(), samples[0].Value.Uint64(), samples[1].Value.Uint64()
 	percent := computeGCPercent(t.gcPercent, liveBytes, float64(allocatedBytes-t.allocatedBytes)/now.Sub(t.collectionTime).Seconds())
+	percent = limitGCPercent(percent, liveBytes, t.monitor.GetUsage().LimitBytes)
 	t.collectionTime, t.allocatedBytes = now, allocatedBytes
 	if percent != t.gcPercent {
 		t.gcPercent = percent
@@ -60,4 +66,10 @@ func computeGCPercent(current int, liveBytes uint64, allocatedBytesPerSecond flo
 		return current
 	}
 	return percent
+}
+
+// limitGCPercent lowers percent so that garbage does not take the heap above two thirds of limitBytes.
+func limitGCPercent(percent int, liveBytes, limitBytes uint64) int {
+	headroomBytes := float64(limitBytes)*2/3 - float64(liveBytes)
+	return int(min(float64(percent), max(100*headroomBytes/float64(max(liveBytes, minHeadroomBytes)), minGCPercent)))
 }

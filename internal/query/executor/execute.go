@@ -186,7 +186,7 @@ func (e *executor) execute(ctx context.Context) (err error) {
 	if err := cmp.Or(err, e.checkpoint.Err()); err != nil {
 		return err
 	}
-	return e.copyOutputs()
+	return e.copyOutputs(ctx)
 }
 
 func (e *executor) listRanges() error {

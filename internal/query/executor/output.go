@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
-// MaxResponseBytes bounds the values in one response.
+// MaxResponseBytes bounds the values in one response, unless it has one row: a write can store a larger one.
 const MaxResponseBytes = 100 << 20
 
 const (
@@ -20,8 +22,22 @@ const (
 	outputBatchHits = 32
 	// maxPrefetchedBytes is the part of a value that is prefetched. The processor streams the rest.
 	maxPrefetchedBytes = 128
+	// maxUnreservedBytes is the largest result that is copied without being measured and reserved first.
+	maxUnreservedBytes = 128 << 10
 )
 
+// ResultReserver admits the memory of a large result before it is copied.
+type ResultReserver interface {
+	// ReserveResult must not block. If it returns false, the read fails.
+	ReserveResult(resultBytes int) bool
+}
+
+// ResultReserverKey is the context key of an optional ResultReserver.
+type ResultReserverKey struct{}
+
+var errNoResultMemory = errors.New("no memory is free for the result")
+
+// newTooLargeError has a text that proxies recognize, to repeat the read in parts.
 func newTooLargeError(rowCount int) error {
 	return newInvalidError("the result of %d rows exceeds the limit of %d bytes; "+
 		"lower the limit or select fewer output fields", rowCount, MaxResponseBytes)
@@ -34,18 +50,18 @@ type storedRow struct {
 }
 
 // copyOutputs copies the output fields of hits into the response.
-func (e *executor) copyOutputs() error {
-	if err := e.startColumns(); err != nil {
-		return err
-	}
+func (e *executor) copyOutputs(ctx context.Context) error {
+	e.startColumns()
 	rows, totalBytes := make([]storedRow, 0, outputBatchHits), 0
 	for hits := range slices.Chunk(e.hits, outputBatchHits) {
 		rows = e.locateHits(rows[:0], hits)
 		byteCount := e.prefetchValues(rows)
-		totalBytes += byteCount
-		if totalBytes > MaxResponseBytes {
-			return newTooLargeError(len(e.hits))
+		if totalBytes <= maxUnreservedBytes && totalBytes+byteCount > maxUnreservedBytes {
+			if err := e.reserveColumns(ctx); err != nil {
+				return err
+			}
 		}
+		totalBytes += byteCount
 		if e.checkpoint.ShouldStop(time.Duration(250*len(rows)*len(e.outputs) + byteCount/4)) {
 			return e.checkpoint.Err()
 		}
@@ -62,6 +78,36 @@ func (e *executor) copyOutputs() error {
 		data := e.response.Columns[output]
 		data.FieldId, data.Width = values.FieldID, uint32(values.Width)
 		data.Data, data.Offsets, data.Nulls = values.Data, values.Offsets, values.Nulls
+	}
+	return nil
+}
+
+// reserveColumns checks the size of the whole result, and gives the columns their final capacity.
+func (e *executor) reserveColumns(ctx context.Context) error {
+	columnBytes, totalBytes := make([]int, len(e.outputs)), 0
+	for _, hit := range e.hits {
+		part, row := e.locateHit(hit)
+		for output, columnIndex := range e.outputs {
+			byteCount := len(part.GetValue(columnIndex, row))
+			columnBytes[output] += byteCount
+			totalBytes += byteCount
+			if e.columns[output].Width == 0 {
+				totalBytes += 4
+			}
+		}
+		if totalBytes > MaxResponseBytes && len(e.hits) > 1 {
+			return newTooLargeError(len(e.hits))
+		}
+		if e.checkpoint.ShouldStop(rowTime * time.Duration(len(e.outputs))) {
+			return e.checkpoint.Err()
+		}
+	}
+	if reserver, isSet := ctx.Value(ResultReserverKey{}).(ResultReserver); isSet && !reserver.ReserveResult(totalBytes) {
+		return errNoResultMemory
+	}
+	for output := range e.columns {
+		values := &e.columns[output]
+		values.Data = slices.Grow(values.Data, max(columnBytes[output]-len(values.Data), 0))
 	}
 	return nil
 }
@@ -90,25 +136,20 @@ func (e *executor) verifyRows(rows []storedRow) error {
 }
 
 // startColumns sets columns to empty ones, in the memory of the pooled response.
-func (e *executor) startColumns() error {
+func (e *executor) startColumns() {
 	e.response.Columns = slices.Grow(e.response.Columns, len(e.outputs))[:len(e.outputs)]
-	fixedBytes := 0
 	for output, columnIndex := range e.outputs {
 		layout := &e.views[0].GetUnflushedPart().Table.Columns[columnIndex]
-		fixedBytes += len(e.hits) * layout.Width
-		if fixedBytes > MaxResponseBytes {
-			return newTooLargeError(len(e.hits))
-		}
+		initialBytes := min(len(e.hits)*layout.Width, maxUnreservedBytes)
 		if e.response.Columns[output] == nil {
 			e.response.Columns[output] = &seguepb.ColumnData{}
 		}
 		data := e.response.Columns[output]
 		e.columns = append(e.columns, column.Column{
 			FieldID: layout.FieldID, Width: layout.Width,
-			Data: slices.Grow(data.Data[:0], len(e.hits)*layout.Width), Offsets: data.Offsets[:0],
+			Data: slices.Grow(data.Data[:0], initialBytes), Offsets: data.Offsets[:0],
 		})
 	}
-	return nil
 }
 
 // locateHits appends the rows of hits, and prefetches their offsets and null flags.

@@ -33,15 +33,19 @@ func (c *component) admitRead(r *read, now time.Duration) (isRefused bool) {
 		}
 		r.replicas = append(r.replicas, held)
 	}
-	r.task = scheduler.Task{
-		Work: r, Output: r.connection.responder, CollectionID: r.request.GetCollectionId(), Rank: r.request.GetRank(),
-		Class: r.classifyRequest(),
-	}
+	r.resetTask()
 	if r.request.GetStrong() && !r.hasAppliedReadIndexes() {
 		return c.startStrongRead(r)
 	}
 	c.scheduler.Submit(&r.task, now)
 	return false
+}
+
+func (r *read) resetTask() {
+	r.task = scheduler.Task{
+		Work: r, Output: r.connection.responder, CollectionID: r.request.GetCollectionId(), Rank: r.request.GetRank(),
+		Class: r.classifyRequest(),
+	}
 }
 
 func (r *read) classifyRequest() scheduler.Class {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/segue-db/segue/internal/transport/framed"
 )
 
@@ -21,6 +23,7 @@ const (
 type responder interface {
 	QueueFrame(message encoding.BinaryAppender) error
 	Flush()
+	WaitForBacklog(maxBytes int)
 }
 
 // connection holds the unanswered reads of one proxy.
@@ -28,14 +31,16 @@ type connection struct {
 	responder
 	component *component
 	// ctx ends with the connection.
-	ctx context.Context
+	ctx     context.Context
+	results resultMemory
 
 	mutex sync.Mutex
 	reads map[uint64]*read
 }
 
 func (c *component) newConnection(ctx context.Context, output responder) *connection {
-	return &connection{responder: output, component: c, ctx: ctx, reads: map[uint64]*read{}}
+	results := resultMemory{connection: semaphore.NewWeighted(maxConnectionResultBytes), node: c.resultBytes}
+	return &connection{responder: output, component: c, ctx: ctx, results: results, reads: map[uint64]*read{}}
 }
 
 // ServeReads implements node.ReadServer.

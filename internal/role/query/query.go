@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -51,6 +52,9 @@ type component struct {
 	scheduler *scheduler.Scheduler
 	// strongReadCount is the number of reads that wait for a read index.
 	strongReadCount atomic.Int64
+	// resultBytes has maxNodeResultBytes.
+	resultBytes *semaphore.Weighted
+	unflushed   *unflushedLimiter
 }
 
 // New returns the query component.
@@ -61,6 +65,8 @@ func New(env *node.Env) node.Component {
 	env.Cache.LimitDownloads(runtime.GOMAXPROCS(0) / 2)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.replicas.Store(&map[replicaKey]*replica{})
+	c.resultBytes = semaphore.NewWeighted(maxNodeResultBytes)
+	c.unflushed = c.newUnflushedLimiter()
 	return c
 }
 
@@ -102,7 +108,8 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			var err error
 			background := c.scheduler.NewBackground()
 			ctx := background.WrapContext(c.ctx)
-			held, err = startReplica(ctx, c.env, c.codebooks, c.indexes[key.collectionID].Index, assignment, c.reloadReplica)
+			held, err = startReplica(
+				ctx, c.env, c.codebooks, c.indexes[key.collectionID].Index, c.unflushed, assignment, c.reloadReplica)
 			if err != nil {
 				c.env.Logger.Error("invalid replica assignment", "collection", key.collectionID, "shard", key.shardID, "error", err)
 				continue

@@ -156,6 +156,8 @@ func (c responseChannel) QueueFrame(message encoding.BinaryAppender) error {
 
 func (responseChannel) Flush() {}
 
+func (responseChannel) WaitForBacklog(int) {}
+
 func (f *fixture) countRows(strong bool, readIndexes ...uint64) *seguepb.ReadResponse {
 	return f.sendRequests(&seguepb.ReadRequest{
 		CollectionId: collectionID, ShardIds: []uint32{0}, Count: true, Strong: strong, ReadIndexes: readIndexes,

@@ -47,13 +47,16 @@ type replica struct {
 	// background paces the work under the context of startReplica.
 	background *scheduler.Background
 	// reload replaces the replica with a new one, and stops it.
-	reload func(*replica)
+	reload    func(*replica)
+	unflushed *unflushedLimiter
 
 	targetChanges chan struct{}
 	// caughtUp is set once the replica has applied a read index requested after its first load.
 	caughtUp atomic.Bool
 	// reportedLagging is the value in the latest report.
 	reportedLagging atomic.Bool
+	// isWaitingForMemory is set while unflushed keeps the replica from applying records.
+	isWaitingForMemory atomic.Bool
 	// loadError and followError are the failures of the latest attempts, or nil.
 	loadError, followError atomic.Pointer[error]
 	pinnedRevision         atomic.Uint64
@@ -67,7 +70,7 @@ type replica struct {
 
 func startReplica(
 	ctx context.Context, env *node.Env, codebooks *shard.CodebookCache, index *nodeindex.Index,
-	assignment *seguepb.ReplicaAssignment, reload func(*replica),
+	unflushed *unflushedLimiter, assignment *seguepb.ReplicaAssignment, reload func(*replica),
 ) (*replica, error) {
 	collection := assignment.GetCollection()
 	if err := feature.CheckKnown(collection.GetSchema()); err != nil {
@@ -93,6 +96,7 @@ func startReplica(
 		shardID: description.GetId(), schema: collection.GetSchema(),
 		selector: wal.Selector{Log: description.GetLog(), CollectionID: collection.GetId(), Range: description.GetRange()},
 		shard:    rows, index: index, stop: stop, reload: reload, targetChanges: make(chan struct{}, 1),
+		unflushed: unflushed,
 	}
 	r.pinnedRevision.Store(assignment.GetManifest().GetHeader().GetRevision())
 	go r.run(ctx)
@@ -220,6 +224,9 @@ func (r *replica) refreshTarget(ctx context.Context) (*seguepb.Manifest, error) 
 func (r *replica) followLog(ctx context.Context) error {
 	for {
 		err := r.env.Log.Follow(ctx, r.selector, r.shard.GetEndSequence(), func(batch wal.Batch) error {
+			if err := r.unflushed.waitForRoom(ctx, r, batch); err != nil {
+				return err
+			}
 			err := r.shard.Apply(batch)
 			if err == nil && r.followError.Load() != nil {
 				r.followError.Store(nil)
@@ -294,7 +301,8 @@ func (r *replica) isFresh() bool { return r.env.Log.IsFresh(r.selector.Log, r.sh
 
 // isLagging is false for a replica that is loading or has failed, since refusing writes would not help it.
 func (r *replica) isLagging() bool {
-	return r.canAnswer() && r.followError.Load() == nil && r.env.Log.IsLagging(r.selector.Log, r.shard.GetEndSequence())
+	return r.canAnswer() && r.followError.Load() == nil &&
+		(r.isWaitingForMemory.Load() || r.env.Log.IsLagging(r.selector.Log, r.shard.GetEndSequence()))
 }
 
 // canAnswer is false until the replica has caught up, and while it has met an unreadable object.
