@@ -13,7 +13,13 @@ import (
 )
 
 // decodeRows converts and validates the columns of a write.
-func decodeRows(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData, rowCount int) (column.Batch, error) {
+func decodeRows(
+	reservation *Reservation, collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData, rowCount int,
+) (column.Batch, error) {
+	omittedBytes := countOmittedBytes(collectionSchema, fieldsData, rowCount)
+	if err := reservation.reserveExpansion(rowCopyCount * omittedBytes); err != nil {
+		return nil, err
+	}
 	rows, err := ConvertRows(collectionSchema, fieldsData, rowCount)
 	if err != nil {
 		return nil, err
@@ -21,7 +27,7 @@ func decodeRows(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldDa
 	if invalid := schema.CheckRows(collectionSchema, rows); invalid != nil {
 		return nil, newInvalidError("%v", invalid)
 	}
-	return rows, nil
+	return rows, reservation.reserveExpansion(rowCopyCount * (omittedBytes + countArrayBytes(collectionSchema, rows)))
 }
 
 // ConvertRows returns Milvus columns in the order of schema.NewBatch, without schema.CheckRows.

@@ -16,7 +16,9 @@ import (
 )
 
 // parseFilter returns nil for a filter that is blank or always true.
-func parseFilter(collection *Collection, text string, templates map[string]*schemapb.TemplateValue) (*seguepb.Expression, error) {
+func parseFilter(
+	reservation *Reservation, collection *Collection, text string, templates map[string]*schemapb.TemplateValue,
+) (*seguepb.Expression, error) {
 	if text == "" {
 		return nil, nil
 	}
@@ -28,7 +30,10 @@ func parseFilter(collection *Collection, text string, templates map[string]*sche
 		}
 		values[name] = value
 	}
-	expression, err := filter.Parse(getSchema(collection), text, values)
+	expression, err := filter.ParseWithReservation(getSchema(collection), text, values, reservation.reserveExpansion)
+	if errors.Is(err, ErrUnavailable) {
+		return nil, err
+	}
 	if err != nil {
 		return nil, newInvalidError("%v", err)
 	}

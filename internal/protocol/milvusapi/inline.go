@@ -54,7 +54,7 @@ func (s *inlineServer) startSearch(call *unary.Call, encoded []byte) (isStarted 
 		return false
 	}
 	search := &inlineSearch{Call: call, template: template}
-	if template.fillSearch(&search.request, arguments) != nil {
+	if template.fillSearch(getCallReservation(call), &search.request, arguments) != nil {
 		return false
 	}
 	collection := template.plan.collection
@@ -71,6 +71,13 @@ func (s *inlineServer) startSearch(call *unary.Call, encoded []byte) (isStarted 
 func (s *inlineSearch) FinishSearch(result SearchResult, err error) {
 	if err == nil {
 		err = s.response.setResult(&s.template.plan, result)
+	}
+	if err == nil {
+		byteCount := 0
+		for _, values := range s.response.columns {
+			byteCount += len(values.Data)
+		}
+		err = getCallReservation(s.Call).ReserveResponse(byteCount + len(s.response.keys.Data))
 	}
 	switch {
 	case err == nil:

@@ -29,6 +29,7 @@ const (
 	// maxWriteBytes bounds the decoded columns of a write, which nulls and defaults can make much
 	// larger than the request.
 	maxWriteBytes = 128 << 20
-	// deletePageRows is the number of keys that a delete by filter reads and deletes in one step.
-	deletePageRows = 100_000
+	// These bound the keys that a delete by filter reads and deletes in one step.
+	deletePageRows     = 100_000
+	maxDeletePageBytes = 64 << 20
 )

@@ -18,28 +18,69 @@ const (
 	DecodedMessageBytes = 192
 	DecodedStringBytes  = 48
 	maxMessageDepth     = 64
+	// minResponseCapacity has room for any response.
+	minResponseCapacity = 2 * MaxResponseBytes
 )
+
+// byteCounter is a sum of reservations with a limit.
+type byteCounter struct {
+	capacity int64
+	used     atomic.Int64
+}
+
+// getLimit returns the part of the capacity that a reservation of size may fill.
+func (c *byteCounter) getLimit(size int64) int64 {
+	if size > maxSmallReservation {
+		return c.capacity - c.capacity/8
+	}
+	return c.capacity
+}
+
+func (c *byteCounter) tryAddBytes(byteCount, limit int64) bool {
+	for {
+		used := c.used.Load()
+		if used+byteCount > limit {
+			return false
+		}
+		if c.used.CompareAndSwap(used, used+byteCount) {
+			return true
+		}
+	}
+}
 
 // MemoryBudget bounds the memory of the requests in progress, from before their bodies are read.
 type MemoryBudget struct {
-	capacity int64
-	used     atomic.Int64
-	// OnOverload, if set before the first reservation, is called each time Grow returns ErrUnavailable.
+	byteCounter
+	// responses counts the unread responses of reads. It is separate, so that a stalled reader refuses no write.
+	responses byteCounter
+	// OnOverload, if set before the first reservation, is called for each ErrUnavailable of a Reservation.
 	OnOverload func()
 }
 
 // NewMemoryBudget returns a budget of capacityBytes.
 func NewMemoryBudget(capacityBytes int) *MemoryBudget {
-	return &MemoryBudget{capacity: int64(capacityBytes)}
+	return &MemoryBudget{
+		byteCounter: byteCounter{capacity: int64(capacityBytes)},
+		responses:   byteCounter{capacity: int64(max(capacityBytes, minResponseCapacity))},
+	}
 }
 
-// GetUsedBytes returns the sum of all reservations.
+func (b *MemoryBudget) reportOverload(counter *byteCounter, description string) error {
+	if b.OnOverload != nil {
+		b.OnOverload()
+	}
+	return NewError(ErrUnavailable, "overload: the proxy is at its limit of %d bytes of %s", counter.capacity, description)
+}
+
+// GetUsedBytes returns the request memory of all reservations.
 func (b *MemoryBudget) GetUsedBytes() int64 { return b.used.Load() }
 
 // Reservation is one request's share of a MemoryBudget.
 type Reservation struct {
 	budget *MemoryBudget
 	size   int64
+	// expansionBytes is a part of size. responseBytes belongs to MemoryBudget.responses.
+	expansionBytes, responseBytes int64
 }
 
 // NewReservation returns an empty reservation.
@@ -48,32 +89,25 @@ func (b *MemoryBudget) NewReservation() Reservation { return Reservation{budget:
 // Grow adds byteCount without waiting. It returns ErrUnavailable if other requests hold the memory, and
 // ErrInvalid if the request could never be admitted.
 func (r *Reservation) Grow(byteCount int) error {
-	size, limit := r.size+int64(byteCount), r.budget.capacity
-	if size > maxSmallReservation {
-		limit -= limit / 8
-	}
+	size := r.size + int64(byteCount)
+	limit := r.budget.getLimit(size)
 	if size > limit {
 		return newInvalidError("the request needs %d bytes of memory when decoded, and the limit is %d; send smaller requests", size, limit)
 	}
-	for {
-		used := r.budget.used.Load()
-		if used+int64(byteCount) > limit {
-			if r.budget.OnOverload != nil {
-				r.budget.OnOverload()
-			}
-			return NewError(ErrUnavailable, "overload: the proxy is at its limit of %d bytes of request memory", r.budget.capacity)
-		}
-		if r.budget.used.CompareAndSwap(used, used+int64(byteCount)) {
-			r.size = size
-			return nil
-		}
+	if !r.budget.tryAddBytes(int64(byteCount), limit) {
+		return r.budget.reportOverload(&r.budget.byteCounter, "request memory")
 	}
+	r.size = size
+	return nil
 }
 
 // Release returns the memory to the budget.
 func (r *Reservation) Release() {
 	r.budget.used.Add(-r.size)
-	r.size = 0
+	if r.responseBytes > 0 {
+		r.budget.responses.used.Add(-r.responseBytes)
+	}
+	*r = r.budget.NewReservation()
 }
 
 // getNestedMessage returns the message type of field, also if the protocol declares it as bytes, or nil.

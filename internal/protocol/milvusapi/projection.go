@@ -127,15 +127,19 @@ func (p *projection) selectColumns(rows column.Batch) ([]*column.Column, error) 
 		if values == nil {
 			return nil, fmt.Errorf("the result lacks field %q", field.GetName())
 		}
-		if totalBytes += len(values.Data); totalBytes > MaxResultBytes {
-			return nil, newInvalidError("the result exceeds the limit of %d bytes; lower limit or name fewer output_fields", MaxResultBytes)
-		}
-		if field.GetDynamic() && p.selectsKeys {
-			values = selectKeys(values, p.dynamicKeys)
-		}
-		columns[index] = values
+		columns[index] = p.selectValues(values)
+		totalBytes += len(columns[index].Data)
 	}
-	return columns, nil
+	return columns, checkResultBytes(totalBytes, rows.Len())
+}
+
+// selectValues returns values without the dynamic keys that the request does not name.
+func (p *projection) selectValues(values *column.Column) *column.Column {
+	isDynamic := func(field *seguepb.Field) bool { return field.GetDynamic() && field.GetId() == values.FieldID }
+	if p.selectsKeys && slices.ContainsFunc(p.fields, isDynamic) {
+		return selectKeys(values, p.dynamicKeys)
+	}
+	return values
 }
 
 // selectKeys returns a copy of a column of JSON objects that has only the given keys.

@@ -16,7 +16,8 @@ const countFieldName = "count(*)"
 
 // Query returns the rows that match a filter in ascending key order, or their count.
 func (s *Server) Query(ctx context.Context, request *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
-	return callWithCurrentName(ctx, s, s.runQuery, request)
+	response, err := callWithCurrentName(ctx, s, s.runQuery, request)
+	return admitResponse(ctx, response, err)
 }
 
 func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
@@ -44,7 +45,8 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 	if err := checkKeyFilter(ctx, collection, request.GetExpr()); err != nil {
 		return nil, err
 	}
-	if options.Filter, err = parseFilter(collection, request.GetExpr(), request.GetExprTemplateValues()); err != nil {
+	options.Filter, err = parseFilter(findReservation(ctx), collection, request.GetExpr(), request.GetExprTemplateValues())
+	if err != nil {
 		return nil, err
 	}
 	if err := s.checkEscapedKeys(ctx, collection, request.GetExpr(), options.Filter); err != nil {
@@ -115,7 +117,7 @@ func (s *Server) readRows(ctx context.Context, collection *Collection, options R
 	if options.Limit == 0 || options.Limit > maxRowCount {
 		options.Limit = maxRowCount + 1
 	}
-	rows, err := s.backend.Query(ctx, collection, options)
+	rows, err := s.queryRows(ctx, collection, options, &output)
 	if err != nil {
 		return err
 	}

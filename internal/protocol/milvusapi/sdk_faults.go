@@ -55,7 +55,7 @@ func checkNodeTemplates(
 	for _, template := range extended {
 		extendIntegerLists(template.GetArrayVal())
 	}
-	extendedExpression, err := parseFilter(collection, request.GetExpr(), extended)
+	extendedExpression, err := parseFilter(findReservation(ctx), collection, request.GetExpr(), extended)
 	if err != nil || countFractionalBytes(collection, extendedExpression) == countFractionalBytes(collection, expression) {
 		return err
 	}

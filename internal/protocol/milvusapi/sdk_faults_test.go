@@ -162,10 +162,10 @@ func TestUnsetParameterOfAnSDKReplacesNoValue(t *testing.T) {
 	request := makeSearch(t, []float32{1, 0}, "topk", "1", "offset", "10", "round_decimal", "2", "metric_type", "L2",
 		"offset", "0", "round_decimal", "-1", "metric_type", "INVALID", "params", `{"offset": 0}`)
 	var plan searchPlan
-	require.NoError(t, plan.parseRequest(collection, request))
+	require.NoError(t, plan.parseRequest(nil, collection, request))
 	require.Equal(t, searchParameters{limit: 1, offset: 10, roundDecimal: 2, metricName: "L2"}, plan.parameters)
 	request.SearchParams = append(request.SearchParams, makePairs("offset", "20")...)
-	require.ErrorContains(t, plan.parseRequest(collection, request), "offset is given twice, as 10 and 20")
+	require.ErrorContains(t, plan.parseRequest(nil, collection, request), "offset is given twice, as 10 and 20")
 }
 
 func TestProjectionKeepsEveryRequestedDynamicKey(t *testing.T) {

@@ -33,7 +33,8 @@ type searchParameters struct {
 
 // Search returns the rows nearest to each query vector.
 func (s *Server) Search(ctx context.Context, request *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
-	return callWithCurrentName(ctx, s, s.runSearch, request)
+	response, err := callWithCurrentName(ctx, s, s.runSearch, request)
+	return admitResponse(ctx, response, err)
 }
 
 func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
@@ -45,7 +46,7 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 		return nil, err
 	}
 	var plan searchPlan
-	if err := plan.parseRequest(collection, request); err != nil {
+	if err := plan.parseRequest(findReservation(ctx), collection, request); err != nil {
 		return nil, err
 	}
 	plan.search.Strong = plan.search.Strong ||
@@ -59,7 +60,7 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 		return s.searchIteratorPage(ctx, &plan, request.GetGuaranteeTimestamp())
 	}
 	maxDepth := min(maxWindowRows, plan.maxRowCount/plan.search.GetQueryCount())
-	result, err := searchAtOffset(ctx, s.backend, collection, &plan.search, maxDepth)
+	result, err := s.searchRows(ctx, &plan, maxDepth)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +95,9 @@ type searchPlan struct {
 	search      SearchRequest
 }
 
-func (p *searchPlan) parseRequest(collection *Collection, request *milvuspb.SearchRequest) (err error) {
+func (p *searchPlan) parseRequest(
+	reservation *Reservation, collection *Collection, request *milvuspb.SearchRequest,
+) (err error) {
 	if err := p.parseSettings(collection, request); err != nil {
 		return err
 	}
@@ -106,18 +109,18 @@ func (p *searchPlan) parseRequest(collection *Collection, request *milvuspb.Sear
 	if p.parameters.iterator.hasRangeCursor() && iterationHandle(request.GetGuaranteeTimestamp()).isValid() {
 		text = encloseRowFilter(collection, text)
 	}
-	return p.addFilter(&p.search, text, request.GetExprTemplateValues())
+	return p.addFilter(reservation, &p.search, text, request.GetExprTemplateValues())
 }
 
 // addFilter completes search, which has its vectors.
 func (p *searchPlan) addFilter(
-	search *SearchRequest, text string, templates map[string]*schemapb.TemplateValue,
+	reservation *Reservation, search *SearchRequest, text string, templates map[string]*schemapb.TemplateValue,
 ) (err error) {
 	if rowCount := search.GetQueryCount() * (search.Offset + search.Limit); rowCount > p.maxRowCount {
 		return newInvalidError("nq * (offset + limit) is %d, and the limit for these output_fields is %d",
 			rowCount, p.maxRowCount)
 	}
-	if search.Filter, err = parseFilter(p.collection, text, templates); err != nil {
+	if search.Filter, err = parseFilter(reservation, p.collection, text, templates); err != nil {
 		return err
 	}
 	return checkIsolation(p.collection, search.Filter)

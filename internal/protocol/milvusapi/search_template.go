@@ -117,7 +117,9 @@ func newSearchTemplate(backend InlineBackend, encoded []byte) *searchTemplate {
 }
 
 // fillSearch sets search to what Server.Search would pass to its backend.
-func (t *searchTemplate) fillSearch(search *SearchRequest, arguments searchArguments) (err error) {
+func (t *searchTemplate) fillSearch(
+	reservation *Reservation, search *SearchRequest, arguments searchArguments,
+) (err error) {
 	*search = t.plan.search
 	search.Strong = isStrongLevel(t.plan.collection, t.request, arguments.guaranteeTimestamp)
 	vector, hasPrefix := bytes.CutPrefix(arguments.placeholderGroup, t.vectorPrefix)
@@ -129,5 +131,5 @@ func (t *searchTemplate) fillSearch(search *SearchRequest, arguments searchArgum
 	if err != nil {
 		return err
 	}
-	return t.plan.addFilter(search, string(arguments.filter), t.request.GetExprTemplateValues())
+	return t.plan.addFilter(reservation, search, string(arguments.filter), t.request.GetExprTemplateValues())
 }

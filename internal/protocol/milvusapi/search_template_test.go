@@ -141,7 +141,8 @@ func FuzzSearchTemplate(f *testing.F) {
 			return
 		}
 		var actual SearchRequest
-		if template := templates.findTemplate(backend, encodedTemplate); template == nil || template.fillSearch(&actual, arguments) != nil {
+		template := templates.findTemplate(backend, encodedTemplate)
+		if template == nil || template.fillSearch(nil, &actual, arguments) != nil {
 			return
 		}
 		request := &milvuspb.SearchRequest{}

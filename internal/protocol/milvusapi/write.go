@@ -71,7 +71,7 @@ func (s *Server) putRows(ctx context.Context, request putRequest, operation reco
 		return nil, err
 	}
 	rowCount := int(request.GetNumRows())
-	rows, err := decodeRows(getSchema(collection), request.GetFieldsData(), rowCount)
+	rows, err := decodeRows(findReservation(ctx), getSchema(collection), request.GetFieldsData(), rowCount)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +120,7 @@ func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest)
 	if err := checkKeyFilter(ctx, collection, request.GetExpr()); err != nil {
 		return nil, err
 	}
-	expression, err := parseFilter(collection, request.GetExpr(), request.GetExprTemplateValues())
+	expression, err := parseFilter(findReservation(ctx), collection, request.GetExpr(), request.GetExprTemplateValues())
 	if err != nil {
 		return nil, err
 	}
@@ -153,28 +153,30 @@ func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expr
 		return 0, err
 	}
 	keyField := schema.FindPrimaryKey(getSchema(collection))
-	for pageFilter := expression; ; {
+	pageOptions := ReadOptions{Strong: true, Filter: expression, Limit: deletePageRows}
+	for {
 		var page column.Batch
+		var hasMore bool
 		readPage := func(ctx context.Context) (rows column.Batch, err error) {
-			options := ReadOptions{Strong: true, Filter: pageFilter, Limit: deletePageRows}
 			if page != nil {
 				// A scan can take longer than the owner remembers written keys, and would then conflict every time.
+				options := pageOptions
 				options.Filter = filter.And(filter.MatchValues(keyField, page.Keys()), expression)
 				return s.backend.Query(ctx, collection, options)
 			}
-			page, err = s.backend.Query(ctx, collection, options)
+			page, hasMore, err = s.readDeletePage(ctx, collection, &pageOptions)
 			return page, err
 		}
 		result, err := s.writeDeletePage(ctx, &WriteRequest{
 			Collection: collection, Mutation: record.Mutation{Operation: record.Delete}, ReadRows: readPage,
-		}, pageFilter)
+		}, pageOptions.Filter)
 		if err != nil && deletedCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
 			return 0, NewError(ErrOutcomeUnknown, "the delete failed after %d rows: %v", deletedCount, err)
 		}
 		deletedCount += result.RowCount
-		if err != nil || page.Len() < deletePageRows {
+		if err != nil || !hasMore {
 			return deletedCount, err
 		}
-		pageFilter = filter.And(expression, filter.MatchGreater(keyField, page.Keys().Bytes(page.Len()-1)))
+		pageOptions.Filter = filter.And(expression, filter.MatchGreater(keyField, page.Keys().Bytes(page.Len()-1)))
 	}
 }

@@ -296,6 +296,7 @@ func (c *call) writeRows(
 		request.SchemaTimestamp = description.GetUpdateTimestamp()
 		result, err := write(ctx, request)
 		if !errors.Is(err, milvusapi.ErrSchemaMismatch) {
+			c.writeResultBytes = proto.Size(result)
 			return result, err
 		}
 		if attemptCount == maxSchemaAttempts {

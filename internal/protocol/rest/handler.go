@@ -70,6 +70,8 @@ type call struct {
 	parameters []byte
 	// data is the unvalidated text of the member "data", or nil.
 	data []byte
+	// writeResultBytes is the size of the result of an insert or an upsert.
+	writeResultBytes int
 }
 
 type endpoint func(context.Context, *call) (memberWriter, error)
@@ -98,6 +100,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	c := &call{server: h.server, reservation: h.budget.NewReservation()}
 	defer c.reservation.Release()
 	writeMembers, err := h.executeCall(c, writer, request)
+	// A client that reads slowly does not keep the memory of its request from others.
+	c.parameters, c.data = nil, nil
+	c.reservation.ReleaseRequest(c.writeResultBytes)
 
 	buffer := h.buffers.Get().(*[]byte)
 	output := &encoder{output: writer, text: (*buffer)[:0], quotesInt64: strings.EqualFold(request.Header.Get("Accept-Type-Allow-Int64"), "false")}
@@ -158,7 +163,7 @@ func (h *Handler) executeCall(c *call, writer http.ResponseWriter, request *http
 	if err := milvusapi.CheckDatabase(request.Header.Get("Db-Name")); err != nil {
 		return nil, err
 	}
-	ctx := forwardHeaders(request)
+	ctx := milvusapi.WithReservation(forwardHeaders(request), &c.reservation)
 	if text := request.Header.Get("Request-Timeout"); text != "" {
 		seconds, err := strconv.ParseFloat(text, 64)
 		if err != nil || !(seconds > 0 && seconds <= 1e6) {

@@ -72,6 +72,7 @@ func (p *parser) advance() token {
 	default:
 		p.scanSymbol()
 	}
+	p.countSymbol(previous)
 	return previous
 }
 

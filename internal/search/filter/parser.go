@@ -40,10 +40,17 @@ func (e *Error) Error() string {
 // or folds to true. A template value is a bool, int64, float64 or string, a slice of one of those,
 // a uint64, or an []any of template values. The error is an *Error.
 func Parse(schema *seguepb.Schema, text string, templates map[string]any) (*seguepb.Expression, error) {
+	return ParseWithReservation(schema, text, templates, nil)
+}
+
+// ParseWithReservation is Parse that calls reserve as a large expression grows, and returns an error of reserve.
+func ParseWithReservation(
+	schema *seguepb.Schema, text string, templates map[string]any, reserve ReserveFunc,
+) (*seguepb.Expression, error) {
 	if len(text) > MaxLength {
 		return nil, &Error{MaxLength, fmt.Sprintf("the length of %d bytes exceeds the limit of %d", len(text), MaxLength)}
 	}
-	p := parser{schema: schema, text: text, templates: templates}
+	p := parser{schema: schema, text: text, templates: templates, reserve: reserve}
 	if p.advance(); p.token.kind == tokenEnd && p.err == nil {
 		return nil, nil
 	}
@@ -52,6 +59,9 @@ func Parse(schema *seguepb.Schema, text string, templates map[string]any) (*segu
 		p.failUnexpected("an operator or the end of the filter")
 	}
 	result = p.buildCondition(result)
+	if p.reserveError != nil {
+		return nil, p.reserveError
+	}
 	if p.err != nil {
 		return nil, p.err
 	}
@@ -73,6 +83,11 @@ type parser struct {
 	err    *Error
 
 	depth, termCount, valueCount, foldingStepCount int
+
+	// reserve may be nil. reservedBytes is the memoryBytes of its last call.
+	reserve                    ReserveFunc
+	reserveError               error
+	memoryBytes, reservedBytes int
 }
 
 func (p *parser) fail(offset int, format string, arguments ...any) {
@@ -119,12 +134,14 @@ func (p *parser) countTerm(offset int) {
 	if p.termCount++; p.termCount > MaxTerms {
 		p.fail(offset, "the number of field references and path steps exceeds the limit of %d", MaxTerms)
 	}
+	p.addMemory(termBytes)
 }
 
 func (p *parser) countValues(offset, count int) {
 	if p.valueCount += count; p.valueCount > MaxValues {
 		p.fail(offset, "the number of list elements exceeds the limit of %d", MaxValues)
 	}
+	p.addMemory(count * valueBytes)
 }
 
 const (

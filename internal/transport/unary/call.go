@@ -56,6 +56,15 @@ type Call struct {
 
 type callKey struct{}
 
+// FindCall returns the call of ctx, or nil for a call of another server.
+func FindCall(ctx context.Context) *Call {
+	call, _ := ctx.Value(callKey{}).(*Call)
+	return call
+}
+
+// GetReservation returns the result of Config.Reserve. The handler may use it until it responds.
+func (c *Call) GetReservation() Reservation { return c.reservation }
+
 func (c *Call) getHeader(name string) string { return findHeader(c.headers, name) }
 
 // ListHeaderValues returns the values of a request header.
@@ -146,7 +155,8 @@ func (c *Call) QueueResponse(response any, err error) {
 		c.queueError(err)
 	default:
 		// A client that reads slowly does not keep the memory of its request from others.
-		c.releaseRequest()
+		c.freeChunks()
+		c.reservation.ReleaseRequest(len(*buffer))
 		s.queueHeaders(c.id, false, ":status", "200", "content-type", contentType)
 		s.queueBody(c, *buffer)
 	}

@@ -46,6 +46,8 @@ func (testReservation) DecodeMessage(encoded []byte, message proto.Message) erro
 	return proto.Unmarshal(encoded, message)
 }
 
+func (testReservation) ReleaseRequest(int) {}
+
 func (r testReservation) Release() { r.server.reservedBytes.Add(-r.byteCount) }
 
 func (s *testServer) reserveMessage(messageBytes int, isCompressed bool) (Reservation, error) {

@@ -31,6 +31,8 @@ type Socket interface {
 // Reservation is the memory of one admitted request.
 type Reservation interface {
 	DecodeMessage(encoded []byte, message proto.Message) error
+	// ReleaseRequest precedes the sending of a response. Release follows its last frame.
+	ReleaseRequest(responseBytes int)
 	Release()
 }
 

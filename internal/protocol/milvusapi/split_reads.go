@@ -1,0 +1,201 @@
+package milvusapi
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+)
+
+// A query node limits its own answer, which also has the rows before the offset and the whole dynamic field. If it
+// refuses a read whose result is smaller than that, the read is repeated in parts.
+
+const (
+	// partDivisor reduces the row count of a part that is still too large.
+	partDivisor = 4
+	// maxSplitSearchAttempts bounds the repetitions of a search whose hits change between its parts.
+	maxSplitSearchAttempts = 3
+)
+
+var (
+	errResultTooLarge = newInvalidError(
+		"the result exceeds the limit of %d bytes; lower limit or name fewer output_fields", MaxResultBytes)
+	errHitChanged = NewError(ErrUnavailable, "a write changed a hit while its output fields were read")
+)
+
+// isAnswerTooLarge recognizes the refusal of a query node of any release, which has no code of its own.
+func isAnswerTooLarge(err error) bool {
+	return errors.Is(err, ErrInvalid) && strings.Contains(err.Error(), "rows exceeds the limit of")
+}
+
+// queryPart lowers options.Limit until the query nodes can answer.
+func (s *Server) queryPart(ctx context.Context, collection *Collection, options *ReadOptions) (column.Batch, error) {
+	for {
+		rows, err := s.backend.Query(ctx, collection, *options)
+		if !isAnswerTooLarge(err) || options.Limit == 1 {
+			return rows, err
+		}
+		options.Limit = max(options.Limit/partDivisor, 1)
+	}
+}
+
+// queryRows is DataBackend.Query, but may omit the dynamic keys that output does not select.
+func (s *Server) queryRows(
+	ctx context.Context, collection *Collection, options ReadOptions, output *projection,
+) (column.Batch, error) {
+	rows, err := s.backend.Query(ctx, collection, options)
+	if !isAnswerTooLarge(err) || options.Offset == 0 && !output.selectsKeys {
+		return rows, err
+	}
+	next := options
+	next.Offset = 0
+	continueAfter := func(part column.Batch) {
+		lastKey := part.Keys().Bytes(part.Len() - 1)
+		next.Filter = filter.And(options.Filter, filter.MatchGreater(schema.FindPrimaryKey(getSchema(collection)), lastKey))
+	}
+	rows = output.newBatch(collection)
+	if options.Offset > 0 {
+		lastSkipped := options
+		lastSkipped.Offset, lastSkipped.Limit, lastSkipped.OutputFieldIDs = options.Offset-1, 1, nil
+		part, err := s.backend.Query(ctx, collection, lastSkipped)
+		if err != nil || part.Len() == 0 {
+			return rows, err
+		}
+		continueAfter(part)
+	}
+	for {
+		next.Limit = min(next.Limit, options.Limit-rows.Len())
+		part, err := s.queryPart(ctx, collection, &next)
+		if err == nil {
+			err = output.appendPart(rows, part)
+		}
+		if err != nil || part.Len() < next.Limit || rows.Len() == options.Limit {
+			return rows, err
+		}
+		continueAfter(part)
+	}
+}
+
+// searchRows is searchAtOffset, but may omit the dynamic keys that the plan does not select.
+func (s *Server) searchRows(ctx context.Context, plan *searchPlan, maxDepth int) (SearchResult, error) {
+	result, err := searchAtOffset(ctx, s.backend, plan.collection, &plan.search, maxDepth)
+	if !isAnswerTooLarge(err) || plan.search.Offset == 0 && !plan.output.selectsKeys {
+		return result, err
+	}
+	keySearch := plan.search
+	keySearch.OutputFieldIDs = nil
+	for range maxSplitSearchAttempts {
+		result, err = searchAtOffset(ctx, s.backend, plan.collection, &keySearch, maxDepth)
+		if err == nil {
+			result.Rows, err = s.readHitRows(ctx, plan, result)
+		}
+		if !errors.Is(err, errHitChanged) {
+			break
+		}
+	}
+	return result, err
+}
+
+// readHitRows returns the output fields of hits. It searches among their keys, instead of querying them, so that it
+// notices a row that no longer has the distance of its hit.
+func (s *Server) readHitRows(ctx context.Context, plan *searchPlan, hits SearchResult) (column.Batch, error) {
+	rows, keyField := plan.output.newBatch(plan.collection), schema.FindPrimaryKey(getSchema(plan.collection))
+	hitRows, dimension := listRowIndexes(hits.Rows.Len()), int(plan.search.Field.GetDimension())
+	partRowCount, endRow := plan.search.Limit, 0
+	for query, hitCount := range hits.HitCounts {
+		endRow += int(hitCount)
+		for rows.Len() < endRow {
+			firstRow := rows.Len()
+			keys := hits.Rows.Keys().Select(hitRows[firstRow:min(firstRow+partRowCount, endRow)])
+			search := plan.search
+			search.Vectors = search.Vectors[query*dimension:][:dimension]
+			search.Filter = filter.And(filter.MatchValues(keyField, &keys), search.Filter)
+			search.Offset, search.Limit, search.Exact = 0, keys.Len(), true
+			part, err := s.backend.Search(ctx, plan.collection, &search)
+			if isAnswerTooLarge(err) && keys.Len() > 1 {
+				partRowCount = max(keys.Len()/partDivisor, 1)
+				continue
+			}
+			if err == nil {
+				part.Rows, err = orderLikeHits(part, &keys, hits.Distances[firstRow:])
+			}
+			if err == nil {
+				err = plan.output.appendPart(rows, part.Rows)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return rows, nil
+}
+
+// orderLikeHits returns the rows of part in the order of keys, or errHitChanged unless each has its distance.
+func orderLikeHits(part SearchResult, keys *column.Column, distances []float32) (column.Batch, error) {
+	// Two nodes can round one distance differently.
+	const tolerance = 1e-4
+	rowByKey := make(map[string]uint32, part.Rows.Len())
+	for row := range part.Rows.Len() {
+		rowByKey[string(part.Rows.Keys().Bytes(row))] = uint32(row)
+	}
+	rows := make([]uint32, keys.Len())
+	for index := range rows {
+		row, isFound := rowByKey[string(keys.Bytes(index))]
+		expected := float64(distances[index])
+		if !isFound || math.Abs(float64(part.Distances[row])-expected) > tolerance*max(math.Abs(expected), 1) {
+			return nil, errHitChanged
+		}
+		rows[index] = row
+	}
+	return part.Rows.Select(rows), nil
+}
+
+// newBatch returns the empty columns of a read of listFieldIDs.
+func (p *projection) newBatch(collection *Collection) column.Batch {
+	rows := column.Batch{schema.NewColumn(schema.FindPrimaryKey(getSchema(collection)))}
+	for _, fieldID := range p.listFieldIDs() {
+		rows = append(rows, schema.NewColumn(schema.FindField(getSchema(collection), fieldID)))
+	}
+	return rows
+}
+
+// appendPart appends the selected values of part to rows, unless the result then exceeds its limit.
+func (p *projection) appendPart(rows, part column.Batch) error {
+	totalBytes := 0
+	for index := range rows {
+		values := p.selectValues(part.Find(rows[index].FieldID))
+		for row := range values.Len() {
+			rows[index].AppendRow(values, row)
+		}
+		totalBytes += len(rows[index].Data)
+	}
+	return checkResultBytes(totalBytes, rows.Len())
+}
+
+// checkResultBytes accepts one row of any size, since a write can store a row above MaxResultBytes.
+func checkResultBytes(byteCount, rowCount int) error {
+	if byteCount > MaxResultBytes && rowCount > 1 {
+		return errResultTooLarge
+	}
+	return nil
+}
+
+// readDeletePage returns the lowest keys that match options, at most maxDeletePageBytes of them. It may lower
+// options.Limit for the next page.
+func (s *Server) readDeletePage(
+	ctx context.Context, collection *Collection, options *ReadOptions,
+) (page column.Batch, hasMore bool, err error) {
+	page, err = s.queryPart(ctx, collection, options)
+	if err != nil {
+		return nil, false, err
+	}
+	for page.Len() > 1 && len(page.Keys().Data) > maxDeletePageBytes {
+		options.Limit = page.Len() / 2
+		page = page.Select(listRowIndexes(options.Limit))
+	}
+	return page, page.Len() >= options.Limit, nil
+}
