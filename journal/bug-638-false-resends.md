@@ -8,10 +8,18 @@ The fix of [BUG-111](bug-111-unkeyed-resends.md) caused it; no release had it.
 
 **Cause.** Those clients need no schema, so their calls look like resends, and every recent equal write counted as their first attempt.
 
-**Fix.** A write whose response has arrived is never resent. The proxy sends a PING after the response, and at its ACK tells the logs to forget the write's hash.
+**Fix.** A write whose response has arrived is never resent. The proxy sends a PING after the response, and at its ACK sends the logs a delivery notice. That is a request ID
+without records, so chunks, checkpoints and archives keep it in their released formats, and an owner of a3fa6a5 logs it too. An owner of fe14de3 cannot, and gets no hash.
 
-**Test.** `test_new_client_repeats_a_delete_whose_response_was_delivered` repeats the tester's case. In one run, none of 150 repeating dedicated clients and 12 repeating processes was refused.
+**Failed attempt.** The first notice only changed the owner's memory. The tester showed the same refusal after a planned restart, and beside owners of a3fa6a5.
 
-**Cost.** For each unkeyed write of pymilvus, one PING and one unbatched call to each of its logs; the effect on throughput was not measured.
+**Rejected.** Disregarding the hashes of earlier terms would duplicate rows when a machine with a proxy and an owner fails. A chunk for each notice would delay a sequential caller's next write.
 
-**Remaining.** Such a client still gets an unknown outcome, and writes nothing, if the log has moved since the equal write or that write's ACK never came. The owner keeps the notice only in memory.
+**Tests.** `test_new_client_repeats_a_delete_whose_response_was_delivered` repeats the tester's first case. `TestDeliveryNoticeOutlastsItsOwner`,
+`TestDeliveryNoticeIsRepeatedAcrossATakeover` and `TestOwnerOfTheFirstReleaseGetsNoPrefixThatNeedsANotice` fail with the first attempt.
+
+**Cost.** For each unkeyed write of pymilvus, one PING, and for each of its logs one unbatched call and a second request ID. A handover can take one more PUT. An owner of a3fa6a5
+can write a chunk for each notice. The effect on throughput was not measured.
+
+**Remaining.** Such a client still gets an unknown outcome, and writes nothing, if the equal write's ACK never came, or its proxy or owner crashed before the notice was stored.
+Nothing then tells the call from a resend. `TestKnownBugCrashBeforeTheNextChunkLosesADeliveryNotice` shows it.

@@ -83,7 +83,7 @@ func (o *writeOperation) findExcludedContent(ctx context.Context, lookup wal.Req
 // forgetContentAfterDelivery withdraws the content hash of an unkeyed write once no resend can follow. The first
 // calls of a new connection can look like resends, and must not be refused for an equal write that has ended.
 func (o *writeOperation) forgetContentAfterDelivery(ctx context.Context) {
-	if o.request.ContentHash == 0 || o.template.DependsOnRead {
+	if !o.template.NeedsDeliveryNotice {
 		return
 	}
 	// The callback retains no rows.

@@ -149,6 +149,10 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 		requestIDs[i] = pending.id
 		records = append(records, pending.records...)
 	}
+	for _, record := range records {
+		t.maxRecordVersion = max(t.maxRecordVersion, record.GetVersion())
+	}
+	requestIDs = append(requestIDs, t.takeNotices()...)
 	object, index := chunk.EncodeData(t.makeIdentity(sequence), requestIDs, records)
 	slices.SortFunc(records, func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) })
 	err := t.bucket.createChunk(t.ctx, sequence, object)

@@ -12,8 +12,6 @@ const (
 	RequestIDPrefixBytes = 8
 	// ResendWindow is the least time for which a log remembers a request ID. The SDKs retry for 210 s.
 	ResendWindow = 5 * time.Minute
-	// forgetPrefixHeader is the gRPC metadata of the attempt that Client.ForgetRequestPrefix sends.
-	forgetPrefixHeader = "segue-forget-prefix"
 	// maxEvictionCount bounds the work of one eviction, which holds term.mutex.
 	maxEvictionCount = 4 * maxChunkRequestCount
 )
@@ -49,14 +47,6 @@ func (r *requestTable) findRequest(id chunk.RequestID, matchesPrefix bool) (logg
 	}
 	logged, exists := r.byPrefix[requestIDPrefix(id[:])]
 	return logged, exists && (matchesPrefix || logged.id == id)
-}
-
-// forgetPrefix leaves a logged request to be found only by its whole ID.
-func (r *requestTable) forgetPrefix(id chunk.RequestID) {
-	if logged, exists := r.byPrefix[requestIDPrefix(id[:])]; exists && logged.id == id {
-		r.displaced[id] = logged.sequence
-		delete(r.byPrefix, requestIDPrefix(id[:]))
-	}
 }
 
 // indexRequests accepts chunks in any order, and repeatedly. The caller adds them to r.chunks.

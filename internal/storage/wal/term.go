@@ -51,6 +51,8 @@ type term struct {
 	keys keyTables
 	// checkpointIDs has the request IDs of the chunks of the next checkpoint. It belongs to commitChunk.
 	checkpointIDs [][]chunk.RequestID
+	// maxRecordVersion is the highest format version that this term has written. It belongs to commitChunk too.
+	maxRecordVersion uint32
 
 	mutex sync.Mutex
 	// tail.getEnd() is the sequence of the next chunk. It is 0 before the term is established.
@@ -82,6 +84,8 @@ type term struct {
 	pendingBytes int
 	requests     requestTable
 	usage        usageTable
+	// unloggedNotices has the delivery notices for the next chunk. They are in requests already.
+	unloggedNotices []chunk.RequestID
 
 	putLatencies        []uint32
 	refusedForUnflushed bool
@@ -158,6 +162,9 @@ func (t *term) run() (err error) {
 	t.config.NotifyChange()
 
 	if err := t.commitAppends(); err != nil {
+		return err
+	}
+	if err := t.commitLastNotices(); err != nil {
 		return err
 	}
 	return t.passLogOn()
