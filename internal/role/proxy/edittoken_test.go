@@ -11,17 +11,21 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/transport/precondition"
 )
 
-// mockLeaderConnection passes each call's metadata to respond, as that of an incoming call.
+// mockLeaderConnection passes each change's metadata to respond, as that of an incoming call.
 type mockLeaderConnection struct {
 	grpc.ClientConnInterface
 	respond func(ctx context.Context) (code codes.Code, token string)
 }
 
-func (c mockLeaderConnection) Invoke(ctx context.Context, _ string, _, _ any, options ...grpc.CallOption) error {
+func (c mockLeaderConnection) Invoke(ctx context.Context, method string, _, _ any, options ...grpc.CallOption) error {
+	if method == seguepb.Admin_ListDroppedCollections_FullMethodName {
+		return nil
+	}
 	sent, _ := metadata.FromOutgoingContext(ctx)
 	code, token := c.respond(metadata.NewIncomingContext(ctx, sent))
 	for _, option := range options {
@@ -37,7 +41,24 @@ func newMockLeaderClient(respond func(context.Context) (codes.Code, string)) *le
 	return &leaderClient{connect: connect, retryTimeout: testTimeout}
 }
 
+type catalogCall func(context.Context, *leaderClient) error
+
+func runForEachCatalogCall(t *testing.T, check func(*testing.T, catalogCall)) {
+	for name, call := range map[string]catalogCall{
+		"create": func(ctx context.Context, client *leaderClient) error { return client.CreateCollection(ctx, nil) },
+		"alter":  func(ctx context.Context, client *leaderClient) error { return client.AlterCollection(ctx, nil) },
+		"drop":   func(ctx context.Context, client *leaderClient) error { return client.DropCollection(ctx, "items") },
+		"alias":  func(ctx context.Context, client *leaderClient) error { return client.SetAlias(ctx, nil) },
+	} {
+		t.Run(name, func(t *testing.T) { check(t, call) })
+	}
+}
+
 func TestCatalogCallSendsEachNewTokenAndThatOfItsFirstUnknownAttempt(t *testing.T) {
+	runForEachCatalogCall(t, checkTokenSequence)
+}
+
+func checkTokenSequence(t *testing.T, call catalogCall) {
 	steps := []struct {
 		expectedToken, expectedAttemptedToken string
 		code                                  codes.Code
@@ -58,11 +79,15 @@ func TestCatalogCallSendsEachNewTokenAndThatOfItsFirstUnknownAttempt(t *testing.
 		require.Equal(t, step.expectedAttemptedToken, precondition.GetValue(ctx, precondition.AttemptedTokenKey))
 		return step.code, step.newToken
 	})
-	require.ErrorIs(t, client.SetAlias(t.Context(), nil), milvusapi.ErrOutcomeUnknown)
+	require.ErrorIs(t, call(t.Context(), client), milvusapi.ErrOutcomeUnknown)
 	require.Empty(t, steps)
 }
 
 func TestAbandonedCatalogCallDoesNotSendItsToken(t *testing.T) {
+	runForEachCatalogCall(t, checkAbandonedCall)
+}
+
+func checkAbandonedCall(t *testing.T, call catalogCall) {
 	ctx, cancel := context.WithCancel(t.Context())
 	attemptCount := 0
 	client := newMockLeaderClient(func(context.Context) (codes.Code, string) {
@@ -71,7 +96,7 @@ func TestAbandonedCatalogCallDoesNotSendItsToken(t *testing.T) {
 		cancel()
 		return codes.Aborted, "1"
 	})
-	require.ErrorIs(t, client.SetAlias(ctx, nil), milvusapi.ErrUnavailable)
+	require.ErrorIs(t, call(ctx, client), milvusapi.ErrUnavailable)
 }
 
 func TestFailureIsUnconfirmedOnlyAfterAnAttemptWithAToken(t *testing.T) {

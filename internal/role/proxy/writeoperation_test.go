@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/format/record/recordv2"
@@ -181,27 +182,41 @@ func TestAbandonedAttemptDoesNotFollowTheLaterWriteOfItsClient(t *testing.T) {
 }
 
 func TestAbandonedAttemptThatArrivesDuringALaterDeleteDoesNotReplaceIt(t *testing.T) {
-	f := startLogFixture(t)
-	delayed, deleter := f.addWriter(), f.addWriter()
-	require.NoError(t, f.upsertRows(delayed, 1, 1))
-	confirmed, released, result := make(chan struct{}), make(chan struct{}), make(chan error)
-	reportConfirmation := sync.OnceFunc(func() { close(confirmed) })
-	delayed.confirmCaller = func(context.Context) error {
-		reportConfirmation()
-		<-released
-		return nil
+	for _, isByFilter := range []bool{false, true} {
+		f := startLogFixture(t)
+		delayed, deleter := f.addWriter(), f.addWriter()
+		require.NoError(t, f.upsertRows(delayed, 1, 1))
+		confirmed, released, result := make(chan struct{}), make(chan struct{}), make(chan error)
+		delayed.confirmCaller = func(context.Context) error {
+			if syncutil.IsClosed(confirmed) {
+				return context.Canceled
+			}
+			close(confirmed)
+			<-released
+			return nil
+		}
+		go func() { result <- f.upsertRows(delayed, 2, 1) }()
+		<-confirmed
+		deliverAttempt := sync.OnceValue(func() error {
+			close(released)
+			return <-result
+		})
+		deleter.confirmCaller = func(context.Context) error {
+			_ = deliverAttempt()
+			return nil
+		}
+		keys := makeRows(0, 1)[:1]
+		if isByFilter {
+			require.NoError(t, f.writeAfterRead(deleter, record.Delete, func() column.Batch { return keys }))
+			assert.ErrorIs(t, deliverAttempt(), milvusapi.ErrUnavailable, "the delete has revoked its token")
+		} else {
+			mutation := record.Mutation{Operation: record.Delete, Rows: keys}
+			_, err := deleter.Write(t.Context(), &milvusapi.WriteRequest{Collection: f.collection, Mutation: mutation})
+			require.NoError(t, err)
+			assert.NoError(t, deliverAttempt(), "it is logged between the delete's token and its append")
+		}
+		assert.Zero(t, f.readValue(1))
 	}
-	go func() { result <- f.upsertRows(delayed, 2, 1) }()
-	<-confirmed
-	deliverAttempt := sync.OnceFunc(func() {
-		close(released)
-		assert.NoError(t, <-result)
-	})
-	require.NoError(t, f.writeAfterRead(deleter, record.Delete, func() column.Batch {
-		deliverAttempt()
-		return makeRows(0, 1)[:1]
-	}))
-	assert.Zero(t, f.readValue(1))
 }
 
 func TestDeleteAfterAReadKeepsARowThatWasReplacedSince(t *testing.T) {
