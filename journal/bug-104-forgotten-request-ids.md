@@ -21,6 +21,9 @@ owner would read up to 30,000 chunks. Handing the table over misses crashes.
 - `TestTakeoverOfALongLogReadsOnlyRecentChunks` became `TestTakeoverOfALongLogWaitsOnlyForRecentChunks`. The reads of older chunks never return, and the bound on all other requests is unchanged.
 - `TestDelayedFirstAttemptIsRefusedAfterEviction` and `TestUnsentRequestWithAnExpiredSeenSequenceSucceeds` let the window pass before the eviction, and keep their assertions.
 
+An independent check (a model) found that `seguectl check` did not read the new objects, and that `inspect` called the intact object of
+[BUG-115](bug-115-bucket-copy-on-empty-etcd.md) corrupt. `TestCheckBucketWarnsOfACorruptRequestArchiveOrCheckpoint` and `TestDescribeKeyVerifiesABucketName` fail without those fixes.
+
 **Cost.** One GET per trimmed chunk, and a LIST, a PUT and a DELETE per trim. A table that received 6,250 IDs per second held 1.9 million in 191 MiB. After a change
 of owner, resendable writes wait for one store round trip per 64 untrimmed chunks; that was not measured under load. Keyed inserts with automatic keys are
 matched by 64 bits, so at that table size one in 10¹³ is mistaken for a resend.

@@ -6,17 +6,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
-
-// bucketNamesPrefix precedes each name under which nodes have used the bucket. A copy keeps those of its original.
-const bucketNamesPrefix = "bucket-names/"
 
 // recordBucketName stores the bucket's name in the bucket. Unless hasWitness is set, it returns ErrBucketCopy if the
 // bucket has only other names.
 func (p *process) recordBucketName(ctx context.Context, hasWitness bool) error {
-	objects, err := objstore.List(ctx, p.store, bucketNamesPrefix, "", 0)
-	key := bucketNamesPrefix + p.config.S3.Bucket
+	objects, err := objstore.List(ctx, p.store, catalog.BucketNamesPrefix, "", 0)
+	key := catalog.BucketNamesPrefix + p.config.S3.Bucket
 	if err != nil || slices.ContainsFunc(objects, func(object objstore.ObjectInfo) bool { return object.Key == key }) {
 		return err
 	}

@@ -20,6 +20,8 @@ const (
 	CollectionsPrefix = "collections/"
 	// ShadowsPrefix precedes the key of a record in the key of its shadow, a second copy for repairs.
 	ShadowsPrefix = "shadows/"
+	// BucketNamesPrefix precedes each name under which nodes have used the bucket. A copy keeps those of its original.
+	BucketNamesPrefix = "bucket-names/"
 )
 
 // FormatLogPrefix returns the prefix of a log's chunks.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -34,10 +35,24 @@ type Description struct {
 	Segment json.RawMessage `json:"segment,omitempty"`
 }
 
+func newDescription(data []byte) *Description {
+	return &Description{SizeBytes: len(data), Checksum: fmt.Sprintf("%08x", format.Checksum(data))}
+}
+
+// describeBucketName verifies an object whose content is name, without an envelope.
+func describeBucketName(name string, data []byte) (*Description, error) {
+	if string(data) != name {
+		return nil, fmt.Errorf("%w: the content is %.100q, expected the bucket name %q", format.ErrCorrupt, data, name)
+	}
+	description := newDescription(data)
+	description.Kind, description.Content = "bucket name", name
+	return description, nil
+}
+
 // DescribeObject verifies and decodes an object by itself. Segment and index files need their schema or
 // codebook to be decoded, so only their envelope or footer is described.
 func DescribeObject(codecs codec.Set, data []byte) (*Description, error) {
-	description := &Description{SizeBytes: len(data), Checksum: fmt.Sprintf("%08x", format.Checksum(data))}
+	description := newDescription(data)
 	var err error
 	if bytes.HasPrefix(data, []byte(segment.ParquetMagic)) {
 		description.Kind = format.KindSegment.String()
@@ -166,6 +181,9 @@ func DescribeKey(ctx context.Context, codecs codec.Set, store objstore.Store, ke
 	data, _, err := objstore.Read(ctx, store, key)
 	if err != nil {
 		return nil, err
+	}
+	if name, isBucketName := strings.CutPrefix(key, catalog.BucketNamesPrefix); isBucketName {
+		return describeBucketName(name, data)
 	}
 	description, err := DescribeObject(codecs, data)
 	if err != nil || description.Kind != format.KindSegment.String() && description.Kind != format.KindIndex.String() {

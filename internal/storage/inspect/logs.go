@@ -77,7 +77,16 @@ func (c *checker) checkLog(ctx context.Context, log uint32) error {
 			c.result.Problems = append(c.result.Problems, problem)
 		}
 	}
-	return nil
+	return c.checkRequestArchives(ctx, log)
+}
+
+// checkRequestArchives only warns: no read depends on these objects, and a later trim deletes them.
+func (c *checker) checkRequestArchives(ctx context.Context, log uint32) error {
+	faults, err := wal.FindCorruptArchives(ctx, c.store, log)
+	for key, fault := range faults {
+		c.addWarning(key, "the log's next owner cannot load these request IDs to recognize resends: %v", fault)
+	}
+	return err
 }
 
 // checkTrimPoint reports a trim point that is not above a deleted chunk of those below flushedEnd.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -108,6 +109,31 @@ func (b bucketLog) readArchive(ctx context.Context, key string) (*chunk.RequestA
 		return nil, err
 	}
 	return chunk.DecodeRequestArchive(object)
+}
+
+// FindCorruptArchives returns, by key, the error of each corrupt request archive and checkpoint of a log.
+func FindCorruptArchives(ctx context.Context, store objstore.Store, log uint32) (map[string]error, error) {
+	bucket, faults := bucketLog{store, catalog.New(store), log}, map[string]error{}
+	for _, prefix := range []string{formatArchivePrefix(log), formatCheckpointPrefix(log)} {
+		objects, err := objstore.List(ctx, store, prefix, "", 0)
+		if err != nil {
+			return nil, err
+		}
+		errs := make([]error, len(objects))
+		err = runParallel(ctx, len(objects), func(ctx context.Context, index int) error {
+			_, errs[index] = bucket.readArchive(ctx, objects[index].Key)
+			return ignoreDamage(errs[index])
+		})
+		if err != nil {
+			return nil, err
+		}
+		for index, err := range errs {
+			if errors.Is(err, format.ErrCorrupt) {
+				faults[objects[index].Key] = err
+			}
+		}
+	}
+	return faults, nil
 }
 
 // readRequestIDs reads the indexes of the chunks in [from, end). An absent or faulty chunk yields no ID.
