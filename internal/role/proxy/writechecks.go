@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -97,4 +98,38 @@ func (o *writeOperation) forgetContentAfterDelivery(ctx context.Context) {
 			logs.ForgetRequestPrefix(&requests[index])
 		}
 	})
+}
+
+// FindWrite implements milvusapi.ResendBackend.
+func (w *writer) FindWrite(ctx context.Context, request *milvusapi.WriteRequest) (milvusapi.WriteResult, error) {
+	operation := newWriteOperation(w, request)
+	err := operation.findEarlierAttempt(ctx)
+	if errors.Is(err, wal.ErrNotLogged) {
+		return milvusapi.WriteResult{}, milvusapi.NewError(milvusapi.ErrUnavailable, "no row was written: %v", err)
+	}
+	return operation.getResult(), err
+}
+
+// findEarlierAttempt returns nil if each log with rows of the write has its ID.
+func (o *writeOperation) findEarlierAttempt(ctx context.Context) error {
+	shards := o.request.Collection.GetCollection().GetShards()
+	if o.template.DependsOnRead {
+		return cmp.Or(o.checkExcludedContent(ctx), milvusapi.ErrWriteNotFound)
+	}
+	if !o.template.IsResendable || !coversHashSpace(shards) {
+		return milvusapi.ErrWriteNotFound
+	}
+	for index, rows := range splitRows(shards, o.request.Rows.Keys()) {
+		log := shards[index].GetLog()
+		if len(rows) == 0 || o.findPart(log) != nil {
+			continue
+		}
+		lookup := o.template
+		lookup.Log = log
+		if isLogged, err := o.logs.FindRequest(ctx, &lookup); !isLogged {
+			return cmp.Or(err, milvusapi.ErrWriteNotFound)
+		}
+		o.parts = append(o.parts, &logPart{request: lookup, isLogged: true})
+	}
+	return nil
 }
