@@ -16,3 +16,4 @@
 **Cost.** A waiting call keeps its share of the proxy's request memory. A deadline, and no longer `RetryConfig`, shortens the wait.
 
 **Remaining.** The SDK still returns null if no attempt reaches a handler: while no proxy is reachable, or its request memory is exhausted. The first needs a fix of the SDK.
+`TestKnownBugExhaustedRequestMemoryGivesTheJavaSDKACodeThatItDoesNotThrow` shows the code of the second.

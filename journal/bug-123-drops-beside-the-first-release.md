@@ -14,3 +14,4 @@ with a partial barrier, the leader answers the reuse of the name with `UNAVAILAB
 **Cost.** Those two calls wait for the end of the rolling restart. A drop makes two more calls to the leader, each with one GET. No attempt failed.
 
 **Remains.** A proxy of the first release still sends a drop to such a leader, and keeps its faults with names. No new node takes part in those calls.
+`TestKnownBugDropIsFinalThroughAProxyAndALeaderOfAPreviousRelease` shows the drop, with the binaries of fe14de3.

@@ -15,3 +15,4 @@ The fix of [BUG-104](bug-104-forgotten-request-ids.md) caused it; no release had
 **Cost.** One PUT and one DELETE per 256 chunks, and one LIST per trim.
 
 **Remaining.** Released owners write no checkpoints, so the first takeover from one still reads every untrimmed chunk, now 256 at a time.
+`TestKnownBugKeyedWriteFailsAfterTheTakeoverOfALongLogWithoutCheckpoints` shows a failure at 40,000 chunks and a simulated store latency of 100 ms.
