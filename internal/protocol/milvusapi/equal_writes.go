@@ -99,6 +99,7 @@ func makeKeyLookup(collection *Collection, keys *column.Column) ReadOptions {
 func (s *Server) writeDeletePage(
 	ctx context.Context, request *WriteRequest, pageFilter *seguepb.Expression,
 ) (WriteResult, error) {
+	request.Filter = pageFilter
 	if callKey := findIdempotencyKey(ctx, request.Collection); callKey != "" {
 		encodedFilter, err := proto.MarshalOptions{Deterministic: true}.Marshal(pageFilter)
 		if err != nil {

@@ -251,18 +251,6 @@ func TestKnownBugResendOfGoOrJavaAppliesTwice(t *testing.T) {
 	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
 }
 
-func TestKnownBugResendAfterAnAliasChangeAppliesToTheOtherCollection(t *testing.T) {
-	server, backend := newRowServer(t, true)
-	request := &milvuspb.InsertRequest{
-		CollectionName: testCollectionName, NumRows: 1, FieldsData: []*schemapb.FieldData{makeVectors(2, 1, 1)},
-	}
-	_, err := server.Insert(addHeaders(t, "idempotency-key=a"), request)
-	require.NoError(t, err)
-	backend.collection.Collection.Id++
-	_, _ = server.Insert(addHeaders(t, "idempotency-key=a"), request)
-	knownbug.ExpectFailure(t, "BUG-124", backend.checkSingleRow())
-}
-
 func TestKeyedResendOfADeleteByFilterKeepsTheRowsThatHaveComeToMatch(t *testing.T) {
 	server, backend := newRowServer(t, false)
 	client := startSDK(t, server, "grpc-go")

@@ -8,9 +8,14 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/storage/wal"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
@@ -38,6 +43,29 @@ func (o *writeOperation) appendAfterKeyCheck(ctx context.Context, parts []*logPa
 	}
 }
 
+// matchesFilter reports whether the write may add a row that matches the encoded filter of a delete.
+func (o *writeOperation) matchesFilter(encodedFilter []byte) bool {
+	if o.request.Operation == record.Delete {
+		return false
+	}
+	expression := &seguepb.Expression{}
+	if proto.Unmarshal(encodedFilter, expression) != nil || feature.CheckKnown(expression) != nil {
+		return true
+	}
+	program, err := filter.Compile(o.request.Collection.GetCollection().GetSchema(), expression)
+	if err != nil {
+		return true
+	}
+	var selection filter.Selection
+	selection.Bind(program, &filter.Table{Columns: o.request.Rows}, o.request.Rows.Len(), nil)
+	for row := range o.request.Rows.Len() {
+		if selection.Matches(uint32(row)) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkExcludedContent returns ErrEqualWrite if a log has a write with one of the request's ExcludedContentHashes.
 // It asks every log of the collection, since an earlier attempt can have had other keys.
 func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
@@ -57,7 +85,9 @@ func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
 
 func (o *writeOperation) checkLogForExcludedContent(ctx context.Context, log uint32) error {
 	// The revocation keeps an earlier blind attempt that is in transit from being logged after the lookup.
-	lookup := wal.Request{Log: log, CollectionID: o.template.CollectionID, DependsOnRead: true, RevokesTokens: true}
+	lookup := wal.Request{
+		Log: log, CollectionID: o.template.CollectionID, DependsOnRead: true, RevokesTokens: true, IsLookup: true,
+	}
 	if err := o.logs.AcquireToken(ctx, &lookup); err != nil {
 		return err
 	}

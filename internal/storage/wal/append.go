@@ -113,11 +113,17 @@ func (c *Client) AppendIf(ctx context.Context, request *Request) (sequence uint6
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout+transferDuration)
 	defer cancel()
 
-	response, err := c.getLog(request.Log).sendAttempts(ctx, request, message, appendAttemptTimeout+transferDuration)
-	if err != nil {
-		return 0, request.wrapFailure(err)
+	request.tokenDelay = time.Since(request.tokenReceiptTime)
+	for {
+		response, err := c.getLog(request.Log).sendAttempts(ctx, request, message, appendAttemptTimeout+transferDuration)
+		if err != nil {
+			return 0, request.wrapFailure(err)
+		}
+		if !request.passRevocations(response) {
+			return response.GetSequence(), request.applyResponse(response)
+		}
+		message = request.encodeMessage()
 	}
-	return response.GetSequence(), request.applyResponse(response)
 }
 
 // sendAttempts returns the first response that a repetition cannot change. It sets request.MayBeLogged as soon

@@ -93,7 +93,8 @@ func (c *Client) prepareBatchedAttempts(requests []*Request) (attempts []batched
 	for index, request := range requests {
 		statuses[index] = c.getLog(request.Log).getCachedStatus()
 		// An owner without tokens lacks AppendBatch. A delay would make a write that has read conflict more often.
-		if statuses[index] == nil || request.token == nil || request.PrecedesRead() {
+		// A batch has no headers, so it cannot ask for the filters of revocations.
+		if statuses[index] == nil || request.token == nil || request.PrecedesRead() || request.MatchesFilter != nil {
 			return nil, 0
 		}
 		interval = max(interval, time.Duration(statuses[index].GetBatchIntervalMs())*time.Millisecond)

@@ -19,14 +19,18 @@ const (
 	unreleasedReservationTimeout = 100 * time.Millisecond
 	// extendedReservationTimeout replaces that after maxStrictConflictCount conflicts: the client may be distant.
 	extendedReservationTimeout = time.Second
+	// maxReservationTimeout bounds reservationTimeoutHeader. By default, a proxy waits that long for a PING.
+	maxReservationTimeout = 10 * time.Second
 )
 
-// These headers are the gRPC metadata of an attempt with an uncached token. Released proxies send neither.
+// These headers are the gRPC metadata of an attempt with an uncached token. Released proxies send none.
 const (
 	// startTimeHeader has Request.StartTime in Unix nanoseconds.
 	startTimeHeader = "segue-start-time"
 	// blindHeader states that no read has followed the token.
 	blindHeader = "segue-blind"
+	// reservationTimeoutHeader has the nanoseconds that replace reservationTimeout for a slow client.
+	reservationTimeoutHeader = "segue-reservation-timeout"
 )
 
 // keyReservation delays later writes of a request's keys while its sender takes a new token, so that they cannot
@@ -78,13 +82,12 @@ type reservationTable struct {
 	lastRevocation uint64
 }
 
-// isTokenRevoked reports whether a revocation that does not wait for request has followed its token.
-func (r *reservationTable) isTokenRevoked(request *seguepb.AppendIfRequest) bool {
-	lastRevocation := r.lastRevocation
+// getLastRevocation returns the admission number of the last revocation that does not wait for request.
+func (r *reservationTable) getLastRevocation(request *seguepb.AppendIfRequest) uint64 {
 	if reservation := r.findReservation(request); reservation != nil {
-		lastRevocation = reservation.lastRevocation
+		return reservation.lastRevocation
 	}
-	return lastRevocation > request.Token.AdmittedCount && !request.DependsOnRead
+	return r.lastRevocation
 }
 
 // findReservation returns nil if request has none.
@@ -119,6 +122,9 @@ func (t *term) reserveKeysLocked(
 func (t *term) reserveKeysUntilTimeoutLocked(ctx context.Context, r *reservationTable, request *seguepb.AppendIfRequest) {
 	reservation := t.reserveKeysLocked(ctx, r, request)
 	timeout := reservationTimeout
+	if requested, isRequested := findNumericHeader(ctx, reservationTimeoutHeader); isRequested {
+		timeout = min(time.Duration(requested), maxReservationTimeout)
+	}
 	if _, hasStartTime := findNumericHeader(ctx, startTimeHeader); !hasStartTime {
 		timeout = unreleasedReservationTimeout
 		if request.IgnoresPlainAppends {

@@ -82,6 +82,7 @@ func (t *term) revokeTokens(ctx context.Context, collectionID uint64) error {
 	table := t.keys.getTableLocked(collectionID, t.config.Clock())
 	number := t.takeAdmissionNumber()
 	table.reservations.lastRevocation, table.newer.lastNumber = number, number
+	table.addRevocation(ctx, number)
 	reservations := slices.Collect(maps.Values(table.reservations.byRequest))
 	t.keys.mutex.Unlock()
 	for _, reservation := range reservations {

@@ -1,0 +1,101 @@
+package cluster
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type restAnswer struct {
+	Code    int
+	Message string
+	Data    json.RawMessage
+}
+
+// startRESTCall sends the headers of a call to the first proxy. The result sends its body.
+func (c *testCluster) startRESTCall(path, idempotencyKey, body string) (finishCall func() restAnswer) {
+	connection, err := net.Dial("tcp", c.readState().Proxies[0])
+	require.NoError(c.t, err)
+	_, err = fmt.Fprintf(connection, "POST /v2/vectordb/%s HTTP/1.1\r\nHost: segue\r\nIdempotency-Key: %s\r\n"+
+		"Content-Length: %d\r\n\r\n", path, idempotencyKey, len(body))
+	require.NoError(c.t, err)
+	return func() (answer restAnswer) {
+		defer connection.Close()
+		_, err := io.WriteString(connection, body)
+		require.NoError(c.t, err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(c.t, err)
+		defer response.Body.Close()
+		require.NoError(c.t, json.NewDecoder(response.Body).Decode(&answer))
+		return answer
+	}
+}
+
+func (c *testCluster) requireRESTData(path, idempotencyKey, body string) string {
+	c.t.Helper()
+	answer := c.startRESTCall(path, idempotencyKey, body)()
+	require.Zero(c.t, answer.Code, answer.Message)
+	return string(answer.Data)
+}
+
+func (c *testCluster) requireRESTCount(expected int, name, filter string) {
+	c.t.Helper()
+	query := `{"collectionName":%q,"filter":%q,"outputFields":["count(*)"],"consistencyLevel":"Strong"}`
+	actual := c.requireRESTData("entities/query", "", fmt.Sprintf(query, name, filter))
+	require.JSONEq(c.t, fmt.Sprintf(`[{"count(*)":%d}]`, expected), actual)
+}
+
+func TestKeyedResendAfterAnAliasChangeIsNotAppliedToTheNewTarget(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, makeMinimalConfig())
+	const rows = `"data":[{"vector":[1,2],"label":1},{"vector":[1,3],"label":2}]}`
+	for _, name := range []string{"first", "second"} {
+		c.requireRESTData("collections/create", "", fmt.Sprintf(`{"collectionName":%q,"dimension":2,"autoID":true}`, name))
+	}
+	c.requireRESTData("entities/insert", "", `{"collectionName":"second",`+rows)
+	c.requireRESTData("aliases/create", "", `{"collectionName":"first","aliasName":"live"}`)
+	sendWrites := func(key string) (insertResult string) {
+		insertResult = c.requireRESTData("entities/insert", key, `{"collectionName":"live",`+rows)
+		c.requireRESTData("entities/upsert", key, `{"collectionName":"live","data":[{"id":1,"vector":[1,2],"label":3}]}`)
+		c.requireRESTData("entities/delete", key, `{"collectionName":"live","filter":"label == 2"}`)
+		return insertResult
+	}
+	requireCounts := func(name string, counts ...int) {
+		for index, count := range counts {
+			c.requireRESTCount(count, name, fmt.Sprint("label == ", index+1))
+		}
+	}
+	firstResult := sendWrites("a")
+	c.requireRESTData("aliases/alter", "", `{"collectionName":"second","aliasName":"live"}`)
+	require.Equal(t, firstResult, sendWrites("a"))
+	requireCounts("second", 1, 1, 0)
+	require.NotEqual(t, firstResult, sendWrites("b"))
+	requireCounts("second", 2, 0, 1)
+	requireCounts("first", 1, 0, 1)
+}
+
+func TestStalledRESTWriteIsRefusedOnlyAfterADeleteThatMatchesItsRows(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, makeMinimalConfig())
+	c.requireRESTData("collections/create", "", `{"collectionName":"items","dimension":2,"autoID":true}`)
+	const body = `{"collectionName":"items","data":[{%s"vector":[1,2],"label":%q}]}`
+	const deletion = `{"collectionName":"items","filter":"label == 'expired'"}`
+	c.requireRESTData("entities/delete", "", deletion)
+	finishMatching := c.startRESTCall("entities/upsert", "", fmt.Sprintf(body, `"id":1,`, "expired"))
+	finishUpsert := c.startRESTCall("entities/upsert", "", fmt.Sprintf(body, `"id":2,`, "current"))
+	finishInsert := c.startRESTCall("entities/insert", "", fmt.Sprintf(body, "", "current"))
+	time.Sleep(3 * time.Second)
+	c.requireRESTData("entities/delete", "", deletion)
+	require.Contains(t, finishMatching().Message, "no row was written")
+	require.Empty(t, finishUpsert().Message)
+	require.Empty(t, finishInsert().Message)
+	c.requireRESTCount(0, "items", "label == 'expired'")
+	c.requireRESTCount(2, "items", "label == 'current'")
+}
