@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -200,7 +200,8 @@ func (r *Runner) CommitResult(ctx context.Context, task *seguepb.Task, result *s
 
 // PrefetchResult loads a task's outputs into the caches of the shard's replicas under the budget, so
 // that loading the next manifest downloads nothing. A replica that fails or is lost loads them later.
-// It returns an error, and the result must not be committed, if a replica finds an output damaged or absent.
+// It returns an error, and the result must not be committed, if a replica finds an output damaged or absent, and
+// no other one has verified them all. Otherwise the fault is that replica's own, such as a corrupting disk.
 func (r *Runner) PrefetchResult(ctx context.Context, task *seguepb.Task, result *seguepb.TaskResult) error {
 	request := &seguepb.PrefetchRequest{
 		Files:      catalog.ListFiles(&seguepb.ShardContents{Segments: result.GetSegments(), TombstoneFiles: result.GetTombstoneFiles()}),
@@ -216,20 +217,32 @@ func (r *Runner) PrefetchResult(ctx context.Context, task *seguepb.Task, result 
 	r.cluster.Mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, taskTimeout)
 	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	for _, target := range targets {
-		group.Go(func() error {
-			err := r.callNode(ctx, target.Registration, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-				_, err := seguepb.NewQueryClient(connection).Prefetch(ctx, request)
-				return err
-			})
-			if status.Code(err) == codes.DataLoss {
-				return fmt.Errorf("node %s has found a damaged output: %w", target.Registration.GetId(), err)
-			} else if err != nil {
-				r.cluster.Logger.Debug("prefetch failed", "node", target.Registration.GetId(), "attempt", task.GetAttemptId(), "error", err)
-			}
-			return nil
-		})
+	callErrors := make([]error, len(targets))
+	var running sync.WaitGroup
+	for index, target := range targets {
+		running.Go(func() { callErrors[index] = r.callPrefetch(ctx, target.Registration, request) })
 	}
-	return group.Wait()
+	running.Wait()
+	isVerified := slices.Contains(callErrors, nil)
+	for index, err := range callErrors {
+		switch nodeID := targets[index].Registration.GetId(); {
+		case err == nil:
+		case status.Code(err) != codes.DataLoss:
+			r.cluster.Logger.Debug("prefetch failed", "node", nodeID, "attempt", task.GetAttemptId(), "error", err)
+		case isVerified:
+			r.cluster.Logger.Warn("a node has a damaged copy of an intact output", "node", nodeID, "error", err)
+		default:
+			return fmt.Errorf("node %s has found a damaged output: %w", nodeID, err)
+		}
+	}
+	return nil
+}
+
+func (r *Runner) callPrefetch(
+	ctx context.Context, target *seguepb.NodeRegistration, request *seguepb.PrefetchRequest,
+) error {
+	return r.callNode(ctx, target, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		_, err := seguepb.NewQueryClient(connection).Prefetch(ctx, request)
+		return err
+	})
 }

@@ -262,7 +262,11 @@ func (c *testCluster) ListReplicas(collectionID uint64, shardID uint32) []state.
 		pin = math.MaxUint64
 	}
 	report := &seguepb.ReplicaReport{PinnedRevision: pin, Serving: isHeld, ServingRevision: pin}
-	return []state.Replica{{NodeID: "query", Report: report}}
+	replicas := []state.Replica{{NodeID: "query", Report: report}}
+	if c.nodes[corruptingNodeID] != nil {
+		replicas = append(replicas, state.Replica{NodeID: corruptingNodeID, Report: report})
+	}
+	return replicas
 }
 
 func (c *testCluster) HasCompletePins() bool {

@@ -11,11 +11,18 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
+// corruptingNodeID is a query node whose disk changes every file.
+const corruptingNodeID = "corrupting-query"
+
 // checkPrefetchedFiles answers like a query node.
-func (c *testCluster) checkPrefetchedFiles(ctx context.Context, request *seguepb.PrefetchRequest) error {
+func (c *testCluster) checkPrefetchedFiles(ctx context.Context, nodeID string, request *seguepb.PrefetchRequest) error {
+	if nodeID == corruptingNodeID {
+		return status.Error(codes.DataLoss, "checksum mismatch")
+	}
 	for _, file := range request.GetFiles() {
 		if _, _, err := c.store.NewClient().Get(ctx, file.GetKey()); errors.Is(err, objstore.ErrNotFound) {
 			return status.Error(codes.DataLoss, err.Error())
@@ -45,6 +52,18 @@ func TestOutputThatAReplicaFindsDamagedIsNotCommittedAndTheTaskRunsAgain(t *test
 		c.requireExpectedRows(collectionID)
 
 		c.change(func() { c.interceptTask = nil })
+		c.waitUntil(time.Hour, "conversion", c.isConverted)
+		c.requireExpectedRows(collectionID)
+	})
+}
+
+func TestOutputIsCommittedAlthoughTheDiskOfOneReplicaCorruptsIt(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(_ *testing.T, c *testCluster) {
+		registration := newRegistration(corruptingNodeID, 2, node.CapabilityQuery)
+		c.change(func() { c.nodes[corruptingNodeID] = &testNode{registration: registration} })
+		collectionID := c.createCollection("c", 1, noMetric)
+		c.insertAndFlush(collectionID, 0, 300)
+		c.armGate()
 		c.waitUntil(time.Hour, "conversion", c.isConverted)
 		c.requireExpectedRows(collectionID)
 	})

@@ -51,7 +51,7 @@ func (n testConnection) Invoke(ctx context.Context, _ string, request, response 
 		return status.FromContextError(ctx.Err()).Err()
 	}
 	if !isTask {
-		return c.checkPrefetchedFiles(ctx, request.(*seguepb.PrefetchRequest))
+		return c.checkPrefetchedFiles(ctx, n.nodeID, request.(*seguepb.PrefetchRequest))
 	}
 	result := response.(*seguepb.TaskResult)
 	if realWorker != nil {
