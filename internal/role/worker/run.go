@@ -81,12 +81,15 @@ func (w *runWriter) writeSegments(ctx context.Context, parts [][]rowAddress) ([]
 	for index := range w.buffers.encoded {
 		freeBuffers <- &w.buffers.encoded[index]
 	}
-	segments := make([]*seguepb.Segment, len(parts))
+	segments := make([]*seguepb.Segment, 0, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		for number, part := range parts {
-			if err := w.threads.runJob(ctx, func() error { return w.gatherRows(part) }); err != nil {
+		for len(parts) > 0 {
+			if err := w.threads.runJob(ctx, func() error { return w.gatherRows(parts[0]) }); err != nil {
 				return err
+			}
+			if parts[0] = parts[0][w.buffers.rows.Len():]; len(parts[0]) == 0 {
+				parts = parts[1:]
 			}
 			var buffer *segment.Buffer
 			select {
@@ -94,11 +97,11 @@ func (w *runWriter) writeSegments(ctx context.Context, parts [][]rowAddress) ([]
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			encoded, outputs, err := w.encodeSegment(ctx, number, buffer)
+			encoded, outputs, err := w.encodeSegment(ctx, len(segments), buffer)
 			if err != nil {
 				return err
 			}
-			segments[number] = encoded
+			segments = append(segments, encoded)
 			group.Go(func() error {
 				err := w.uploadOutputs(ctx, outputs...)
 				if err == nil {
@@ -109,27 +112,49 @@ func (w *runWriter) writeSegments(ctx context.Context, parts [][]rowAddress) ([]
 		}
 		return nil
 	})
-	return segments, group.Wait()
+	err := group.Wait()
+	return segments, err
 }
 
-// gatherRows copies the given rows and their lists into the buffers.
-func (w *runWriter) gatherRows(part []rowAddress) error {
-	rows := segment.NewBatch(w.schema)
-	for _, address := range part {
+// loadSegmentRows loads the scalars of the longest prefix of part that fits maxSegmentValueBytes, and returns that
+// prefix. The size of part is an estimate from average rows, which the rows of one list can exceed by far.
+func (w *runWriter) loadSegmentRows(part []rowAddress) ([]rowAddress, error) {
+	const lengthPrefixBytes = 4
+	valueBytes := 0
+	for rowCount, address := range part {
 		if w.scalars[address.source] == nil {
 			if err := w.loadScalars(address.source); err != nil {
-				return err
+				return nil, err
 			}
 		}
+		columns := w.scalars[address.source]
+		for index := range columns {
+			if columns[index].Width == 0 {
+				valueBytes += lengthPrefixBytes + len(columns[index].Bytes(int(address.row)))
+			}
+		}
+		if valueBytes > w.maxSegmentValueBytes && rowCount > 0 {
+			return part[:rowCount], nil
+		}
+	}
+	return part, nil
+}
+
+// gatherRows copies the rows of the first segment of part, and their lists, into the buffers.
+func (w *runWriter) gatherRows(part []rowAddress) error {
+	part, err := w.loadSegmentRows(part)
+	if err != nil {
+		return err
+	}
+	rows := segment.NewBatch(w.schema)
+	for _, address := range part {
 		w.remainingRowCounts[address.source]--
 	}
 	for index := range rows {
 		if index < len(w.buffers.rows) {
 			rows[index].Data, rows[index].Offsets = w.buffers.rows[index].Data[:0], w.buffers.rows[index].Offsets[:0]
 		}
-		if err := w.gatherColumn(&rows[index], index, part); err != nil {
-			return err
-		}
+		w.gatherColumn(&rows[index], index, part)
 	}
 	w.buffers.rows = rows
 	w.buffers.lists = slices.Grow(w.buffers.lists[:0], len(w.fields))[:len(w.fields)]
@@ -161,7 +186,7 @@ func (w *runWriter) loadScalars(sourceIndex uint32) (err error) {
 	return nil
 }
 
-func (w *runWriter) gatherColumn(values *column.Column, columnIndex int, part []rowAddress) error {
+func (w *runWriter) gatherColumn(values *column.Column, columnIndex int, part []rowAddress) {
 	values.Data = slices.Grow(values.Data, len(part)*values.Width)
 	for _, address := range part {
 		if vectors := &w.sources[address.source].vectors[columnIndex]; vectors.Dimension > 0 {
@@ -170,11 +195,6 @@ func (w *runWriter) gatherColumn(values *column.Column, columnIndex int, part []
 			values.AppendRow(&w.scalars[address.source][columnIndex], int(address.row))
 		}
 	}
-	if values.Width == 0 && len(values.Data) > column.MaxDataBytes {
-		return fmt.Errorf("field %d has %d bytes in one segment, which exceeds the limit %d",
-			values.FieldID, len(values.Data), column.MaxDataBytes)
-	}
-	return nil
 }
 
 func sumSquaredListSizes(lists []uint32, listCount int) (sum uint64) {
