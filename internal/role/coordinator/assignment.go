@@ -13,6 +13,23 @@ import (
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
+// maxAssignmentBytes leaves room for the transaction in etcd's default request limit of 1.5 MiB.
+const maxAssignmentBytes = 1530 << 10
+
+// encodeAssignment omits the last shards of an assignment above maxBytes. A successor takes their replicas from the
+// nodes' reports.
+func encodeAssignment(assignment *seguepb.Assignment, maxBytes int) ([]byte, error) {
+	excessBytes := proto.Size(assignment) - maxBytes
+	if excessBytes > 0 {
+		assignment = proto.CloneOf(assignment)
+	}
+	for index := len(assignment.GetShards()) - 1; index >= 0 && excessBytes > 0; index-- {
+		excessBytes -= proto.Size(&seguepb.Assignment{Shards: assignment.Shards[index:]})
+		assignment.Shards = assignment.Shards[:index]
+	}
+	return proto.Marshal(assignment)
+}
+
 // persistence tracks the copy of the assignment in etcd. Only drain permits wait for it. Every other
 // decision takes effect at once, because a successor corrects a stale copy from the nodes' reports.
 type persistence struct {

@@ -205,7 +205,7 @@ func (t *term) storeAssignments() {
 		if assignment == nil {
 			continue
 		}
-		data, err := proto.Marshal(assignment)
+		data, err := encodeAssignment(assignment, maxAssignmentBytes)
 		if err == nil {
 			err = t.registry.PutValue(t.ctx, assignmentValueName, data)
 		}
