@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/dev/knownbug"
+)
+
+func simulateKnownBug(t *testing.T, bugID string, findViolation func(*testCluster) error) {
+	t.Helper()
+	var violation error
+	runSimulation(t, Config{}, func(c *testCluster) { violation = findViolation(c) })
+	knownbug.ExpectFailure(t, bugID, violation)
+}
+
+func TestKnownBugStoredCollectionExceedsTheDirectiveLimit(t *testing.T) {
+	const maxMessageBytes = 1 << 30
+	simulateKnownBug(t, "BUG-301", func(c *testCluster) error {
+		c.startNodes(1, 1)
+		// An earlier release stores this record without a check.
+		enlargeRecord := func(record *seguepb.CollectionRecord) error {
+			record.Attributes = map[string][]byte{"large": make([]byte, 5<<20)}
+			return nil
+		}
+		_, err := c.getTerm().mirror.UpdateCollection(c.ctx, c.createCollection("items", 256), enlargeRecord)
+		require.NoError(c, err)
+		time.Sleep(time.Second)
+		if sizeBytes := proto.Size(c.getDirective("query-0")); sizeBytes > maxMessageBytes {
+			return fmt.Errorf("a directive has %d bytes, and a node accepts %d", sizeBytes, maxMessageBytes)
+		}
+		return nil
+	})
+}
+
+func TestKnownBugPermitOverloadsTheRemainingReplica(t *testing.T) {
+	simulateKnownBug(t, "BUG-320", func(c *testCluster) error {
+		c.startNodes(1, 2)
+		c.createCollection("items", 1)
+		c.runLocked(func() { c.nodes["query-0"].usedCores, c.nodes["query-1"].usedCores = 7, 7 })
+		time.Sleep(time.Second)
+		c.requestDrain("query-0")
+		time.Sleep(10 * time.Second)
+		if c.getDirective("query-0").GetDrainPermitted() {
+			return errors.New("the permit leaves a node of 10 cores with searches that need 14")
+		}
+		return nil
+	})
+}
+
+func TestKnownBugPermitCountsANodeThatHasBecomeUnreachable(t *testing.T) {
+	simulateKnownBug(t, "BUG-619", func(c *testCluster) error {
+		c.startNodes(1, 2)
+		c.createCollection("items", 1)
+		c.runLocked(func() { c.unreachableAddress = "query-1" })
+		time.Sleep(time.Minute)
+		c.requestDrain("query-0")
+		time.Sleep(time.Minute)
+		if c.getDirective("query-0").GetDrainPermitted() {
+			return errors.New("the only reachable replica has a permit")
+		}
+		return nil
+	})
+}
+
+func TestKnownBugRestartedStandaloneNodeFinalizesWithoutItsPeer(t *testing.T) {
+	capabilities := []string{node.CapabilityCoordinate, node.CapabilityQuery, node.CapabilityLog, node.CapabilityProxy}
+	simulateKnownBug(t, "BUG-621", func(c *testCluster) error {
+		c.startNode("standalone-0", 2, capabilities...)
+		c.startNode("standalone-1", 2, capabilities...)
+		c.createCollection("items", 1)
+		c.stopNode("standalone-1")
+		time.Sleep(time.Minute)
+		requireRefusal(c, c.finalizeUpgrade(false), "has 1 of 2 serving replicas")
+		c.stopNode("standalone-0")
+		time.Sleep(time.Second)
+		c.startNode("standalone-0", 2, capabilities...)
+		time.Sleep(time.Minute)
+		if c.finalizeUpgrade(false) == nil {
+			return errors.New("the gate is armed with 1 of 2 replicas")
+		}
+		return nil
+	})
+}
+
+func TestKnownBugEarlyReplacementOfAStandbyStopsReadsInABucketOutage(t *testing.T) {
+	simulateKnownBug(t, "BUG-655", func(c *testCluster) error {
+		c.startNodes(1, 1)
+		_, standbyID := c.getCoordinatorIDs()
+		c.startNode("coordinate-2", 1, node.CapabilityCoordinate)
+		time.Sleep(time.Second)
+		c.stopNode(standbyID)
+		time.Sleep(5 * time.Second)
+		c.failLeaderRequests("")
+		time.Sleep(time.Minute)
+		if c.getDirective("log-0").GetMayBeSuperseded() {
+			return errors.New("the owners renew no lease, although two coordinators run")
+		}
+		return nil
+	})
+}
