@@ -24,4 +24,4 @@ timeout of 15 s, so a replacement within that time can overlap. Stopping the old
 
 An independent tester (a model) of failover found that reads failed in a bucket outage within a minute after a standby was replaced under another ID. Only the same ID cleared a loss.
 A new ID now clears one while the leader reads the bucket (`TestCoordinatorWithANewIDReplacesALostOne`). A zone that starts a replacement, and loses the bucket only afterwards, thereby
-belongs to the remainder above at once instead of after a minute. A replacement that connects before the leader has noticed the loss does not clear it.
+belongs to the remainder above at once instead of after a minute. A replacement that connects before the leader has noticed the loss does not clear it (`TestKnownBugEarlyReplacementOfAStandbyStopsReadsInABucketOutage`).

@@ -17,5 +17,5 @@ nodes depend on it.
 
 **Cost.** A restarted replica indexes a path of over 256 bytes only at its first read.
 
-**Not covered.** A collection of that size which an earlier release has stored still ends the coordinators. Splits are never refused,
+**Not covered.** A collection of that size which an earlier release has stored still ends the coordinators (`TestKnownBugStoredCollectionExceedsTheDirectiveLimit`). Splits are never refused,
 and have room for 4 times the second limit. A snapshot's copy of the record is not counted.

@@ -12,4 +12,4 @@ among them missed the election, kept its old routing, and failed every write.
 **Test.** `TestANodeLeavesAMemberThatAnswersOnlyPings`.
 
 **Limit.** The node reconnects only after its lease has expired and a new one has timed out, which takes about 10 s. A node that reaches
-no member at all learns of no new leader.
+no member at all learns of no new leader (the case `proxy_without_etcd_misses_new_leader`).

@@ -14,4 +14,4 @@ Skipping an unreachable witness would admit a node on a copy of the bucket.
 
 **Cost.** Those calls, and one read of etcd per second on each coordinator.
 
-**Not covered.** An owner that the leader reaches and the proxies do not keeps its logs.
+**Not covered.** An owner that the leader reaches and the proxies do not keeps its logs (the case `owner_unreachable_for_proxies_keeps_log`).

@@ -12,7 +12,7 @@ fault, and its replicas do not count as serving.
 
 **Test.** `TestUnreachableReplacementDoesNotCountTowardsAPermit`.
 
-**Limit.** The leader calls a query node only until its first answer in a term.
+**Limit.** The leader calls a query node only until its first answer in a term (`TestKnownBugPermitCountsANodeThatHasBecomeUnreachable`).
 
 ## Follow-ups
 

@@ -10,7 +10,7 @@
 
 **Test.** `TestFinalizeRefusesAStandaloneNodeWhosePeerIsLost`.
 
-**Limit.** After its own restart, the survivor counts as a single standalone node.
+**Limit.** After its own restart, the survivor counts as a single standalone node (`TestKnownBugRestartedStandaloneNodeFinalizesWithoutItsPeer`).
 
 ## Follow-up: BUG-657
 
