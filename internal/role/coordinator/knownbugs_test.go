@@ -14,16 +14,14 @@ import (
 	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
-func simulateKnownBug(t *testing.T, bugID string, findViolation func(*testCluster) error) {
-	t.Helper()
-	var violation error
+func simulateViolation(t *testing.T, findViolation func(*testCluster) error) (violation error) {
 	runSimulation(t, Config{}, func(c *testCluster) { violation = findViolation(c) })
-	knownbug.ExpectFailure(t, bugID, violation)
+	return violation
 }
 
 func TestKnownBugStoredCollectionExceedsTheDirectiveLimit(t *testing.T) {
 	const maxMessageBytes = 1 << 30
-	simulateKnownBug(t, "BUG-301", func(c *testCluster) error {
+	violation := simulateViolation(t, func(c *testCluster) error {
 		c.startNodes(1, 1)
 		// An earlier release stores this record without a check.
 		enlargeRecord := func(record *seguepb.CollectionRecord) error {
@@ -38,10 +36,11 @@ func TestKnownBugStoredCollectionExceedsTheDirectiveLimit(t *testing.T) {
 		}
 		return nil
 	})
+	knownbug.ExpectFailure(t, "BUG-301", violation)
 }
 
 func TestKnownBugPermitOverloadsTheRemainingReplica(t *testing.T) {
-	simulateKnownBug(t, "BUG-320", func(c *testCluster) error {
+	violation := simulateViolation(t, func(c *testCluster) error {
 		c.startNodes(1, 2)
 		c.createCollection("items", 1)
 		c.runLocked(func() { c.nodes["query-0"].usedCores, c.nodes["query-1"].usedCores = 7, 7 })
@@ -53,10 +52,11 @@ func TestKnownBugPermitOverloadsTheRemainingReplica(t *testing.T) {
 		}
 		return nil
 	})
+	knownbug.ExpectFailure(t, "BUG-320", violation)
 }
 
 func TestKnownBugPermitCountsANodeThatHasBecomeUnreachable(t *testing.T) {
-	simulateKnownBug(t, "BUG-619", func(c *testCluster) error {
+	violation := simulateViolation(t, func(c *testCluster) error {
 		c.startNodes(1, 2)
 		c.createCollection("items", 1)
 		c.runLocked(func() { c.unreachableAddress = "query-1" })
@@ -68,11 +68,12 @@ func TestKnownBugPermitCountsANodeThatHasBecomeUnreachable(t *testing.T) {
 		}
 		return nil
 	})
+	knownbug.ExpectFailure(t, "BUG-619", violation)
 }
 
 func TestKnownBugRestartedStandaloneNodeFinalizesWithoutItsPeer(t *testing.T) {
 	capabilities := []string{node.CapabilityCoordinate, node.CapabilityQuery, node.CapabilityLog, node.CapabilityProxy}
-	simulateKnownBug(t, "BUG-621", func(c *testCluster) error {
+	violation := simulateViolation(t, func(c *testCluster) error {
 		c.startNode("standalone-0", 2, capabilities...)
 		c.startNode("standalone-1", 2, capabilities...)
 		c.createCollection("items", 1)
@@ -88,10 +89,11 @@ func TestKnownBugRestartedStandaloneNodeFinalizesWithoutItsPeer(t *testing.T) {
 		}
 		return nil
 	})
+	knownbug.ExpectFailure(t, "BUG-621", violation)
 }
 
 func TestKnownBugEarlyReplacementOfAStandbyStopsReadsInABucketOutage(t *testing.T) {
-	simulateKnownBug(t, "BUG-655", func(c *testCluster) error {
+	violation := simulateViolation(t, func(c *testCluster) error {
 		c.startNodes(1, 1)
 		_, standbyID := c.getCoordinatorIDs()
 		c.startNode("coordinate-2", 1, node.CapabilityCoordinate)
@@ -105,4 +107,5 @@ func TestKnownBugEarlyReplacementOfAStandbyStopsReadsInABucketOutage(t *testing.
 		}
 		return nil
 	})
+	knownbug.ExpectFailure(t, "BUG-655", violation)
 }
