@@ -21,7 +21,7 @@ Their writes are `uncounted`: the deliberate timeouts do not fail the liveness r
 **Failed attempts.** None.
 
 **Tests.** With `--faults restart-order --duration 10s`, seeds 1 and 2 each reported all four bugs on the servers of a3fa6a5. Each client's keys were also checked
-apart, to attribute the violations. Seven seeds with all faults, four of them with `--secure`, passed on the fixed servers. `make test-broken-builds` has four new
+apart, to attribute the violations. With all faults, both seeds also reported all four. Seventeen seeds with all faults, four of them with `--secure`, passed on the fixed servers. `make test-broken-builds` has four new
 defects, one for each of these clients.
 
 **Cost.** About 9 s per seed, with the checks of BUG-502.
