@@ -6,7 +6,7 @@
 
 **Cause.** The fix of BUG-615 removed the attribute that also holds the creation's level.
 
-**Fix.** An alteration stores the value that it replaces, and a drop restores that. A value of the creation, or one that an earlier release set, stays.
+**Fix.** An alteration stores the value that it replaces, and a drop restores that. A value that an earlier release set stays, because that release did not keep the replaced one.
 
 **Test.** `TestDroppedLevelReturnsToThatOfTheCreation` failed without the fix.
 

@@ -35,7 +35,8 @@ func checkCreationIsSatisfied(creation *seguepb.CreateCollectionRequest, existin
 		name := strings.TrimPrefix(strings.TrimPrefix(key, propertyPrefix), "milvus.")
 		// The SDKs send Bounded if the application gives no level.
 		isDefaultLevel := key == consistencyKey && string(requested) == commonpb.ConsistencyLevel_Bounded.String()
-		hasNoEffect := ignoredProperties[name] || strings.HasPrefix(key, fieldSettingsPrefix)
+		hasNoEffect := ignoredProperties[name] || strings.HasPrefix(key, fieldSettingsPrefix) ||
+			strings.HasPrefix(key, originalPrefix)
 		isStored := bytes.Equal(requested, stored) || labels[key] != nil && bytes.Equal(requested, labels[key])
 		isAlreadyOff := stored == nil && !IsLabelProperty(name) && bytes.EqualFold(requested, []byte(`"false"`))
 		if !isDefaultLevel && !hasNoEffect && !isStored && !isAlreadyOff {

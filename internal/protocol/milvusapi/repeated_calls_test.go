@@ -78,3 +78,31 @@ func TestLoadOfALoadedCollectionSucceedsWithoutALeader(t *testing.T) {
 		}
 	})
 }
+
+func TestLoadWithoutALeaderReturnsBeforeAShortDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, backend := newTestServer(t, makeSchema())
+		backend.collection.Collection.Attributes[loadStateKey] = []byte(loadedValue)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		request := &milvuspb.LoadCollectionRequest{CollectionName: testCollectionName}
+		_, err := NewServer(leaderlessBackend{backend}).LoadCollection(ctx, request)
+		require.NoError(t, err)
+		deadline, _ := ctx.Deadline()
+		require.Positive(t, time.Until(deadline))
+	})
+}
+
+func TestPropertyOfTheCreationCanBeDropped(t *testing.T) {
+	backend := &memoryBackend{}
+	server, creation := NewServer(backend), makeCreation(t, makeSchema())
+	creation.Properties = makePairs(consistencyProperty, "Strong", descriptionProperty, "temporary")
+	_, err := server.CreateCollection(t.Context(), creation)
+	require.NoError(t, err)
+	_, err = server.AlterCollection(t.Context(), &milvuspb.AlterCollectionRequest{
+		CollectionName: testCollectionName, DeleteKeys: []string{consistencyProperty, descriptionProperty},
+	})
+	require.NoError(t, err)
+	require.Equal(t, commonpb.ConsistencyLevel_Bounded, getConsistencyLevel(backend.collection))
+	require.Empty(t, encodeSchema(backend.collection).GetDescription())
+}
