@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/bits"
 	"unsafe"
 )
 
@@ -48,6 +49,32 @@ func PackFactors(bias, scale float32) uint32 {
 // GetRowOffset returns the index of a row's first word. Its other words follow at a stride of GroupRows.
 func GetRowOffset(row uint32, rowWords int) int {
 	return int(row-row%GroupRows)*rowWords + int(row%GroupRows)
+}
+
+// RowCode is the bytes from the first word of a row to its factor word.
+type RowCode []byte
+
+// GetRowCode returns the row at a position of codes, which has rowSize bytes per row.
+func GetRowCode(codes []byte, rowSize int, position uint32) RowCode {
+	return codes[4*GetRowOffset(position, rowSize/4):][:(rowSize-4)*GroupRows+4]
+}
+
+// GetScale returns the scale that PackFactors has stored.
+func (c RowCode) GetScale() float32 { return unpackScale(binary.LittleEndian.Uint32(c[len(c)-4:])) }
+
+// EstimateAngle returns the angle of two residuals in radians, from the share of their signs that differ.
+func (c RowCode) EstimateAngle(other RowCode) float64 {
+	var differentCount, signCount int
+	for offset := 0; offset < len(c)-4; offset += 4 * GroupRows {
+		signs, otherSigns := binary.LittleEndian.Uint32(c[offset:]), binary.LittleEndian.Uint32(other[offset:])
+		differentCount += bits.OnesCount32(signs ^ otherSigns)
+		signCount += 32
+	}
+	return math.Pi * float64(differentCount) / float64(signCount)
+}
+
+func unpackScale(factors uint32) float32 {
+	return math.Float32frombits(factors % (1 << scaleBits) << scaleShift)
 }
 
 // CodeSlice is consecutive rows for Scan. The kernels depend on the offsets of its fields.
@@ -167,7 +194,7 @@ func scanCodesPortable(table *CodeTable, slices []CodeSlice, cutoff float32, out
 					int32(entries[32+code>>16&15]+entries[96+code>>20&15]) + int32(entries[48+code>>24&15]+entries[112+code>>28])
 			}
 			factors := binary.LittleEndian.Uint32(data[wordCount*stride:])
-			bias, scale := math.Float32frombits(factors), math.Float32frombits(factors%(1<<scaleBits)<<scaleShift)
+			bias, scale := math.Float32frombits(factors), unpackScale(factors)
 			bound := slice.Base + bias + scale*(-2*table.step*float32(sum)+(table.total-slice.Margin))
 			if !(bound > -math.MaxFloat32) {
 				bound = -math.MaxFloat32

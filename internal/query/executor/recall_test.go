@@ -132,6 +132,16 @@ func TestOutliersDoNotRaiseTheCost(t *testing.T) {
 	}
 }
 
+// addOffsets moves each vector by scale times one of groupCount Gaussian vectors.
+func addOffsets(vectors [][]float32, groupCount int, scale float32) {
+	offsets := newClusteredRows(dimension, groupCount, 0).centers
+	for index, vector := range vectors {
+		for element, offset := range offsets[index%groupCount] {
+			vector[element] += scale * offset
+		}
+	}
+}
+
 func TestDistantGroupsDoNotRaiseTheCost(t *testing.T) {
 	t.Parallel()
 	ordinary := measureOrdinaryRows(t, metricL2)
@@ -153,12 +163,7 @@ func TestDistantGroupsDoNotRaiseTheCost(t *testing.T) {
 	} {
 		vectors, centers, queries := drawRows(1000)
 		for _, level := range test.levels {
-			offsets := newClusteredRows(dimension, level.groupCount, 0).centers
-			for index, vector := range slices.Concat(vectors, queries) {
-				for element, offset := range offsets[index%level.groupCount] {
-					vector[element] += level.offset * offset
-				}
-			}
+			addOffsets(slices.Concat(vectors, queries), level.groupCount, level.offset)
 		}
 		c := newCollection(t, collectionConfig{
 			metric: test.metric, version: test.version, vectors: vectors, tags: centers,

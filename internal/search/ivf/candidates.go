@@ -88,6 +88,19 @@ func (s *Source) getCandidateRow(entry *candidate) uint32 {
 	return entry.position
 }
 
+// getCode returns the code at a position of list.
+func (s *Source) getCode(list, position uint32) simd.RowCode {
+	return simd.GetRowCode(s.getCodes(list), rabitq.GetCodeRowSize(s.getCodebook().CodeDimension), position)
+}
+
+// getCodes returns the codes that the positions of list refer to.
+func (s *Source) getCodes(list uint32) []byte {
+	if s.Buffer != nil {
+		return s.Buffer.lists[list].Load().getCodes()
+	}
+	return s.Index.layout.Codes
+}
+
 func (s *Searcher) prefetchLocation(entry *candidate) {
 	source := &s.sources[entry.source]
 	if row := source.findRowEntry(entry); row != nil {
@@ -106,22 +119,26 @@ func (s *Searcher) prefetchFilter(entry *candidate) {
 }
 
 // acceptCandidate tests a candidate against its source's filter.
-func (s *Searcher) acceptCandidate(hit hitEntry) bool {
+func (s *Searcher) acceptCandidate(p *plan, hit hitEntry, list uint32) bool {
 	source := &s.sources[hit.Source]
 	if int(hit.Row) >= source.RowCount || source.isLargeRow(hit.Row) || s.isLosingDuplicate(hit) {
 		return false
 	}
-	if source.Filter != nil && !source.Filter.Matches(hit.Row) {
-		s.rejectedCount++
-		return false
+	if source.Filter == nil {
+		return true
 	}
-	return true
+	isMatch := source.Filter.Matches(hit.Row)
+	p.testedRows = append(p.testedRows, testedRow{hit.codeBound, s.states[hit.Source].matchShare, list, isMatch})
+	if !isMatch {
+		s.rejectedCount++
+	}
+	return isMatch
 }
 
 // pendingRow is a matching row whose vector is being prefetched.
 type pendingRow struct {
 	hitEntry
-	list uint32
+	list, codePosition uint32
 	// refiner is nil if the float32 vector is read. position addresses the row in it.
 	refiner  rabitq.Refiner
 	position uint32
@@ -157,12 +174,12 @@ func (s *Searcher) rerankCandidates(p *plan, rowLimit int) {
 		}
 		source := &s.sources[entry.source]
 		hit := hitEntry{Hit{Source: entry.source, Row: source.getCandidateRow(entry)}, entry.bound}
-		if !s.acceptCandidate(hit) {
+		if !s.acceptCandidate(p, hit, entry.list) {
 			continue
 		}
 		// Only its distance shows whether a row within the threshold is below MinDistance.
 		if entry.bound > s.threshold || s.query.MinDistance == nil {
-			p.addEvidence(entry.bound, entry.list)
+			p.addEvidence(*entry)
 		}
 		if entry.bound > s.threshold {
 			continue
@@ -173,7 +190,7 @@ func (s *Searcher) rerankCandidates(p *plan, rowLimit int) {
 		}
 		pending := &queue[tail%rerankPrefetchRows]
 		tail++
-		pending.hitEntry, pending.list = hit, entry.list
+		pending.hitEntry, pending.list, pending.codePosition = hit, entry.list, entry.position
 		pending.refiner, pending.position = source.findRefiner(entry.position)
 		s.prefetchRow(p, pending)
 	}
@@ -187,7 +204,7 @@ func (s *Searcher) rerankCandidate(p *plan, row *pendingRow) {
 	bound, belowRangeCount := row.codeBound, s.belowRangeCount
 	s.rerankRow(p, row)
 	if s.query.MinDistance != nil && s.belowRangeCount == belowRangeCount {
-		p.addEvidence(bound, row.list)
+		p.addEvidence(candidate{bound, row.Source, row.list, row.codePosition})
 	}
 }
 

@@ -2,6 +2,7 @@ package ivf
 
 import (
 	"math/bits"
+	"sync"
 	"unsafe"
 
 	"github.com/segue-db/segue/internal/base/simd"
@@ -19,6 +20,10 @@ type Index struct {
 	// groups and filledLists map a position to its list. filledLists has the lists that hold a row.
 	groups      []positionGroup
 	filledLists []uint32
+	// bucketRowCounts has the rows in the lists of each bucket of a matchCounter.
+	bucketRowCounts [matchBucketCount]uint32
+	// getScaleRanges caches measureScaleRanges.
+	getScaleRanges func() []scaleRange
 	regionSet
 }
 
@@ -42,9 +47,11 @@ func NewIndex(codebook *Codebook, stored *rabitq.Index, vectors column.Vectors) 
 
 func newIndex(codebook *Codebook, layout rabitq.Layout, refiner rabitq.Refiner) *Index {
 	x := &Index{codebook: codebook, layout: layout, refiner: refiner, groups: make([]positionGroup, layout.RowCount()/32+1)}
+	x.getScaleRanges = sync.OnceValue(x.measureScaleRanges)
 	for index, end := range layout.Offsets[1:] {
 		if start := layout.Offsets[index]; start < end {
 			x.groups[start/32].starts |= 1 << (start % 32)
+			x.bucketRowCounts[(layout.FirstList+uint32(index))%matchBucketCount] += end - start
 			x.filledLists = append(x.filledLists, layout.FirstList+uint32(index))
 		}
 	}

@@ -106,11 +106,7 @@ func (r *ranker) decodeLevels() {
 func (p *plan) ensureLevels(count int) {
 	isFitted := len(p.levels) > 0
 	if !isFitted {
-		p.levelBuffer = resize(p.levelBuffer, roundUp(p.codebook.ListCount(), 64))
-		p.levels, p.levelBuffer[0] = p.levelBuffer, maxLevel
-		for length := 1; length < len(p.levels); length *= 2 {
-			copy(p.levels[length:], p.levels[:length])
-		}
+		p.resetLevels()
 		p.decodeLevels()
 		isFitted = p.coveredGroupCount > len(p.groups)
 	}
@@ -125,6 +121,23 @@ func (p *plan) ensureLevels(count int) {
 		p.fitLevels()
 	}
 	p.convertScores()
+}
+
+// resetLevels gives every list maxLevel.
+func (p *plan) resetLevels() {
+	p.levelBuffer = resize(p.levelBuffer, roundUp(p.codebook.ListCount(), 64))
+	p.levels, p.levelBuffer[0] = p.levelBuffer, maxLevel
+	for length := 1; length < len(p.levels); length *= 2 {
+		copy(p.levels[length:], p.levels[:length])
+	}
+}
+
+// coverAllLevels makes findLevel use levels as they are. They need not be levels of scores, so each list below
+// maxLevel must have its distance.
+func (p *plan) coverAllLevels() {
+	p.coveredLevels = append(p.coveredLevels[:0], p.levels...)
+	p.coveredGroupCount, p.coveredListCount = p.codebook.getGroupCount(), p.codebook.ListCount()
+	p.convertedGroups = len(p.groups)
 }
 
 // convertScores sets the levels of the groups that were scored since its last call.

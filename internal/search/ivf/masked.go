@@ -34,7 +34,9 @@ func (s *Searcher) collectMaskedRows(p *plan, probed *probedSource, slice *listS
 		copy(s.states[slice.source].masks[first/64:], masks)
 		masks[0] &= ^uint64(0) << (start % 64)
 		masks[len(masks)-1] &= ^uint64(0) >> (-end % 64)
-		if denseRatio*countBits(masks) >= int(end-start) {
+		passedCount := countBits(masks)
+		p.countMaskedRows(slice.list, passedCount, float32(end-start)*probed.maskedCount/probed.rowCount)
+		if denseRatio*passedCount >= int(end-start) {
 			slice.start, slice.end = start, end
 			s.addSlice(p, slice)
 		} else {

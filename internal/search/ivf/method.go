@@ -92,7 +92,7 @@ func (s *Searcher) measureConcentration(p *plan) float32 {
 		largest.prefetchMasks(probes)
 		for _, probe := range probes {
 			first, end := largest.layout.GetListRange(probe.list)
-			end = min(end, first+MaxMaskedRows)
+			end = min(end, first+MaxMaskedRows, uint32(s.sources[largest.source].RowCount))
 			if first < end {
 				rowCount += float32(end - first)
 				passedCount += float32(countBits(largest.filter.MaskRows(first, end)))
@@ -235,8 +235,13 @@ func (s *Searcher) reviseMethods(p *plan) {
 }
 
 func (s *Searcher) setMethod(probed *probedSource, method scanMethod) {
-	probed.method, s.states[probed.source].masks = method, nil
-	if method == scanMasked {
-		s.states[probed.source].masks = s.getMaskBuffer(probed.source)
+	state, candidateCount := &s.states[probed.source], probed.rowCount
+	probed.method, state.masks = method, nil
+	switch method {
+	case scanMasked:
+		state.masks, candidateCount = s.getMaskBuffer(probed.source), probed.maskedCount
+	case scanListed:
+		candidateCount = probed.candidateCount
 	}
+	state.matchShare = min(probed.matchCount/max(candidateCount, 1), 1)
 }

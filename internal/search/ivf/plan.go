@@ -51,6 +51,8 @@ type sourceState struct {
 	filter IndexedFilter
 	// masks is nil unless the method is scanMasked. It is valid for the positions of the queued slices.
 	masks []uint64
+	// matchShare is the expected share of matching rows among the candidates of the method.
+	matchShare float32
 }
 
 func (p *plan) hasMethod(method scanMethod) bool {
@@ -193,23 +195,24 @@ func (s *Searcher) planSearch() (isProbing bool) {
 		if !p.decodeProbes(s.query.Probes) {
 			p.rankLists(RankOptions{K: s.query.K, ProbeCount: s.query.ProbeCount})
 		}
+		p.sortedCount = len(p.probes)
+		for index, probe := range p.probes {
+			p.setListDistance(probe.list, probe.distance)
+			p.listMeasures[probe.list].rank = uint32(index + 1)
+		}
 		p.totalRowCount, p.concentration = rowCount, s.measureConcentration(p)
 		p.depth = max(p.depth/p.concentration, float32(s.query.K))
 		s.selectMethods(p)
 		if len(p.sources) == 0 {
 			continue
 		}
-		p.sortedCount, p.targetCount = len(p.probes), p.limitCount(s.getProbeCount(p))
+		p.targetCount = p.limitCount(s.getProbeCount(p))
 		// Each round of scanListed reads all remaining candidates, so it starts with the whole count.
 		if s.query.ProbeCount <= 0 && !p.hasMethod(scanListed) {
 			p.setTargetCount(max(firstRoundShare*s.getProbeCount(p), min(p.difficulty, 1)*p.codebook.getMinProbeCount()))
 		}
 		p.targetCount = max(p.targetCount, min(s.query.MinProbeCount, p.codebook.ListCount()))
 		p.deviations = getCodeDeviations(s.query.K, s.query.HashFraction, p.difficulty)
-		for index, probe := range p.probes {
-			p.setListDistance(probe.list, probe.distance)
-			p.listMeasures[probe.list].rank = uint32(index + 1)
-		}
 		p.table.Build(p.query)
 		p.tableVariance, p.probedLists = p.table.GetErrorVariance(), resetBitmap(p.probedLists, p.codebook.ListCount())
 		isProbing = isProbing || len(p.sources) > 0

@@ -126,10 +126,6 @@ func (s *Searcher) collectSlices(p *plan, probes []probe) {
 	p.prefetchLookups(probes)
 	var slice listSlice
 	for _, probe := range probes {
-		// Received probes could repeat a list.
-		if testBit(p.probedLists, probe.list) {
-			continue
-		}
 		setBit(p.probedLists, probe.list)
 		p.startSlice(&slice, probe.list, probe.distance)
 		for index := range p.sources {

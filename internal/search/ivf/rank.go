@@ -209,12 +209,14 @@ func (r *ranker) decodeProbes(encoded []byte) bool {
 	if !(difficulty >= minDifficulty && difficulty <= maxDifficulty) || probeCount == 0 || levelsSize < 0 {
 		return false
 	}
+	r.masks = resetBitmap(r.masks, r.codebook.ListCount())
 	for ; len(body) > levelsSize; body = body[probeSize:] {
 		decoded := probe{binary.LittleEndian.Uint32(body), readFloat(body[4:])}
-		if int(decoded.list) >= r.codebook.ListCount() || !(decoded.distance >= 0) {
+		if int(decoded.list) >= r.codebook.ListCount() || testBit(r.masks, decoded.list) || !(decoded.distance >= 0) {
 			r.probes = r.probes[:0]
 			return false
 		}
+		setBit(r.masks, decoded.list)
 		r.probes = append(r.probes, decoded)
 	}
 	r.difficulty, r.encodedLevels = difficulty, body

@@ -61,9 +61,21 @@ func findBand(radius, typicalRadius float64) int {
 // measureRadius returns the distance of vector from center, which is nil for the origin.
 func measureRadius(center, vector []float32) float64 {
 	if center == nil {
-		return math.Sqrt(float64(simd.Dot(vector, vector)))
+		if squaredNorm := simd.Dot(vector, vector); simd.IsWellScaled(squaredNorm) {
+			return math.Sqrt(float64(squaredNorm))
+		}
+		return math.Sqrt(simd.DotFloat64(vector, vector))
 	}
-	return math.Sqrt(float64(simd.SquaredL2(center, vector)))
+	if squaredRadius := simd.SquaredL2(center, vector); simd.IsWellScaled(squaredRadius) {
+		return math.Sqrt(float64(squaredRadius))
+	}
+	// The float32 squares may have underflowed or overflowed.
+	var squaredRadius float64
+	for index, value := range vector {
+		difference := float64(value) - float64(center[index])
+		squaredRadius += difference * difference
+	}
+	return math.Sqrt(squaredRadius)
 }
 
 // normalizeForMetric returns vector, or under the cosine its unit vector in buffer.

@@ -43,15 +43,13 @@ type collector struct {
 	hasMaxDistance           bool
 	// belowRangeCount counts the rows that MinDistance has excluded.
 	belowRangeCount int
-	// duplicateBound is a code bound that two rows of equal distance have shared.
-	duplicateBound float32
 }
 
 // resetCollector prepares for hitCount hits. Once it has that many, it prunes at the pruneCount-th.
 func (c *collector) resetCollector(query *Query, hitCount, pruneCount int, threshold float32) {
 	c.hits.reset(hitCount, query.CompareTies)
 	c.upperBounds.reset(pruneCount, nil)
-	c.finalists, c.foundCount, c.duplicateBound = c.finalists[:0], 0, noCodeBound
+	c.finalists, c.foundCount = c.finalists[:0], 0
 	c.overestimated = c.overestimated[:0]
 	c.minDistance, c.maxDistance, c.hasMaxDistance = -infinity, infinity, query.MaxDistance != nil
 	if query.MinDistance != nil {
@@ -77,9 +75,6 @@ func (c *collector) addHit(entry hitEntry) {
 	if entry.codeBound > entry.Distance {
 		c.overestimated = append(c.overestimated, entry)
 		return
-	}
-	if c.hits.isFull() && entry.Distance == c.hits.entries[0].Distance && entry.codeBound == c.hits.entries[0].codeBound {
-		c.duplicateBound = entry.codeBound
 	}
 	c.hits.offerEntry(entry)
 }
@@ -107,14 +102,17 @@ func (c *collector) addOverestimated() {
 	}
 }
 
-// isLosingDuplicate reports whether entry repeats the vector of the worst hit and loses the tie.
-// Identical vectors have bit-identical bounds, so their copies cost no vector load.
-func (c *collector) isLosingDuplicate(entry hitEntry) bool {
-	if entry.codeBound != c.duplicateBound || entry.codeBound != c.hits.entries[0].codeBound {
+// isLosingDuplicate reports whether entry has the code bound of the worst hit and loses the tie, so that copies of the
+// query cost no vector load. A slightly different vector can have the same bound, so the worst hit must be as near as
+// the query itself.
+func (s *Searcher) isLosingDuplicate(entry hitEntry) bool {
+	if !s.hits.isFull() {
 		return false
 	}
-	entry.Distance = c.hits.entries[0].Distance
-	return c.hits.compareHits(entry.Hit, c.hits.entries[0].Hit) > 0
+	worst := &s.hits.entries[0]
+	entry.Distance = worst.Distance
+	return entry.codeBound == worst.codeBound && worst.Distance <= s.scorer.lowestDistance &&
+		s.hits.compareHits(entry.Hit, worst.Hit) > 0
 }
 
 func prefetchVector(vector []float32) {

@@ -34,6 +34,9 @@ type Searcher struct {
 	// keptCount is the number of candidates that the last rerank has left.
 	keptCount int
 	listedScratch
+	// In a verification, scaleRanges has an entry for each list, and cosines for each of the best rows.
+	scaleRanges []scaleRange
+	cosines     []float64
 	// maskBuffers holds the memory of each source's masks.
 	maskBuffers           [][]uint64
 	candidates, reordered []candidate
@@ -129,15 +132,21 @@ func (s *Searcher) searchSources(query *Query, sources []Source) {
 			s.scanExactSources()
 		}
 	}
+	s.mergeHits()
+	s.verifyPlans()
+	s.total.add(s.statistics)
+	s.dropReferences()
+}
+
+// mergeHits adds the hits of the collector to results.
+func (s *Searcher) mergeHits() {
 	s.scoreFinalists()
 	if len(s.overestimated) > 0 {
 		s.addOverestimated()
 	}
-	// Regions overlap, so a row can be found twice.
+	// Regions overlap and a verification repeats lists, so a row can be found twice.
 	s.results = slices.Compact(s.hits.appendSorted(s.results))
 	s.results = s.results[:min(len(s.results), s.hitCount)]
-	s.total.add(s.statistics)
-	s.dropReferences()
 }
 
 // GetShareCount returns how many of the k global results a share of a hash-sharded collection can

@@ -1,6 +1,7 @@
 package ivf
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -26,26 +27,34 @@ const (
 
 // evidence is the matching rows of one plan that have the lowest code bounds.
 type evidence struct {
-	// In an entry of bestRows, Distance is the bound and Row is the list.
-	bestRows hitHeap
+	// In an entry of bestRows, Distance is the bound, Row is the list, and Source is an index into evidenceRows.
+	bestRows     hitHeap
+	evidenceRows []candidate
 	// A row whose bound exceeds evidenceLimit is not one of them.
 	evidenceLimit float32
 	sortedBounds  []float32
+	// indexMatches counts the rows that scalar indexes pass.
+	indexMatches matchCounter
+	testedRows   []testedRow
 }
 
 func (e *evidence) resetEvidence(query *Query) {
-	e.bestRows.reset(max(minEvidenceRows, int(float32(query.K)*query.HashFraction)), nil)
-	e.evidenceLimit = infinity
+	e.bestRows.reset(max(minEvidenceRows, int(float32(query.K)*query.HashFraction)), compareLists)
+	e.evidenceRows, e.evidenceLimit = e.evidenceRows[:0], infinity
+	e.indexMatches, e.testedRows = matchCounter{}, e.testedRows[:0]
 	if query.ProbeCount > 0 {
 		e.evidenceLimit = -infinity
 	}
 }
 
-func (e *evidence) addEvidence(bound float32, list uint32) {
-	if !(bound < e.evidenceLimit) {
+func compareLists(left, right Hit) int { return cmp.Compare(left.Row, right.Row) }
+
+func (e *evidence) addEvidence(row candidate) {
+	if !(row.bound < e.evidenceLimit) {
 		return
 	}
-	e.bestRows.offerEntry(hitEntry{Hit: Hit{Row: list, Distance: bound}})
+	e.bestRows.offerEntry(hitEntry{Hit: Hit{Source: uint32(len(e.evidenceRows)), Row: row.list, Distance: row.bound}})
+	e.evidenceRows = append(e.evidenceRows, row)
 	if e.bestRows.isFull() {
 		e.evidenceLimit = e.bestRows.entries[0].Distance
 	}

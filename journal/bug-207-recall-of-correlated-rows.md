@@ -1,0 +1,57 @@
+# BUG-207: recall below 0.95 with near duplicates, correlated filters and tiny queries
+
+**Finder.** Independent testers (models) of reads. The manual listed the key hash, the common component and the cosines as limits.
+
+**Symptom.** Mean recall@10 with default parameters. The first five rows are the testers' scripts on a cluster, with their figures for "before". The others are package tests.
+
+| Rows and search | Before | After |
+| --- | --- | --- |
+| Groups of 50 near duplicates | 0.84 to 0.87 | @1 |
+| Tight clusters, and a filter that selects a tenth of them | 0.88 to 0.93 | @2 |
+| Inner product, and a filter that keeps the small norms | 0.88 to 0.90 | @3 |
+| A filter that matches one shard of 8 | 0.88 | @4 |
+| An inner-product query of scale 10^-25 | 0.23 to 0.30 | @5 |
+| Loose groups of 200, a query outside them, and a filter on the groups | 0.745 | @6 |
+| Sparse rows, and a filter on their largest element | 0.839 | @7 |
+| Inner product with a large common component, and a filter on the norm | 0.297 | @8 |
+| A range search among near duplicates | 0.937 | 0.999 |
+
+## Causes and fixes
+
+**The stopping rule had premises that nothing checked.** It takes its 32 best rows for independent samples, but near duplicates are one. Their code errors are also one, so
+a margin of 1 to 2 deviations lost whole groups. It assumes that a list's yield falls with its rank, which a correlated filter or uneven list radii break. And the
+calibration's queries are rows, so it knows nothing of a query outside the clusters.
+
+`premises.go` now tests the premises after the last round, and `verify.go` searches again if one is in doubt: see [the manual](../docs/index.md#verification). The second pass
+models a row's cosine as normally distributed. It measures the deviation for each query, on a sample of codes and on the tail of the best rows. It only adds hits.
+Training is unchanged: the search detects a calibration that does not apply, which also covers released codebooks.
+
+**A node pruned for its share of the results.** The proxy repeated the search only if the total was short, and the nodes then still pruned for their shares. Now it repeats if
+the merge uses up a node's share, or if a chi-squared test finds the hits on too few nodes. A search without `returns_share`, which includes an iterator's page, has a `hash_fraction` of 1.
+
+**`measureRadius` squared in float32.** A tiny query had the norm 0, so the regions of large rows were skipped. It now uses float64 outside the safe range.
+
+## Failed attempts
+
+We compared rules on about 60 synthetic shapes of 120,000 to 1,000,000 rows, with up to 9 filters each. The thresholds are round numbers, chosen on those shapes and on the cost of `headline`.
+No real data set was measured.
+
+- **Few distinct lists among the best rows, or a small spread, as the sign.** The first fired for a quarter of ordinary searches, and both missed groups that are divided among shards.
+- **One graded measure of similarity.** It scanned three times the codes of `headline`, and still left loose groups at 0.79 to 0.91.
+- **Verifying every query that needs 1/32 of the lists.** That is about 2% of the searches of `headline`, but it scanned 2.4 times the codes for no gain.
+- **A sample's deviation alone.** Sparse rows have a heavy tail, and stayed at 0.94.
+
+## Cost
+
+@COST
+
+## Tests
+
+`recall_correlation_test.go` in `internal/query/executor`, and `TestSearchIsRepeatedInFullIfItsBestHitsAreOnFewNodes` in `internal/role/proxy`. Each failed without the fix.
+
+## What remains
+
+- **Almost parallel rows under the cosine.** In three groups at 1,000 times their radius, recall against float64 cosines is 0.66, and 0.49 in one group. `exact` has the same recall: the
+  scores are float32, and neighbors are within a few steps of each other. A float64 inner product raised it only to 0.72 and 0.59, because the rounded scores tie. A fix needs a finer
+  distance in the responses, the merge and the iterators' cursors. `TestKnownBugAlmostParallelRowsAreNotOrderedByCosine` shows it.
+- The signs are statistical, so recall is measured and not proved. The lowest means that we saw are about @LOW.
