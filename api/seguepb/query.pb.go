@@ -393,8 +393,10 @@ type IterationView struct {
 	EndSequence uint64 `protobuf:"varint,2,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// In a response: like ReadResponse.fingerprint, but of the output fields and the node's distance kernels.
 	OutputFingerprint uint32 `protobuf:"varint,3,opt,name=output_fingerprint,json=outputFingerprint,proto3" json:"output_fingerprint,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In the response to a first page: the view is not retained, because one with other rows has the same ID and query.
+	IsIdInUse     bool `protobuf:"varint,4,opt,name=is_id_in_use,json=isIdInUse,proto3" json:"is_id_in_use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IterationView) Reset() {
@@ -446,6 +448,13 @@ func (x *IterationView) GetOutputFingerprint() uint32 {
 		return x.OutputFingerprint
 	}
 	return 0
+}
+
+func (x *IterationView) GetIsIdInUse() bool {
+	if x != nil {
+		return x.IsIdInUse
+	}
+	return false
 }
 
 type Search struct {
@@ -615,6 +624,7 @@ type ReadResponse struct {
 	// The time spent executing the request and waiting for its read index, without any time in a queue.
 	ExecutionUs uint32 `protobuf:"varint,9,opt,name=execution_us,json=executionUs,proto3" json:"execution_us,omitempty"`
 	// For an iteration: the sum of the hashes of the keys and vectors that match Iteration.filter.
+	// It includes each output_fingerprint if feature.HasFullFingerprint is true for Iteration.id.
 	Fingerprint *uint32 `protobuf:"varint,16,opt,name=fingerprint,proto3,oneof" json:"fingerprint,omitempty"`
 	// For an iteration: one entry per shard, unless the node lacks the feature iteration_restore.
 	IterationViews []*IterationView `protobuf:"bytes,17,rep,name=iteration_views,json=iterationViews,proto3" json:"iteration_views,omitempty"`
@@ -850,12 +860,13 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\tIteration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\x12*\n" +
-	"\x05views\x18\x03 \x03(\v2\x14.segue.IterationViewR\x05views\"\x80\x01\n" +
+	"\x05views\x18\x03 \x03(\v2\x14.segue.IterationViewR\x05views\"\xa1\x01\n" +
 	"\rIterationView\x12\x1d\n" +
 	"\n" +
 	"hash_start\x18\x01 \x01(\x04R\thashStart\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12-\n" +
-	"\x12output_fingerprint\x18\x03 \x01(\rR\x11outputFingerprint\"\xe9\x03\n" +
+	"\x12output_fingerprint\x18\x03 \x01(\rR\x11outputFingerprint\x12\x1f\n" +
+	"\fis_id_in_use\x18\x04 \x01(\bR\tisIdInUse\"\xe9\x03\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +

@@ -3,8 +3,10 @@ package milvusapi
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
@@ -18,7 +20,18 @@ const (
 	handleMarker    = 1 << 62
 	fingerprintBits = 32
 	// iterationIDCount is the number of IDs that fit between the marker and the fingerprint.
-	iterationIDCount = handleMarker >> fingerprintBits
+	iterationIDCount = feature.IterationIDCount
+	// maxIDAttempts bounds the IDs that one first page tries.
+	maxIDAttempts = 16
+)
+
+// idRange is the IDs from which a first page draws its own.
+type idRange struct{ first, count uint32 }
+
+var (
+	defaultIDs = idRange{0, firstUnboundedID}
+	// fullFingerprintIDs are those of feature.HasFullFingerprint.
+	fullFingerprintIDs = idRange{firstUnboundedID, feature.FullFingerprintIDCount}
 )
 
 func (h iterationHandle) isValid() bool { return h/handleMarker == 1 }
@@ -27,11 +40,13 @@ func (h iterationHandle) isValid() bool { return h/handleMarker == 1 }
 type iteration struct {
 	backend    DataBackend
 	collection *Collection
-	// id is below iterationIDCount.
-	id uint32
+	// id is below iterationIDCount. The first page draws it from candidateIDs.
+	id           uint32
+	candidateIDs idRange
 	// The handle stays 0 if a query node does not support iterations. Such a node searches its current rows.
 	iterationToken
-	// The handle has the fingerprint plus fingerprintOffset, which is at most maxFingerprintOffset.
+	// The handle has the fingerprint plus fingerprintOffset, which is at most maxFingerprintOffset. With an offset
+	// above 0, it also includes the output fingerprints.
 	fingerprintOffset, maxFingerprintOffset uint32
 	// canRestart is set while the client has no rows, so that any view is right.
 	canRestart bool
@@ -39,16 +54,16 @@ type iteration struct {
 
 func newIteration(backend DataBackend, collection *Collection, token iterationToken) *iteration {
 	id := uint32(token.handle>>fingerprintBits) % iterationIDCount
-	if token.handle == 0 {
-		id = rand.Uint32N(firstUnboundedID)
-	}
-	return &iteration{backend: backend, collection: collection, id: id, iterationToken: token}
+	return &iteration{backend: backend, collection: collection, id: id, candidateIDs: defaultIDs, iterationToken: token}
 }
 
 // runSearch fails instead of returning a page of other rows, which could repeat or skip a replaced one.
 func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (SearchResult, error) {
+	if i.handle == 0 {
+		return i.searchFirstPage(ctx, search)
+	}
 	result, err := i.searchViews(ctx, search, nil)
-	if err == nil && i.handle != 0 && !i.hasSameRows(result) && i.views != nil && result.Views != nil {
+	if err == nil && !i.hasSameRows(result) && i.views != nil && result.Views != nil {
 		hasFailedCall := result.HasFailedCall
 		result, err = i.searchViews(ctx, search, i.views)
 		result.HasFailedCall = result.HasFailedCall || hasFailedCall
@@ -57,11 +72,10 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 		return result, err
 	}
 	switch {
-	case i.handle == 0 || i.canRestart:
-		fingerprint := *result.Fingerprint + i.fingerprintOffset
-		i.handle, i.views = handleMarker|iterationHandle(i.id)<<fingerprintBits|iterationHandle(fingerprint), nil
+	case i.canRestart:
+		i.setToken(result)
 	case i.hasSameRows(result):
-		i.fingerprintOffset = uint32(i.handle) - *result.Fingerprint
+		i.fingerprintOffset = i.computeFingerprintOffset(result)
 	case result.HasFailedCall:
 		return SearchResult{}, NewError(ErrUnavailable,
 			"the query node with the rows of the search iterator has not answered; retry after a backoff")
@@ -72,8 +86,52 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 	if i.views == nil {
 		i.views, i.outputFingerprint = result.Views, sumOutputFingerprints(result.Views)
 	}
-	i.canRestart = false
 	return result, nil
+}
+
+// searchFirstPage draws an ID under which no query node has another iterator's rows for the same query.
+func (i *iteration) searchFirstPage(ctx context.Context, search SearchRequest) (SearchResult, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		i.id = i.candidateIDs.first + rand.Uint32N(i.candidateIDs.count)
+		result, err := i.searchViews(ctx, search, nil)
+		if err == nil && result.Views == nil && i.candidateIDs != defaultIDs {
+			// A node that describes no view answers a first page from any view with its ID, so all bits must be random.
+			i.candidateIDs, i.fingerprintOffset = defaultIDs, 0
+			continue
+		}
+		if err != nil || result.Fingerprint == nil {
+			return result, err
+		}
+		isIDInUse := slices.ContainsFunc(result.Views, (*seguepb.IterationView).GetIsIdInUse)
+		if isIDInUse && attemptCount < maxIDAttempts {
+			continue
+		}
+		i.setToken(result)
+		if isIDInUse {
+			// No client reports its end, so the other iterator has probably finished. This replaces its views.
+			_, err = i.searchViews(ctx, search, i.views)
+		}
+		return result, err
+	}
+}
+
+// setToken makes result the first page.
+func (i *iteration) setToken(result SearchResult) {
+	i.views, i.outputFingerprint = result.Views, sumOutputFingerprints(result.Views)
+	fingerprint := *result.Fingerprint
+	if i.fingerprintOffset > 0 {
+		fingerprint += i.outputFingerprint + i.fingerprintOffset
+	}
+	i.handle = handleMarker | iterationHandle(i.id)<<fingerprintBits | iterationHandle(fingerprint)
+	i.canRestart = false
+}
+
+// computeFingerprintOffset returns the offset with which setToken would derive the handle from result.
+func (i *iteration) computeFingerprintOffset(result SearchResult) uint32 {
+	if uint32(i.handle) == *result.Fingerprint {
+		return 0
+	}
+	return uint32(i.handle) - *result.Fingerprint - sumOutputFingerprints(result.Views)
 }
 
 // searchViews makes the query nodes restore views, unless that is nil.
@@ -92,7 +150,7 @@ func (i *iteration) hasSameRows(result SearchResult) bool {
 	if i.views != nil && result.Views != nil && i.outputFingerprint != sumOutputFingerprints(result.Views) {
 		return false
 	}
-	return result.Fingerprint != nil && uint32(i.handle)-*result.Fingerprint <= i.maxFingerprintOffset
+	return result.Fingerprint != nil && i.computeFingerprintOffset(result) <= i.maxFingerprintOffset
 }
 
 func sumOutputFingerprints(views []*seguepb.IterationView) (sum uint32) {

@@ -145,17 +145,6 @@ func TestPageFromAnotherViewIsRestoredOrRefused(t *testing.T) {
 	}
 }
 
-func TestKnownBugIteratorOfTheGoSDKDetectsOtherOutputValues(t *testing.T) {
-	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "grpc-go/1.71.0"))
-	backend, request := startIterator(ctx, t)
-	backend.outputFingerprint = 1
-	var violation error
-	if _, err := NewServer(backend).Search(ctx, request); err == nil {
-		violation = errors.New("a page from a view with other output values or kernels was accepted")
-	}
-	knownbug.ExpectFailure(t, "BUG-222", violation)
-}
-
 func TestKnownBugIteratorOfTheGoSDKSurvivesALostView(t *testing.T) {
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "grpc-go/1.71.0"))
 	backend, request := startIterator(ctx, t)

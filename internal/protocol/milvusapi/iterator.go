@@ -112,9 +112,13 @@ func (i *iteration) searchPage(
 		}
 	}
 	i.canRestart = iterator.lastBound == nil && iterator.token == ""
-	page, err := i.searchWholeTies(ctx, search, min(maxRowCount, maxTieRows))
 	// Released proxies cannot parse a token with views. They use the timestamp instead, which the Go SDK omits.
-	if strings.Contains(getHeader(ctx, userAgentHeader), "grpc-go") {
+	omitsViews := strings.Contains(getHeader(ctx, userAgentHeader), "grpc-go")
+	if omitsViews {
+		i.candidateIDs = fullFingerprintIDs
+	}
+	page, err := i.searchWholeTies(ctx, search, min(maxRowCount, maxTieRows))
+	if omitsViews {
 		i.views = nil
 	}
 	cursor.Token = i.formatToken()

@@ -3,9 +3,9 @@ package milvusapi
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"strings"
 
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
@@ -14,7 +14,7 @@ import (
 // application's own radius. Only the first page states that one, and so the handle stores it.
 const (
 	// The IDs from firstUnboundedID on mark an iteration without a radius. As the bits of a radius, they are NaN.
-	firstUnboundedID = iterationIDCount - 1<<16
+	firstUnboundedID = iterationIDCount - feature.FullFingerprintIDCount
 	// A fingerprint offset of 1 to radiusOffsetCount has the low bits of the radius. The ID then has the others, and
 	// one of radiusIDCount random numbers that gives each iterator its own view.
 	radiusOffsetCount = 1 << 16
@@ -52,20 +52,13 @@ func (i *iteration) searchRangePage(ctx context.Context, search SearchRequest, r
 }
 
 func (i *iteration) searchFirstRangePage(ctx context.Context, search SearchRequest) (SearchResult, error) {
-	if search.MaxDistance == nil {
-		i.id = firstUnboundedID + rand.Uint32N(iterationIDCount-firstUnboundedID)
-		return i.runSearch(ctx, search)
+	i.candidateIDs = fullFingerprintIDs
+	if search.MaxDistance != nil {
+		radiusBits := math.Float32bits(*search.MaxDistance)
+		i.candidateIDs = idRange{radiusBits / radiusOffsetCount * radiusIDCount, radiusIDCount}
+		i.fingerprintOffset = radiusBits%radiusOffsetCount + 1
 	}
-	bounded, radiusBits := *i, math.Float32bits(*search.MaxDistance)
-	bounded.id = radiusBits/radiusOffsetCount*radiusIDCount + rand.Uint32N(radiusIDCount)
-	bounded.fingerprintOffset = radiusBits%radiusOffsetCount + 1
-	page, err := bounded.runSearch(ctx, search)
-	if err == nil && page.Views == nil {
-		// A node that describes no view answers a first page from any view with its ID, so all bits must be random.
-		return i.runSearch(ctx, search)
-	}
-	*i = bounded
-	return page, err
+	return i.runSearch(ctx, search)
 }
 
 // findFirstUnrounded returns the lowest distance that roundScore takes to at least rounded, which is finite.

@@ -28,25 +28,32 @@ func executeIteration(ctx context.Context, current []*shard.View, request *segue
 	views := make([]*shard.View, len(current))
 	descriptions := make([]*seguepb.IterationView, len(current))
 	var fingerprint uint32
+	isFirstPage := !feature.Set(request.GetRequiredFeatures()).Contains(feature.IterationViews)
 	for index, view := range current {
-		retained, isFound := view.AcquireIterationView(key)
+		var retained shard.IterationView
+		var isFound, isIDInUse bool
+		// A view with the key of a first page belongs to another iterator.
+		if !isFirstPage {
+			retained, isFound = view.AcquireIterationView(key)
+		}
 		if isFound {
 			defer retained.Release()
 		}
 		endSequence := findEndSequence(request.GetIteration(), view)
-		// The view that a first page finds belongs to another iterator.
-		isFirstPage := !feature.Set(request.GetRequiredFeatures()).Contains(feature.IterationViews)
-		if !isFound || isFirstPage || endSequence != 0 && endSequence != retained.GetEndSequence() {
+		if !isFound || endSequence != 0 && endSequence != retained.GetEndSequence() {
 			if retained, err = buildIterationView(ctx, view, cmp.Or(endSequence, view.GetEndSequence()), request); err != nil {
 				return newErrorResponse(request, err)
 			}
-			retained.RetainView(key)
+			isIDInUse = !retained.RetainView(key, !isFirstPage)
 		}
 		views[index] = retained.View
 		fingerprint += retained.Fingerprint
+		if feature.HasFullFingerprint(key.ID) {
+			fingerprint += retained.OutputFingerprint
+		}
 		descriptions[index] = &seguepb.IterationView{
 			HashStart: view.GetShard().GetRange().GetStart(), EndSequence: retained.GetEndSequence(),
-			OutputFingerprint: retained.OutputFingerprint,
+			OutputFingerprint: retained.OutputFingerprint, IsIdInUse: isIDInUse,
 		}
 	}
 	response := executeOnViews(ctx, views, current, request)

@@ -63,13 +63,9 @@ func (v *View) AcquireIterationView(key IterationKey) (retained IterationView, i
 	return entry.IterationView, true
 }
 
-// RetainView makes v, to whose files the caller holds a reference, the view of key, in place of any other.
-func (v IterationView) RetainView(key IterationKey) {
-	// A page is an exact search, so it does not need to keep the merged indexes alive.
-	v.View = new(*v.View)
-	v.attachment = nil
-	v.files.references.Add(1)
-
+// RetainView makes v, to whose files the caller holds a reference, the view of key. Without mustReplace, it keeps a
+// view of key that has other fingerprints, and returns false.
+func (v IterationView) RetainView(key IterationKey, mustReplace bool) (isRetained bool) {
 	cache := &v.replica.iterations
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -78,9 +74,18 @@ func (v IterationView) RetainView(key IterationKey) {
 		time.AfterFunc(iterationSweepPeriod, v.replica.sweepIterations)
 	}
 	if replaced := cache.byKey[key]; replaced != nil {
+		other := replaced.Value.(*retainedView)
+		if !mustReplace && (other.Fingerprint != v.Fingerprint || other.OutputFingerprint != v.OutputFingerprint) {
+			return false
+		}
 		cache.evictLocked(replaced)
 	}
+	// A page is an exact search, so it does not need to keep the merged indexes alive.
+	v.View = new(*v.View)
+	v.attachment = nil
+	v.files.references.Add(1)
 	cache.byKey[key] = cache.entries.PushFront(&retainedView{v, key, time.Now()})
+	return true
 }
 
 func (c *iterationCache) evictLocked(element *list.Element) {

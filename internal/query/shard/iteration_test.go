@@ -113,9 +113,12 @@ func TestFirstPageIgnoresAnEarlierViewWithItsID(t *testing.T) {
 
 	c.writeChunk(testWrite{record.Delete, []int{4}})
 	c.applyLog(replica, c.getEndSequence())
-	c.executePage(&seguepb.Iteration{Id: 1}, 0, schema.FindPrimaryKey(c.schema).GetName()+" < 500", replica)
+	text := schema.FindPrimaryKey(c.schema).GetName() + " < 500"
+	c.executePage(&seguepb.Iteration{Id: 1}, 0, text, replica)
 	serials, _ := c.readIterationPage(1, "", replica)
-	require.Len(t, serials, 999, "an iterator with the same ID and another filter has its own view")
+	require.Len(t, serials, 1000)
+	serials, _ = c.readIterationPage(1, text, replica)
+	require.Len(t, serials, 498, "an iterator with the same ID and another filter has its own view")
 }
 
 func TestThousandsOfIterationsDoNotEvictAView(t *testing.T) {
