@@ -19,6 +19,10 @@ func (e *executor) addSource(table *filter.Table, rowCount int) *source {
 	added := &e.sources[len(e.sources)-1]
 	added.rowCount, added.estimate = rowCount, -1
 	added.selection.Bind(e.program, table, rowCount, &e.checkpoint)
+	// An approximate search verifies only the rows that it returns.
+	if search := e.request.GetSearch(); search == nil || search.GetExact() {
+		added.selection.RecordReads()
+	}
 	return added
 }
 
@@ -105,5 +109,13 @@ func (e *executor) bindKeys(keys *column.Column) {
 		if e.sources[sourceIndex].selection.Matches(row) {
 			e.hits = append(e.hits, ivf.Hit{Source: uint32(sourceIndex), Row: row})
 		}
+	}
+	e.verifyReads()
+}
+
+// verifyReads fails the request if a value by which it has accepted or rejected a row is damaged.
+func (e *executor) verifyReads() {
+	for index := range e.sources {
+		e.sources[index].selection.VerifyReads()
 	}
 }

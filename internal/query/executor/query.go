@@ -41,6 +41,7 @@ func (e *executor) executeQuery() error {
 	}
 	e.sortHits()
 	e.truncateHits()
+	e.verifyReads()
 	return e.checkpoint.Err()
 }
 
@@ -76,7 +77,13 @@ type keyCollector struct {
 	hasCutoff bool
 }
 
+// recordKeyRead adds the key of hit to the values that verifyReads checks.
+func (c *keyCollector) recordKeyRead(hit ivf.Hit) {
+	c.sources[hit.Source].selection.AddRead(0, hit.Row)
+}
+
 func (c *keyCollector) addHit(hit ivf.Hit) {
+	c.recordKeyRead(hit)
 	if c.hasCutoff && c.compareKeys(hit, c.hits[c.limit-1]) > 0 {
 		return
 	}
@@ -157,7 +164,9 @@ func (c *keyCollector) mergeCursors(cursors []keyCursor) {
 			count := min(step, len(candidates))
 			if hasBound {
 				count = sort.Search(count, func(offset int) bool {
-					return c.compareKeys(ivf.Hit{Source: uint32(index), Row: candidates[offset]}, bound) > 0
+					candidate := ivf.Hit{Source: uint32(index), Row: candidates[offset]}
+					c.recordKeyRead(candidate)
+					return c.compareKeys(candidate, bound) > 0
 				})
 			}
 			c.addMatches(uint32(index), candidates[:count])

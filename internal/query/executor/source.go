@@ -163,6 +163,7 @@ func (s *source) findRows() []uint32 {
 // appendLiveRows evaluates the filter into buffer, which is empty.
 func (s *source) appendLiveRows(buffer []uint32) []uint32 {
 	rows, liveCount := s.selection.AppendRows(buffer), 0
+	s.selection.VerifyReads()
 	if !s.hasDeadRows {
 		return rows
 	}

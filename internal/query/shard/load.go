@@ -334,6 +334,10 @@ func (l *loader) indexKeys(ctx context.Context) (err error) {
 	}
 	checkpoint := preempt.NewCheckpoint(ctx)
 	l.next.segmentKeys, err = l.next.segmentKeys.ReplaceMembers(members, &checkpoint)
+	// The tombstones and the key index have used the keys, also of the segments that were already open.
+	for _, segment := range l.next.segments {
+		segment.VerifyColumn(0, &checkpoint)
+	}
 	if errors.Is(err, keyindex.ErrDuplicateKey) {
 		return format.NewCorruptError(format.KindSegment, "%v", err)
 	}
@@ -361,7 +365,11 @@ func (r *Replica) openTombstones(source *version, appliedSequence uint64) ([]tom
 		if err != nil {
 			return nil, err
 		}
-		stream, err := tombstoneCodec.Open(source.files.getData(file.GetFile()))
+		opened := source.files.byKey[file.GetFile().GetKey()].File
+		if err := r.files.NewBlockVerifier(opened).VerifyBytes(opened.Data); err != nil {
+			return nil, err
+		}
+		stream, err := tombstoneCodec.Open(opened.Data)
 		count, width := stream.Count, stream.Layout.Width
 		if err == nil && (uint64(count) != file.GetTombstoneCount() || count > 0 && width != keyWidth) {
 			err = format.NewCorruptError(format.KindTombstone, "%d keys of width %d, expected %d of width %d", count, width, file.GetTombstoneCount(), keyWidth)

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"bytes"
-
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/format/record"
@@ -64,7 +62,7 @@ func (t *mutationTarget) deleteSegmentRows(keys *column.Column, batch []hashedRo
 	}
 	for index, location := range candidates {
 		segment, key := t.segments[location.Member], keys.Bytes(keyRows[index])
-		if segment.deletes != nil && bytes.Equal(segment.GetKeys().Bytes(int(location.Row)), key) {
+		if segment.deletes != nil && segment.hasKey(location.Row, key) {
 			segment.deletes.markDeleted(location.Row)
 		}
 	}

@@ -62,7 +62,7 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 	result := &openSegment{metadata: metadata, reader: reader}
 	result.segment = result
 	result.scratch = openFiles[0].Derive
-	result.Table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}}
+	result.Table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}, Verifier: &result.RowSet}
 	result.Vectors = make([]ivf.Source, len(columns))
 	for index, layout := range columns {
 		if schema.IsVector(schema.FindField(l.config.Schema, layout.FieldID)) {
@@ -74,7 +74,7 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 			return nil, err
 		}
 	}
-	result.verifier = filecache.NewBlockVerifier(openFiles)
+	result.verifier = l.files.NewBlockVerifier(openFiles...)
 	for _, reference := range metadata.GetIndexes() {
 		if err := l.decodeIndex(result, reference); err != nil {
 			return nil, fmt.Errorf("index %s: %w", reference.GetFile().GetKey(), err)
@@ -126,7 +126,7 @@ func (s *openSegment) forEachCoveredRow(ctx context.Context, tombstones *keyinde
 			visit(uint32(row))
 		}
 	}
-	return nil
+	return s.verifier.VerifyBytes(positions.Data)
 }
 
 func (s liveSegment) deleteRowsOutside(hashRange *seguepb.HashRange) {

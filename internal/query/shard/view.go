@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"bytes"
-	"cmp"
-
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/model/column"
@@ -51,23 +48,6 @@ func (s *RowSet) CopyValue(destination *column.Column, columnIndex, row int) {
 		return
 	}
 	destination.Append(s.GetValue(columnIndex, row))
-}
-
-// VerifyValue returns filecache.ErrDamaged unless the stored form of one value has its original bytes.
-func (s *RowSet) VerifyValue(columnIndex, row int) error {
-	if s.segment == nil {
-		return nil
-	}
-	values, verifier := &s.Table.Columns[columnIndex], s.segment.verifier
-	var offsets, nullFlag []byte
-	if len(values.Offsets) > 0 {
-		offsets = column.Cast[byte](values.Offsets[row : row+2])
-	}
-	if len(values.Nulls) > 0 {
-		nullFlag = values.Nulls[row : row+1]
-	}
-	return cmp.Or(
-		verifier.VerifyBytes(offsets), verifier.VerifyBytes(nullFlag), verifier.VerifyBytes(s.GetValue(columnIndex, row)))
 }
 
 // Part is a RowSet with its deletes as of one view.
@@ -171,7 +151,7 @@ func (v *View) FindRow(key []byte) (partIndex int, row uint32) {
 	hash := keyindex.HashKey(key)
 	for _, location := range v.segmentKeys.AppendCandidates(make([]keyindex.Location, 0, 8), hash) {
 		part := &v.Parts[location.Member]
-		if !part.IsDeleted(location.Row) && bytes.Equal(part.GetKeys().Bytes(int(location.Row)), key) {
+		if !part.IsDeleted(location.Row) && part.hasKey(location.Row, key) {
 			return location.Member, location.Row
 		}
 	}

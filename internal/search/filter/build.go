@@ -29,6 +29,9 @@ func (t *Table) BuildIndex(target IndexTarget, checkpoint *preempt.Checkpoint) {
 	} else {
 		builder.indexValues()
 	}
+	if t.Verifier != nil {
+		t.Verifier.VerifyColumn(index.source.columnIndex, checkpoint)
+	}
 	if checkpoint.Err() != nil {
 		return
 	}
@@ -186,6 +189,8 @@ func (b *indexBuilder) indexElements() {
 	for rank, entry := range entries {
 		b.rows[rank] = entry.row
 		if rank == 0 || entry.value != entries[rank-1].value {
+			// No search verifies a dictionary, so it must not alias a file.
+			entry.value.text = strings.Clone(entry.value.text)
 			b.dictionary, b.starts = append(b.dictionary, entry.value), append(b.starts, uint32(rank))
 		}
 	}

@@ -14,6 +14,8 @@ type Table struct {
 	Columns column.Batch
 	// Indexes is shared by all the prefixes of one set of rows.
 	Indexes *Indexes
+	// Verifier is nil for rows on the heap.
+	Verifier Verifier
 }
 
 // Indexes holds the scalar indexes of a set of rows. The zero value is empty. Reads are lock-free.

@@ -139,12 +139,13 @@ func (s *Selection) appendLeafSpans(leaf predicate, planned *condition) (found, 
 	if index == nil || s.checkpoint.ShouldStop(searchTime) {
 		return false, false
 	}
+	reader := indexReader{index, &s.reads}
 	isExact = true
 	switch typed := leaf.(type) {
 	case *interval, *integerInterval:
-		s.spans = append(s.spans, index.findSpan(getInterval(typed)))
+		s.spans = append(s.spans, reader.findSpan(getInterval(typed)))
 	case *nullTest:
-		if nullCount := index.countNulls(); typed.negated {
+		if nullCount := reader.countNulls(); typed.negated {
 			s.spans = append(s.spans, span{index, nullCount, len(index.rows)})
 		} else {
 			s.spans = append(s.spans, span{index, 0, nullCount})
@@ -161,7 +162,7 @@ func (s *Selection) appendLeafSpans(leaf predicate, planned *condition) (found, 
 		isExact, planned.mayOverlap = len(typed.set.scalars) == 1, planned.mayOverlap || len(s.spans)-start > 1
 	case *patternMatch:
 		prefix := makeString(getPatternPrefix(typed.pattern))
-		s.spans = append(s.spans, index.findPrefixSpan(prefix))
+		s.spans = append(s.spans, reader.findPrefixSpan(prefix))
 		isExact = typed.pattern[len(prefix.text):] == "%"
 	}
 	planned.indexedRowCount = min(planned.indexedRowCount, index.rowCount)
@@ -177,19 +178,20 @@ func getInterval(leaf predicate) *interval {
 }
 
 func (s *Selection) appendMembershipSpans(index *scalarIndex, leaf *membership) {
+	reader := indexReader{index, &s.reads}
 	// gap is the ranks after the previous value that a negated membership matches.
 	gap := span{index, 0, len(index.rows)}
 	if leaf.requiredKind != kindNull {
-		gap = index.findSpan(&interval{kind: leaf.requiredKind})
+		gap = reader.findSpan(&interval{kind: leaf.requiredKind})
 	} else if leaf.negated {
-		gap.first = index.countNulls()
+		gap.first = reader.countNulls()
 	}
 	for _, scalar := range leaf.set.scalars {
 		if s.checkpoint.ShouldStop(searchTime) {
 			return
 		}
 		point := bound{scalar, true}
-		ranks := index.findSpan(&interval{kind: scalar.kind, lower: point, upper: point})
+		ranks := reader.findSpan(&interval{kind: scalar.kind, lower: point, upper: point})
 		if leaf.negated {
 			ranks.first, ranks.end, gap.first = gap.first, ranks.first, ranks.end
 		}

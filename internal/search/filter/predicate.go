@@ -142,6 +142,7 @@ func (i *interval) specialize() predicate {
 
 func (i *integerInterval) matchesRow(e *evaluator, row int) bool {
 	values := &e.columns[i.columnIndex]
+	e.reads.addRow(i.columnIndex, row)
 	return uint64(values.Int64(row)-i.minimum) <= uint64(i.maximum-i.minimum) && !values.IsNull(row)
 }
 

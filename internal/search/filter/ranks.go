@@ -42,7 +42,7 @@ func (x *scalarIndex) getSortKey(v value) uint64 {
 
 func (x *scalarIndex) indexFences() {
 	if first := slices.IndexFunc(x.fences, func(fence value) bool { return fence.kind == kindString }); first >= 0 {
-		x.commonPrefix = x.fences[first].text
+		x.commonPrefix = strings.Clone(x.fences[first].text)
 		for _, fence := range x.fences[first:] {
 			for fence.kind == kindString && !strings.HasPrefix(fence.text, x.commonPrefix) {
 				x.commonPrefix = x.commonPrefix[:len(x.commonPrefix)-1]
@@ -104,21 +104,39 @@ type span struct {
 
 func (s span) getRows() []uint32 { return s.index.rows[s.first:s.end] }
 
+// indexReader searches an index for a Selection.
+type indexReader struct {
+	index *scalarIndex
+	reads *readLog
+}
+
+// findRank is scalarIndex.search. The result of a binary search is right if the two values beside it are intact.
+func (r indexReader) findRank(boundary value, isReached func(value) bool) int {
+	x := r.index
+	rank := x.search(boundary, isReached)
+	if x.starts == nil && r.reads.maxRowCount > 0 {
+		for _, row := range x.rows[max(rank-1, 0):min(rank+1, len(x.rows))] {
+			r.reads.addRow(x.source.columnIndex, int(row))
+		}
+	}
+	return rank
+}
+
 // findSpan returns the ranks of the values in bounds.
-func (x *scalarIndex) findSpan(bounds *interval) span {
-	first := x.search(bounds.lower.value, bounds.isReached)
-	return span{x, first, max(first, x.search(bounds.upper.value, bounds.isAbove))}
+func (r indexReader) findSpan(bounds *interval) span {
+	first := r.findRank(bounds.lower.value, bounds.isReached)
+	return span{r.index, first, max(first, r.findRank(bounds.upper.value, bounds.isAbove))}
 }
 
 // findPrefixSpan returns the ranks of the strings that start with prefix.
-func (x *scalarIndex) findPrefixSpan(prefix value) span {
-	first := x.search(prefix, func(v value) bool { return compareValues(v, prefix) >= 0 })
-	end := x.search(value{}, func(v value) bool {
+func (r indexReader) findPrefixSpan(prefix value) span {
+	first := r.findRank(prefix, func(v value) bool { return compareValues(v, prefix) >= 0 })
+	end := r.findRank(value{}, func(v value) bool {
 		return compareValues(v, prefix) > 0 && (v.kind != kindString || !strings.HasPrefix(v.text, prefix.text))
 	})
-	return span{x, first, end}
+	return span{r.index, first, end}
 }
 
-func (x *scalarIndex) countNulls() int {
-	return x.search(value{}, func(v value) bool { return v.kind != kindNull })
+func (r indexReader) countNulls() int {
+	return r.findRank(value{}, func(v value) bool { return v.kind != kindNull })
 }

@@ -21,6 +21,7 @@ type Selection struct {
 	evaluator
 	root     predicate
 	indexes  *Indexes
+	verifier Verifier
 	rowCount int
 
 	isPlanned bool
@@ -49,7 +50,8 @@ type selectionScratch struct {
 // that program reads have rowCount rows. Once checkpoint has stopped, every result is arbitrary.
 func (s *Selection) Bind(program *Program, table *Table, rowCount int, checkpoint *preempt.Checkpoint) {
 	s.Reset()
-	s.evaluator, s.indexes, s.rowCount = evaluator{table.Columns, checkpoint}, table.Indexes, rowCount
+	s.evaluator = evaluator{columns: table.Columns, checkpoint: checkpoint}
+	s.indexes, s.verifier, s.rowCount = table.Indexes, table.Verifier, rowCount
 	if program != nil {
 		s.root, s.undecidedColumns = program.root, program.columns
 	}
@@ -221,6 +223,7 @@ func (s *Selection) appendScannedRows(rows []uint32, firstScanned int) []uint32 
 		end := min(first+chunkRows, s.rowCount)
 		if integers, isInteger := s.root.(*integerInterval); isInteger {
 			rows = integers.appendRows(rows, s.columns, first, end)
+			s.reads.addRows(integers.columnIndex, first, end)
 			continue
 		}
 		for word, mask := range s.MaskRows(uint32(first), uint32(end)) {

@@ -17,6 +17,7 @@ const leafTime = 10 * time.Nanosecond
 type evaluator struct {
 	columns    column.Batch
 	checkpoint *preempt.Checkpoint
+	reads      readLog
 }
 
 // term computes a value from a row.
@@ -50,6 +51,7 @@ func (r *reference) evaluate(e *evaluator, row int) value {
 	if e.checkpoint.ShouldStop(estimateLoadTime(values, row)) {
 		return value{}
 	}
+	e.reads.addRow(r.columnIndex, row)
 	return r.load(values, row)
 }
 

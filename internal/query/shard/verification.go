@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/storage/filecache"
+)
+
+// The methods of this file that return no error report damage through the replica's filecache.Group, so that the
+// enclosing filecache.RunGuarded fails.
+const (
+	// verifiedStepBytes is about the size that is verified between two checkpoints.
+	verifiedStepBytes = 256 << 10
+	// verifiedBytesPerNanosecond estimates the speed of the checksum.
+	verifiedBytesPerNanosecond = 8
+)
+
+// VerifyValue returns filecache.ErrDamaged unless the stored form of one value has its original bytes.
+func (s *RowSet) VerifyValue(columnIndex, row int) error {
+	if s.segment == nil {
+		return nil
+	}
+	return s.verifyValues(columnIndex, row, row+1)
+}
+
+// VerifyColumn implements filter.Verifier.
+func (s *RowSet) VerifyColumn(columnIndex int, checkpoint *preempt.Checkpoint) {
+	if s.segment != nil {
+		s.verifyInSteps(columnIndex, 0, s.GetKeys().Len(), checkpoint)
+	}
+}
+
+// VerifyRows implements filter.Verifier. Rows that are less than a block apart are verified as one range.
+func (s *RowSet) VerifyRows(columnIndex int, rows []uint32, checkpoint *preempt.Checkpoint) {
+	if s.segment == nil || len(rows) == 0 {
+		return
+	}
+	slices.Sort(rows)
+	first, maxGap := rows[0], uint32(filecache.BlockBytes/s.estimateValueBytes(columnIndex)+1)
+	for index, row := range rows {
+		if index > 0 && row-rows[index-1] > maxGap {
+			s.verifyInSteps(columnIndex, int(first), int(rows[index-1])+1, checkpoint)
+			first = row
+		}
+	}
+	s.verifyInSteps(columnIndex, int(first), int(rows[len(rows)-1])+1, checkpoint)
+}
+
+// hasKey reports whether row, which the key index lists for the hash of key, has that key. A difference is rare
+// unless the stored key is damaged.
+func (s *RowSet) hasKey(row uint32, key []byte) bool {
+	if bytes.Equal(s.GetKeys().Bytes(int(row)), key) {
+		return true
+	}
+	_ = s.VerifyValue(0, int(row))
+	return false
+}
+
+// estimateValueBytes returns at least 1.
+func (s *RowSet) estimateValueBytes(columnIndex int) int {
+	meanBytes := len(s.Table.Columns[columnIndex].Data) / max(s.GetKeys().Len(), 1)
+	return max(meanBytes, 4*s.Vectors[columnIndex].Vectors.Dimension, 1)
+}
+
+func (s *RowSet) verifyInSteps(columnIndex, first, end int, checkpoint *preempt.Checkpoint) {
+	valueBytes := s.estimateValueBytes(columnIndex)
+	for first < end {
+		rowCount := min(end-first, verifiedStepBytes/valueBytes+1)
+		duration := time.Duration((filecache.BlockBytes + rowCount*valueBytes) / verifiedBytesPerNanosecond)
+		if checkpoint.ShouldStop(duration) || s.verifyValues(columnIndex, first, first+rowCount) != nil {
+			return
+		}
+		first += rowCount
+	}
+}
+
+// verifyValues checks the rows [first, end) of a segment's column.
+func (s *RowSet) verifyValues(columnIndex, first, end int) error {
+	values, verifier := &s.Table.Columns[columnIndex], s.segment.verifier
+	if len(values.Data) == 0 && s.Vectors[columnIndex].Vectors.Dimension > 0 {
+		return s.verifyVectors(columnIndex, first, end)
+	}
+	var offsets, nullFlags []byte
+	data := values.Data[first*values.Width : end*values.Width]
+	if values.Width == 0 {
+		offsets = column.Cast[byte](values.Offsets[first : end+1])
+		data = values.Data[values.Offsets[first]:values.Offsets[end]]
+	}
+	if len(values.Nulls) > 0 {
+		nullFlags = values.Nulls[first:end]
+	}
+	return cmp.Or(verifier.VerifyBytes(offsets), verifier.VerifyBytes(nullFlags), verifier.VerifyBytes(data))
+}
+
+func (s *RowSet) verifyVectors(columnIndex, first, end int) (err error) {
+	vectors := &s.Vectors[columnIndex].Vectors
+	for first < end && err == nil {
+		page := first >> vectors.PageShift
+		elements := vectors.Pages[page][(first-page<<vectors.PageShift)*vectors.Dimension:]
+		rowCount := min(end, (page+1)<<vectors.PageShift) - first
+		err = s.segment.verifier.VerifyBytes(column.Cast[byte](elements[:rowCount*vectors.Dimension]))
+		first += rowCount
+	}
+	return err
+}
