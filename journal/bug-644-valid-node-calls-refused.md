@@ -14,4 +14,4 @@ accepted for a field that is not nullable, since a row without its value is refu
 **Cost:** a second parse of each Node delete; not measured.
 
 **Remaining.** Two valid calls stay refused, because their faulty forms look the same and lose data silently: a delete with a template list of integers on a dynamic, JSON or floating-point
-field, and `default_value: null` on a nullable JSON or array field.
+field, and `default_value: null` on a nullable JSON or array field. `node_refusals_test.go` has an expected failure for each.
