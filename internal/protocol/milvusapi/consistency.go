@@ -51,17 +51,23 @@ func isStrongLevel(collection *Collection, request readRequest, timestamp uint64
 }
 
 // mayLackOwnWrite reports whether a read must be strong because timestamp may not be that of its client's last write.
-// The SDKs that send one keep it per name, and a collection with an alias has several names.
+// The SDKs that send one keep it per name, so it omits the writes through an alias or a former name.
 func mayLackOwnWrite(routing *seguepb.Routing, collection *Collection, request readRequest, timestamp uint64) bool {
 	if !request.GetUseDefaultConsistency() || timestamp == 0 {
 		return false
 	}
-	for _, collectionID := range routing.GetAliases() {
-		if collectionID == collection.GetCollection().GetId() {
-			return getConsistencyLevel(collection) != commonpb.ConsistencyLevel_Eventually
+	return hasHadOtherName(routing, collection.GetCollection().GetId()) &&
+		getConsistencyLevel(collection) != commonpb.ConsistencyLevel_Eventually
+}
+
+// hasHadOtherName reports whether a collection may have had several names within maxStaleness.
+func hasHadOtherName(routing *seguepb.Routing, collectionID uint64) bool {
+	for _, aliasedID := range routing.GetAliases() {
+		if aliasedID == collectionID {
+			return true
 		}
 	}
-	return false
+	return time.Since(time.UnixMilli(routing.GetNameLossUnixMs()[collectionID])) < maxStaleness
 }
 
 // hasCollectionLevel reports whether request names the level of collection. The Node SDK sends that in a search
