@@ -20,5 +20,16 @@
 more filters; neither was timed.
 
 **Remaining.** Pages can still repeat a row if the index itself changes between them: at a flush, a new codebook, the idle rebuild, a move of replicas or a new scalar index
-(`TestKnownBugHitsDoNotChangeWhenTheRowsAreIndexed`). An offset carries no state, and a first page is an ordinary search, so only making every search exact would prevent that. By the
-code, a conversion can still change a rare search: one that abandons its probing near the cost limit, or has regions, or a key list or `range_filter` on several nodes.
+(`TestKnownBugHitsDoNotChangeWhenTheRowsAreIndexed`). By the code, a conversion can still change a rare search: one that abandons its probing near the cost limit, or has regions, or a key list or `range_filter` on several nodes.
+
+**Why no server can prevent that.** Let a search have the first page P before the index changes, and another first page Q afterwards. Q has a row r that P lacks. One client reads P and a second
+reads Q, and both then read all later pages. Their requests are identical, since an offset carries no state, and can arrive on any proxy or share a connection. The first client must get r and the
+second must not, so either answer is wrong for one of them. P and Q must therefore be equal for every codebook and placement. A first page is an ordinary search, so no search could let the index
+decide which rows it misses.
+
+| Rejected option | Why |
+| --- | --- |
+| Make every search exact | It removes the index. `exact` already offers that per search. |
+| Keep the previous index for later pages | The second client then gets r twice. |
+| Omit the rows of both P and Q | Each client loses a row, which it cannot notice, unlike a repeat. |
+| Remember first pages by connection | A pool or a reconnect loses them, and after a write they would displace the current rows of a Strong read. |
