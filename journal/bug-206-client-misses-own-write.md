@@ -13,4 +13,8 @@
 
 **Cost.** These reads need a read index, and so the log's owner; not measured. `'Eventually'` in Node and `"Bounded"` in pymilvus avoid that.
 
-**Remaining.** For 5 s after a write, a read under a name that a rename has given since, or by name after the last alias was dropped, has no timestamp of that write. That was not reproduced.
+**Former names.** With the log delayed by 0.2 s, pymilvus still missed its write in 8 of 10 reads after a rename, and in 9 of 10 after the last alias was dropped. Such reads now also run as Strong
+for 5 s after a proxy has seen the collection lose a name, or has first seen it, and none missed (`TestReadWithoutALevelIsStrongAfterItsCollectionLosesAName`).
+
+**Remaining.** A client can create an alias, write through it, and then read by name on another proxy that does not know the alias yet
+(`TestKnownBugReadWithoutALevelIsStrongBeforeItsProxyKnowsOfAnAlias`). Preventing that needs a wait of 5 s in each alias change, which was not attempted.

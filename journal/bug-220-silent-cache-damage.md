@@ -14,5 +14,17 @@ filtered fields. A mismatch fails the read and the replica, like any other damag
 **Cost.** Heap of 0.1% of the files, a second checksum pass at opening, and one block per checked value. In two runs of `BenchmarkReplica` on a loaded host,
 a get went from 1.1–1.4 to 1.4–1.8 µs, and a page of 100 keys from 22–36 to 37–42 µs. The change of a search was below the noise.
 
-**Remaining.** Until the next periodic verification, damage can still make a read miss a row, change a count, or hide a key from a delete. Preventing that needs a checksum of every byte that each read
-scans, which was not attempted.
+## Hidden rows
+
+**Symptom.** In package tests, damage could still hide a row, change a count, or hide a key from a delete, since no rejected row was checked.
+
+**Fix.** A query, count or exact search records the values that it reads, and verifies their blocks. For a search of a scalar index, those are the two beside its result. A key lookup verifies a
+candidate with another key. A load verifies the keys and tombstones, and a new scalar index its column.
+
+**Tests:** `TestReadFailsIfDamageHidesARow`, `TestWriteFailsItsReplicaIfDamageHidesTheKey`, `TestLoadFailsIfDamageHidesAKeyFromATombstone`, `TestScalarIndexOfDamagedValuesFailsItsReplica`.
+
+**Cost.** In one run of `BenchmarkReplica` on a loaded host, a page of 100 keys went from 46 to 51 µs, a narrow indexed count from 5 to 12 µs, and an unindexed one from 70 to 75 ms. An exact search of
+its rows, as in a search iterator, went from 84 to 119 ms.
+
+**Remaining.** An approximate search verifies only the rows that it returns, so a damaged code, vector or filtered value can make it miss a row until the next periodic verification
+(`TestKnownBugApproximateSearchFailsIfDamageHidesARow`). A check of one block for each candidate was not attempted. By the code, positions that a load decodes from an open file are not verified either.
