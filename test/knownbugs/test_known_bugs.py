@@ -19,18 +19,13 @@ TIMEOUT_SECONDS = 600
 CASES = [
     ("BUG-116", "clean_stop_does_not_store_log_end"),
     ("BUG-625", "go_get_changes_keys_of_later_upsert"),
-    ("BUG-207", "near_duplicate_groups_lower_recall"),
-    ("BUG-220", "silent_disk_damage_reaches_answers"),
     ("BUG-221", "node_query_iterator_repeats_and_omits_rows"),
     ("BUG-624", "node_string_keys_are_not_escaped"),
     ("BUG-626", "node_changes_invalid_values"),
     ("BUG-627", "node_http_search_mixes_hits_of_queries"),
-    ("BUG-302", "removed_cache_directory_moves_data_to_memory"),
-    ("BUG-303", "unread_responses_grow_proxy"),
-    ("BUG-312", "restart_with_many_shards_floods_store"),
+    ("BUG-308", "proxy_without_etcd_misses_new_leader"),
+    ("BUG-309", "owner_unreachable_for_proxies_keeps_log"),
     ("BUG-313", "interrupted_upload_on_minio_stops_log"),
-    ("BUG-403", "small_results_exceed_size_limit"),
-    ("BUG-412", "query_iterator_quadratic_after_16_filter_paths"),
     ("BUG-628", "iterators_refuse_filter_params"),
 ]
 
