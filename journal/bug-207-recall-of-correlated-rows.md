@@ -6,14 +6,14 @@
 
 | Rows and search | Before | After |
 | --- | --- | --- |
-| Groups of 50 near duplicates | 0.84 to 0.87 | @1 |
-| Tight clusters, and a filter that selects a tenth of them | 0.88 to 0.93 | @2 |
-| Inner product, and a filter that keeps the small norms | 0.88 to 0.90 | @3 |
-| A filter that matches one shard of 8 | 0.88 | @4 |
-| An inner-product query of scale 10^-25 | 0.23 to 0.30 | @5 |
-| Loose groups of 200, a query outside them, and a filter on the groups | 0.745 | @6 |
-| Sparse rows, and a filter on their largest element | 0.839 | @7 |
-| Inner product with a large common component, and a filter on the norm | 0.297 | @8 |
+| Groups of 50 near duplicates | 0.84 to 0.87 | 0.997 to 0.999 |
+| Tight clusters, and a filter that selects a tenth of them | 0.88 to 0.93 | 0.999 |
+| Inner product, and a filter that keeps the small norms | 0.88 to 0.90 | 0.999 to 1.000 |
+| A filter that matches one shard of 8 | 0.88 | 0.999 |
+| An inner-product query of scale 10^-25 | 0.23 to 0.30 | 0.999 |
+| Loose groups of 200, a query outside them, and a filter on the groups | 0.745 | 1.000 |
+| Sparse rows, and a filter on their largest element | 0.839 | 0.970 |
+| Inner product with a large common component, and a filter on the norm | 0.297 | 1.000 |
 | A range search among near duplicates | 0.937 | 0.999 |
 
 ## Causes and fixes
@@ -43,7 +43,19 @@ No real data set was measured.
 
 ## Cost
 
-@COST
+`BenchmarkScenario/headline` of `test/searchbench`: 10 million rows in 6 shards, three runs alternated with a3fa6a5 on a busy host. CPU time is the median for all shards.
+"After" includes the other fixes of this release, whose part of the cost was not measured apart.
+
+| Search | Codes | kB of codes and vectors | CPU µs | Recall |
+| --- | --- | --- | --- | --- |
+| Unfiltered | 66,000 to 75,600 | 1,395 to 1,597 | 487 to 667 | 0.982 to 0.980 |
+| Random filter of 10% | 112,600 to 151,900 | 2,308 to 3,156 | 1,011 to 1,493 | 0.981 to 0.979 |
+| The scenario's mix | | | 580 to 794 | 0.983 to 0.981 |
+| k = 200 | 135,300 to 153,200 | 3,350 to 3,757 | 1,432 to 1,982 | 0.977 to 0.977 |
+| Queries of other clusters | 1,055,000 to 2,822,000 | 22,446 to 63,540 | 6,114 to 22,804 | 0.956 to 0.965 |
+| Correlated filter of 10% | 197,000 to 2,653,000 | 4,191 to 60,539 | 2,835 to 31,122 | 0.984 to 0.998 |
+
+This benchmark has no proxy, so it lacks the repeated searches. By calculation, chance alone repeats about 1% to 3% of them. That rate and the cost of an iterator's pages were not measured.
 
 ## Tests
 
@@ -54,4 +66,5 @@ No real data set was measured.
 - **Almost parallel rows under the cosine.** In three groups at 1,000 times their radius, recall against float64 cosines is 0.66, and 0.49 in one group. `exact` has the same recall: the
   scores are float32, and neighbors are within a few steps of each other. A float64 inner product raised it only to 0.72 and 0.59, because the rounded scores tie. A fix needs a finer
   distance in the responses, the merge and the iterators' cursors. `TestKnownBugAlmostParallelRowsAreNotOrderedByCosine` shows it.
-- The signs are statistical, so recall is measured and not proved. The lowest means that we saw are about @LOW.
+- The signs are statistical, so recall is measured and not proved. Sparse rows with a correlated filter have 0.97. Loose groups in a million rows had 0.958 with a filter
+  before the last sign was added, and were not measured again.
