@@ -3,9 +3,7 @@ package bulk
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -74,7 +72,7 @@ func Export(ctx context.Context, service milvuspb.MilvusServiceClient, options E
 	if err != nil {
 		return 0, err
 	}
-	err = writeFileAtomically(options.Path, func(file *os.File) (err error) {
+	writeRows := func(file *os.File) (err error) {
 		var output sink
 		switch format {
 		case Parquet:
@@ -92,14 +90,16 @@ func Export(ctx context.Context, service milvuspb.MilvusServiceClient, options E
 		if err == nil {
 			err = output.finishFile()
 		}
-		if err != nil || format != JSONLines {
-			return err
-		}
-		return writeFileAtomically(options.Path+definitionSuffix, func(file *os.File) error {
+		return err
+	}
+	files := []outputFile{{options.Path, writeRows}}
+	if format == JSONLines {
+		files = append(files, outputFile{options.Path + definitionSuffix, func(file *os.File) error {
 			_, err := file.Write(append(definitionText, '\n'))
 			return err
-		})
-	})
+		}})
+	}
+	err = replaceFiles(files)
 	return c.progress.RowCount, err
 }
 
@@ -210,44 +210,4 @@ func (c *client) copyRows(ctx context.Context, source *collection, output sink) 
 		err = fmt.Errorf("collection %q was replaced during the export", name)
 	}
 	return err
-}
-
-// writeFileAtomically passes a temporary file to write, and renames it to path if write succeeds. A file
-// that it replaces keeps its permissions.
-func writeFileAtomically(path string, write func(*os.File) error) error {
-	mode, isReplacement := os.FileMode(0o666), false
-	if info, err := os.Stat(path); err == nil {
-		mode, isReplacement = info.Mode(), true
-	}
-	if !mode.IsRegular() {
-		return fmt.Errorf("%s has mode %s, expected a regular file", path, mode)
-	}
-	temporaryPath := fmt.Sprintf("%s.%08x.partial", path, rand.Uint32())
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode.Perm())
-	if err != nil {
-		return err
-	}
-	defer os.Remove(temporaryPath)
-	defer file.Close()
-	if isReplacement {
-		// The umask can have removed permissions.
-		if err := file.Chmod(mode.Perm()); err != nil {
-			return err
-		}
-	}
-	if err := write(file); err != nil {
-		return err
-	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
 }
