@@ -156,10 +156,6 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 		return formatFiniteFloat(output, values.Value(row))
 	case *array.Boolean:
 		return strconv.AppendBool(output, values.Value(row)), nil
-	case *array.Date32:
-		err = checkYear(values.Value(row).ToTime())
-	case *array.Timestamp:
-		err = checkYear(values.Value(row).ToTime(values.DataType().(*arrow.TimestampType).Unit))
 	case *array.Decimal128:
 		return formatDecimal(output, values.Value(row).BigInt(), values.DataType()), nil
 	case *array.Decimal256:
@@ -169,7 +165,9 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 		return formatArrowMembers(output, "{}", int(end-start), func(output []byte, index int) ([]byte, error) {
 			key, isText := findArrowText(values.Keys(), int(start)+index)
 			if !isText {
-				key = values.Keys().ValueStr(int(start) + index)
+				if key, err = formatArrowScalar(values.Keys(), int(start)+index); err != nil {
+					return nil, err
+				}
 			}
 			if !utf8.ValidString(key) {
 				return nil, fmt.Errorf("the map key %.64q is not valid UTF-8", key)
@@ -191,7 +189,35 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 	if isArrowNumber(values.DataType()) {
 		return append(output, values.ValueStr(row)...), nil
 	}
-	return jsonvalue.AppendString(output, values.ValueStr(row)), err
+	text, err := formatArrowScalar(values, row)
+	return jsonvalue.AppendString(output, text), err
+}
+
+// formatArrowScalar returns the text of a value or of a map key, or an error if no text has its meaning.
+func formatArrowScalar(values arrow.Array, row int) (string, error) {
+	text := values.ValueStr(row)
+	switch values := values.(type) {
+	case *array.Date32:
+		return text, checkYear(values.Value(row).ToTime())
+	case *array.Timestamp:
+		return text, checkYear(values.Value(row).ToTime(values.DataType().(*arrow.TimestampType).Unit))
+	case *array.Time32:
+		return correctTimeOfDay(text, int64(values.Value(row)), values.DataType().(*arrow.Time32Type).Unit)
+	case *array.Time64:
+		return correctTimeOfDay(text, int64(values.Value(row)), values.DataType().(*arrow.Time64Type).Unit)
+	}
+	return text, nil
+}
+
+// correctTimeOfDay takes the library's text for unitCount units after midnight, which is modulo 24 hours.
+func correctTimeOfDay(text string, unitCount int64, unit arrow.TimeUnit) (string, error) {
+	switch unitsPerDay := int64(24 * time.Hour / unit.Multiplier()); {
+	case unitCount < 0 || unitCount > unitsPerDay:
+		return "", fmt.Errorf("the time is %d %s after midnight, outside 00:00:00 to 24:00:00", unitCount, unit)
+	case unitCount == unitsPerDay:
+		return "24" + text[len("00"):], nil
+	}
+	return text, nil
 }
 
 // checkYear refuses a time that has no RFC 3339 text, such as DuckDB's infinity.
