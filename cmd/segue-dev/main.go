@@ -35,7 +35,7 @@ func main() {
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stop)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "segue-dev:", flagerror.RemoveValue(err.Error()))
+		fmt.Fprintln(os.Stderr, "segue-dev:", flagerror.RemoveValue(err.Error(), os.Args))
 		if exit, found := errors.AsType[*localcluster.ExitError](err); found && exit.ExitCode > 0 {
 			os.Exit(exit.ExitCode)
 		}

@@ -25,7 +25,7 @@ func main() {
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "seguectl:", flagerror.RemoveValue(formatError(err)))
+		fmt.Fprintln(os.Stderr, "seguectl:", flagerror.RemoveValue(formatError(err), os.Args))
 		os.Exit(1)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync/atomic"
 )
@@ -75,7 +76,7 @@ func (f TLSFiles) loadAuthorities() (*x509.CertPool, error) {
 }
 
 // newCertificateLoader returns a function that gives the last valid key pair. The files disagree for a
-// moment during a renewal.
+// moment during a renewal. Consecutive reloads that fail with the same error are logged once.
 func (f TLSFiles) newCertificateLoader() (func() *tls.Certificate, error) {
 	if f.CertificateFile == "" || f.KeyFile == "" {
 		return nil, errors.New("both a certificate file and a key file are required")
@@ -97,8 +98,13 @@ func (f TLSFiles) newCertificateLoader() (func() *tls.Certificate, error) {
 		latest.Store(&certificate)
 		return nil
 	}
+	var lastFailure atomic.Value
 	return func() *tls.Certificate {
-		_ = reload()
+		if err := reload(); err == nil {
+			lastFailure.Store("")
+		} else if lastFailure.Swap(err.Error()) != err.Error() {
+			slog.Warn("the certificate cannot be reloaded; the previous one stays in use", "error", err)
+		}
 		return latest.Load()
 	}, reload()
 }
