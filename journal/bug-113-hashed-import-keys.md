@@ -30,6 +30,20 @@ its first 16 rows, used to succeed. Both are now refused, which `TestMovedFileWi
 remedy, if an earlier import had a file with its name and one of those rows. A moved file whose first 16 rows have all been
 updated or deleted counts as a new file, and so does any file that an earlier `seguectl` imports again.
 
-**Open.** Two different rows can get one 62-bit key, with a probability of 10% at a billion rows. `TestKnownBugHashedKeyReplacesACollidingRow`
-shows the effect. A lookup of every key would find a collision, but cannot tell it from a row that an application has updated since an earlier
-run. That lookup has not been built.
+## Random collisions
+
+**Symptom and cause.** Two different rows can get one 62-bit key, with a probability of 10% at a billion rows. The later upsert replaced the earlier row.
+
+**Fix.** Each request first reads its keys strongly, after the earlier requests with a common key. It omits a row whose key has other values, in the collection or in the
+request. The import writes all other rows, and then fails with the file, row and key of the omitted ones.
+
+**Rejected.** A second key for such a row would be a guess. The collection is the same after a collision as after an earlier run and an application's update, and
+in that case the second key duplicates the row.
+
+**Tests.** `TestHashedKeyDoesNotReplaceACollidingRow` replaces the expected failure, which showed the loss. `TestCollisionWithinOneRequestIsReported`. On a local cluster,
+files in JSON Lines, Parquet and NumPy were each imported three times, before and after a flush, without a false report.
+
+**Cost.** One strong query per 4,096 rows with hashed keys, so the whole import needs the replicas. A repeated import no longer undoes an application's update of such a row: it reports the row.
+
+**Remains.** Two rows with equal values and one key, in different requests, are stored once: a repeated import finds the same row under that key, and must not add one.
+Two concurrent imports can both read a key before either writes it, because the Milvus protocol has no conditional write.

@@ -105,13 +105,18 @@ func (s *memoryService) Query(_ context.Context, request *milvuspb.QueryRequest,
 	if err := s.checkFault(); err != nil {
 		return nil, err
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	keys := s.rows.Keys()
 	var selected []uint32
 	for _, row := range s.rowsByKey {
 		key, matches := getKey(keys, int(row)), true
 		for name, bound := range request.GetExprTemplateValues() {
 			order := cmp.Or(cmp.Compare(key.GetInt64Val(), bound.GetInt64Val()), cmp.Compare(key.GetStringVal(), bound.GetStringVal()))
-			matches = matches && map[string]bool{"above": order > 0, "at_least": order >= 0, "at_most": order <= 0}[name]
+			isListed := slices.Contains(bound.GetArrayVal().GetLongData().GetData(), key.GetInt64Val()) ||
+				slices.Contains(bound.GetArrayVal().GetStringData().GetData(), key.GetStringVal())
+			results := map[string]bool{"above": order > 0, "at_least": order >= 0, "at_most": order <= 0, "listed": isListed}
+			matches = matches && results[name]
 		}
 		if matches {
 			selected = append(selected, row)

@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -126,16 +125,22 @@ func (i *importer) listCopies(ctx context.Context, rows column.Batch, row int, k
 	appendKey(&bounds, key&^directoryKeyMask)
 	appendKey(&bounds, key|directoryKeyMask)
 	keys := keyRange{atLeast: getKey(&bounds, 0), atMost: getKey(&bounds, 1)}
+	err = i.visitStoredRows(ctx, keys, func(stored column.Batch, index int) {
+		if hasEqualValues(stored, index, rows, row) {
+			storedKeys = append(storedKeys, parseKey(stored.Keys(), index))
+		}
+	})
+	return storedKeys, err
+}
+
+func (i *importer) visitStoredRows(ctx context.Context, keys keyRange, visit func(column.Batch, int)) error {
 	for {
-		stored, hasMore, err := i.readStoredRows(ctx, keys, firstPageRows)
+		stored, hasMore, err := i.readStoredRows(ctx, keys, lookupKeyCount+1)
 		for index := range stored.Len() {
-			isEqual := func(left, right column.Column) bool { return bytes.Equal(left.Bytes(index), right.Bytes(row)) }
-			if slices.EqualFunc(stored[1:], rows[1:], isEqual) {
-				storedKeys = append(storedKeys, parseKey(stored.Keys(), index))
-			}
+			visit(stored, index)
 		}
 		if !hasMore || err != nil {
-			return storedKeys, err
+			return err
 		}
 		keys.above = getKey(stored.Keys(), stored.Len()-1)
 	}

@@ -100,6 +100,7 @@ type importer struct {
 	pending       []pendingWrite
 	// numberedRowCount is the number of rows that have received sequential keys.
 	numberedRowCount int64
+	collisions       collisionReport
 }
 
 // Import upserts the rows of the files, and returns how many the cluster acknowledged. It sends no row
@@ -131,7 +132,7 @@ func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options I
 	if names := options.listAbsentNames(); err == nil && len(names) > 0 {
 		i.client.reportNotice("--rename or --ignore names %q, and no row had such a key", names)
 	}
-	return i.client.progress.RowCount, err
+	return i.client.progress.RowCount, cmp.Or(err, i.collisions.getError())
 }
 
 func (i *importer) visitInputs(paths []string, visit func(*input) error) error {
@@ -171,6 +172,8 @@ type decodedChunk struct {
 	rows       column.Batch
 	rowNumbers []int64
 	fraction   float64
+	// hashedPath is the path of the file if its keys are hashed, or "".
+	hashedPath string
 }
 
 func (i *importer) hasKeys(file *input) bool {
@@ -192,12 +195,15 @@ func (i *importer) importFile(ctx context.Context, file *input) error {
 			builder := newRowBuilder(i.collection.schema, !hasKeys)
 			builder.partitions = file.partitions
 			err := next.decodeRows(builder)
+			var hashedPath string
 			if err == nil && hashesKeys {
+				hashedPath = file.file.Name()
 				for row, rowNumber := range builder.rowNumbers {
 					appendKey(builder.rows.Keys(), hasher.hashRow(builder.rows, row, rowNumber))
 				}
 			}
-			return decodedChunk{builder.rows, builder.rowNumbers, next.fraction * float64(file.size) / float64(i.totalBytes)}, err
+			fraction := next.fraction * float64(file.size) / float64(i.totalBytes)
+			return decodedChunk{builder.rows, builder.rowNumbers, fraction, hashedPath}, err
 		}, err
 	}
 	return runOrdered(ctx, getCoderCount(), nextTask, func(decoded decodedChunk) error {
@@ -243,7 +249,8 @@ func (c decodedChunk) selectRows(start, end int) decodedChunk {
 	for index := range selected {
 		selected[index] = uint32(start + index)
 	}
-	return decodedChunk{c.rows.Select(selected), c.rowNumbers[start:end], c.fraction * float64(end-start) / float64(len(c.rowNumbers))}
+	fraction := c.fraction * float64(end-start) / float64(len(c.rowNumbers))
+	return decodedChunk{c.rows.Select(selected), c.rowNumbers[start:end], fraction, c.hashedPath}
 }
 
 func getBatchBytes(rows column.Batch) (byteCount int) {
@@ -279,7 +286,10 @@ func (i *importer) sendRows(ctx context.Context, decoded decodedChunk) error {
 	})
 	earlierWrites, write := slices.Clone(i.pending), pendingWrite{hashKeys(decoded.rows.Keys()), make(chan struct{})}
 	i.pending = append(i.pending, write)
-	fraction := decoded.fraction
+	if decoded.hashedPath == "" {
+		// Only the request needs memory from here on.
+		decoded.rows = nil
+	}
 	i.writers.Go(func() error {
 		for _, earlier := range earlierWrites {
 			if hasCommonHash(earlier.keyHashes, write.keyHashes) {
@@ -288,14 +298,34 @@ func (i *importer) sendRows(ctx context.Context, decoded decodedChunk) error {
 				}
 			}
 		}
-		if _, err := callWithRetry(ctx, i.client, i.client.service.Upsert, request); err != nil {
-			return fmt.Errorf("write to collection %q: %w", i.options.Collection, err)
+		writtenCount, err := i.upsertRows(ctx, decoded, request)
+		if err != nil {
+			return err
 		}
 		close(write.acknowledged)
-		i.client.addProgress(rowCount, fraction)
+		i.client.addProgress(writtenCount, decoded.fraction)
 		return nil
 	})
 	return nil
+}
+
+// upsertRows sends request, which has the rows of decoded, and returns the number of written rows.
+func (i *importer) upsertRows(ctx context.Context, decoded decodedChunk, request *milvuspb.UpsertRequest) (int, error) {
+	if decoded.hashedPath != "" {
+		remaining, err := i.omitCollidingRows(ctx, decoded)
+		if err != nil || len(remaining.rowNumbers) == 0 {
+			return 0, err
+		}
+		if len(remaining.rowNumbers) < len(decoded.rowNumbers) {
+			if request, err = i.encodeRequest(remaining); err != nil {
+				return 0, err
+			}
+		}
+	}
+	if _, err := callWithRetry(ctx, i.client, i.client.service.Upsert, request); err != nil {
+		return 0, fmt.Errorf("write to collection %q: %w", i.options.Collection, err)
+	}
+	return int(request.GetNumRows()), nil
 }
 
 func waitForWrite(ctx context.Context, write pendingWrite) error {

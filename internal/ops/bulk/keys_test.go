@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/model/column"
 )
 
 const rowsWithoutKeys = `{"vector":[1,2]}` + "\n" + `{"vector":[3,4]}` + "\n"
@@ -39,16 +39,33 @@ func TestRepeatedImportByAnotherPathDuplicatesNoRow(t *testing.T) {
 }
 
 // A real collision needs about a billion rows, so this test stores another row under the hashed key.
-func TestKnownBugHashedKeyReplacesACollidingRow(t *testing.T) {
+func TestHashedKeyDoesNotReplaceACollidingRow(t *testing.T) {
 	path, service := writeInput(t, "rows.jsonl", `{"vector":[1,2]}`), &memoryService{}
 	require.NoError(t, service.importFile(t, path))
-	collidingRow := fmt.Sprintf(`{"id":%d,"vector":[7.0,8.0]}`+"\n", service.rows.Keys().Int64(0))
-	require.NoError(t, service.importFile(t, writeInput(t, "other.jsonl", collidingRow)))
-	var violation error
-	if service.importFile(t, path) == nil && len(service.rowsByKey) == 1 {
-		violation = fmt.Errorf("the import succeeded, and replaced the row %q", collidingRow)
+	key := service.rows.Keys().Int64(0)
+	require.NoError(t, service.importFile(t, writeInput(t, "other.jsonl", fmt.Sprintf(`{"id":%d,"vector":[7,8]}`, key))))
+	collidingRow := service.exportText(t)
+	for _, text := range []string{`{"vector":[1,2]}`, rowsWithoutKeys} {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
+		require.ErrorContains(t, service.importFile(t, path), fmt.Sprintf("rows.jsonl: row 1: key %d", key))
+		require.Contains(t, service.exportText(t), collidingRow)
 	}
-	knownbug.ExpectFailure(t, "BUG-113", violation)
+	require.Len(t, service.rowsByKey, 2, "the other row of the file is imported")
+}
+
+func TestCollisionWithinOneRequestIsReported(t *testing.T) {
+	service := &memoryService{}
+	require.NoError(t, service.importFile(t, writeInput(t, "rows.jsonl", rowsWithoutKeys)))
+	i := &importer{client: newClient(service, 0, nil)}
+	var err error
+	i.collection, err = i.client.describeCollection(t.Context(), "items")
+	require.NoError(t, err)
+	rows := service.rows.Select([]uint32{0, 1})
+	copy(column.Cast[int64](rows.Keys().Data), []int64{5, 5})
+	remaining, err := i.omitCollidingRows(t.Context(), decodedChunk{rows, []int64{1, 2}, 1, "rows.jsonl"})
+	require.NoError(t, err)
+	require.Equal(t, []int64{1}, remaining.rowNumbers)
+	require.ErrorContains(t, i.collisions.getError(), "rows.jsonl: row 2: key 5")
 }
 
 func TestMovedFileWithACorrectedFirstRowDuplicatesNoRow(t *testing.T) {

@@ -15,13 +15,29 @@ import (
 )
 
 // keyRange selects rows by key. A nil bound is absent.
-type keyRange struct{ above, atLeast, atMost *schemapb.TemplateValue }
+type keyRange struct{ above, atLeast, atMost, listed *schemapb.TemplateValue }
 
 func getKey(keys *column.Column, row int) *schemapb.TemplateValue {
 	if keys.Width > 0 {
 		return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_Int64Val{Int64Val: keys.Int64(row)}}
 	}
 	return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_StringVal{StringVal: string(keys.Bytes(row))}}
+}
+
+func getKeyList(keys *column.Column, rows []uint32) *schemapb.TemplateValue {
+	integers, texts := &schemapb.LongArray{}, &schemapb.StringArray{}
+	list := &schemapb.TemplateArrayValue{Data: &schemapb.TemplateArrayValue_LongData{LongData: integers}}
+	if keys.Width == 0 {
+		list.Data = &schemapb.TemplateArrayValue_StringData{StringData: texts}
+	}
+	for _, row := range rows {
+		if keys.Width > 0 {
+			integers.Data = append(integers.Data, keys.Int64(int(row)))
+		} else {
+			texts.Data = append(texts.Data, string(keys.Bytes(int(row))))
+		}
+	}
+	return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_ArrayVal{ArrayVal: list}}
 }
 
 // queryRange reads strongly, in ascending key order. It also returns the keys of the result.
@@ -43,6 +59,7 @@ func (c *client) queryRange(ctx context.Context, source *collection, keys keyRan
 	addCondition(">", "above", keys.above)
 	addCondition(">=", "at_least", keys.atLeast)
 	addCondition("<=", "at_most", keys.atMost)
+	addCondition("in", "listed", keys.listed)
 	request.Expr = strings.Join(conditions, " and ")
 	response, err := callWithRetry(ctx, c, c.service.Query, request)
 	if err != nil {
