@@ -7,21 +7,22 @@
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | One lagging shard refused every collection of its log. | The leader marked the log. | It marks the collection's route. | `TestLaggingShardRefusesOnlyTheWritesOfItsCollection` |
-| A write overload stalled small writes. | A proxy admitted up to 256 MiB, which a log commits in order, and then refused writes of any size. | Large writes wait in the proxy for a window that follows their duration. Small ones bypass it. | `TestWriteOverloadUsesTheLogAndStallsNoSmallWrite` |
+| A write overload refused small writes. | A proxy shed writes of any size. | Small ones are exempt. | `TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite` |
 | An assignment above 1.5 MiB blocked every permit. | etcd refused the value, which counts as an outage. | The value omits the shards that do not fit. A successor takes them from the reports. | `TestEtcdAcceptsTheAssignmentOf100000Shards` |
 | One replica's corrupting disk failed every compaction. | Its checksum error counted as damage of the output in the bucket. | Another replica's verification overrules it. | `TestOutputIsCommittedAlthoughTheDiskOfOneReplicaCorruptsIt` |
 | A merge could exceed Parquet's 2 GiB page. | Segments were cut by the average row, and sorting by list can put the large rows together. | A segment also ends at 1 GiB of variable-width values. | `TestSegmentIsCutBeforeItsValuesExceedThePageLimit`, with a limit of 1,000 bytes |
 
-Each test failed without its fix; the second in three of its four workloads. None of the five was reproduced on a cluster.
+Each test failed without its fix. None of the five was reproduced on a cluster.
 
-**Costs.** A log still refuses every collection while a proxy of the first release runs, because that ignores the route. A large write can wait for 1 s before its refusal, and a store that
-takes over 1 s for any write keeps the window at 2 MiB. For an omitted shard, a new leader does not know the replica of a stopped node, and places another. A shard whose only replica
+**Costs.** A log still refuses every collection while a proxy of the first release runs, because that ignores the route.
+For an omitted shard, a new leader does not know the replica of a stopped node, and places another. A shard whose only replica
 corrupts files still commits no compaction. The check of each row's size was not timed.
 
 ## Not fixed
 
 | Item | State |
 | --- | --- |
+| A small write waits for an admitted burst. | `TestKnownBugSmallWriteWaitsForAnAdmittedBurst`: 8.3 s behind 256 MiB at 30 MiB/s. A window that held the burst in the proxy caused [BUG-663](bug-663-write-window-refuses-bursts.md), and was removed. |
 | Reloads after a lost machine fail searches. | [BUG-602](bug-602-group-without-a-serving-node.md) was one cause. Concurrent loads still have no limit. The fault run was not repeated. |
 | A new codebook fails searches. | Not run. Until a shard is reassigned, each search probes two codebooks, which needs spare cores. |
 | `shop` collapses. | Not run, for lack of an idle host. [BUG-603](bug-603-retries-sustain-an-overload.md) may have been a cause, as of BUG-319. |

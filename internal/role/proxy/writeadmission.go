@@ -1,0 +1,72 @@
+package proxy
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// A write of up to maxSmallWriteBytes is not shed while its collection has less than maxBypassBytes of such
+	// writes in progress.
+	maxSmallWriteBytes = 256 << 10
+	maxBypassBytes     = 8 << 20
+)
+
+// writeAdmission admits or refuses each write at once (journal/bug-663-write-window-refuses-bursts.md).
+type writeAdmission struct {
+	inFlight limiter
+	queue    writeQueue
+	// queuedBytes is the size of the writes in queue.
+	queuedBytes atomic.Int64
+
+	mutex sync.Mutex
+	// bypassBytes is keyed by collection ID, and has no zero entry.
+	bypassBytes map[uint64]int
+}
+
+func newWriteAdmission(maxBytes int) *writeAdmission {
+	return &writeAdmission{inFlight: limiter{capacity: int64(maxBytes)}, bypassBytes: map[uint64]int{}}
+}
+
+// runWrite calls write, or returns errWriteOverload.
+func (a *writeAdmission) runWrite(collectionID uint64, byteCount int, write func() error) error {
+	if a.tryBypass(collectionID, byteCount) {
+		defer a.finishBypass(collectionID, byteCount)
+	} else {
+		queued := a.queue.tryAddWrite(readClock(), a.queuedBytes.Load())
+		if queued == nil {
+			return fmt.Errorf("%w: earlier writes are queueing; retry after a backoff", errWriteOverload)
+		}
+		a.queuedBytes.Add(int64(byteCount))
+		defer func() {
+			a.queuedBytes.Add(-int64(byteCount))
+			a.queue.removeWrite(queued, readClock(), byteCount)
+		}()
+	}
+	if !a.inFlight.tryAcquire(byteCount) {
+		return fmt.Errorf("%w: the proxy is at its limit of %d bytes of concurrent writes",
+			errWriteOverload, a.inFlight.capacity)
+	}
+	defer a.inFlight.release(byteCount)
+	return write()
+}
+
+func (a *writeAdmission) tryBypass(collectionID uint64, byteCount int) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if byteCount > maxSmallWriteBytes || a.bypassBytes[collectionID] >= maxBypassBytes {
+		return false
+	}
+	a.bypassBytes[collectionID] += byteCount
+	return true
+}
+
+func (a *writeAdmission) finishBypass(collectionID uint64, byteCount int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.bypassBytes[collectionID] -= byteCount
+	if a.bypassBytes[collectionID] == 0 {
+		delete(a.bypassBytes, collectionID)
+	}
+}
