@@ -14,4 +14,4 @@
 The fault run, on 24 machines, was not repeated with this commit.
 
 **Cost.** A read that one replica has refused can fail with `UNAVAILABLE` although another would have answered it: that one has just refused a read of another queue, or is
-silent for twice the hedge delay. A call that is already old when its node stops is hedged later.
+silent for over 1 s ([BUG-670](bug-670-brief-silence-fails-a-refused-read.md)). A call that is already old when its node stops is hedged later.

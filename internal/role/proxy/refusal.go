@@ -6,6 +6,15 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
+// refusedReadSilenceTimeout is how long the last replica of a refused read may be silent. A busy host or a garbage
+// collection silences a healthy node for much longer than minSilence.
+const refusedReadSilenceTimeout = time.Second
+
+// isUnresponsive reports whether a read that the other replicas have refused stops waiting for c.
+func (c *call) isUnresponsive(now, hedgeDelay time.Duration) bool {
+	return c.isStalled(now, hedgeDelay) && c.node.getSilence(now) > refusedReadSilenceTimeout
+}
+
 // isRefused reports whether the read has processed a refusal of c for overload.
 func (c *call) isRefused() bool {
 	return c.state == callFailed && c.getResponse().GetError() == seguepb.ReadError_READ_ERROR_OVERLOADED
@@ -21,7 +30,7 @@ func (r *read) findRefusedCall(shardIndex int) *call {
 	return nil
 }
 
-func (n *queryNode) recordRefusal() { n.refusalTime.Store(int64(readClock())) }
+func (n *queryNode) recordRefusal(now time.Duration) { n.refusalTime.Store(int64(now)) }
 
 // hasRefusedSince reports whether the node has refused any read for overload at or after startTime.
 func (n *queryNode) hasRefusedSince(startTime time.Duration) bool {

@@ -42,7 +42,7 @@ func TestRefusedReadSkipsOnlyTheReplicasThatHaveRefusedOthersMeanwhile(t *testin
 	newRefusedRead := func(node *queryNode, startTime time.Duration) *read {
 		refused := &call{node: node, startTime: startTime, shardIndexes: []uint32{0}, state: callFailed}
 		refused.getResponse().Error = seguepb.ReadError_READ_ERROR_OVERLOADED
-		node.recordRefusal()
+		node.recordRefusal(readClock())
 		r := &read{route: target}
 		r.calls = []*call{refused}
 		return r
@@ -80,4 +80,24 @@ func TestShortSilenceStallsOnlyTheRecentCallsOfABacklog(t *testing.T) {
 	oldCall := &call{node: node, startTime: now - time.Second}
 	assert.False(t, oldCall.isStalled(now, minHedgeDelay))
 	assert.True(t, oldCall.isStalled(now+time.Second, minHedgeDelay))
+}
+
+func TestRefusedReadWaitsForABrieflySilentReplica(t *testing.T) {
+	const startTime = time.Minute
+	reader := newTestReader(t, Config{}, makeCollection(startNodes(t, 2)))
+	r := &read{reader: reader, deadline: 2 * startTime}
+	r.resetShards(reader.router.table.Load().byID[1])
+	nodes := r.route.shards[0].nodes
+	r.calls = []*call{
+		{node: nodes[0], startTime: startTime, shardIndexes: []uint32{0}, state: callFailed},
+		{node: nodes[1], startTime: startTime, shardIndexes: []uint32{0}, state: callPending},
+	}
+	r.calls[0].getResponse().Error = seguepb.ReadError_READ_ERROR_OVERLOADED
+	nodes[1].callCount.Store(1)
+	nodes[1].progressTime.Store(int64(startTime))
+
+	_, err := r.dispatchCalls(startTime + 900*time.Millisecond)
+	require.NoError(t, err)
+	_, err = r.dispatchCalls(startTime + 1100*time.Millisecond)
+	require.ErrorIs(t, err, errReadOverload)
 }
