@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -11,11 +10,11 @@ import (
 )
 
 const (
-	// The filters of the overloaded collection test a fifth of its rows, and match one in overloadModulus of those.
-	overloadModulus     = 101
-	minOverloadRowCount = 50_000
+	// The searches of the overloaded collection scan many lists, so that the query nodes are the bottleneck.
+	overloadParameters = `{"probe_count": 1000}`
+	scanParameters     = `{"exact": true}`
 	// capacityClientCount closed-loop clients saturate the query nodes with a queue that is too short to be shed.
-	capacityClientCount = 32
+	capacityClientCount = 64
 	scanClientCount     = 64
 	// The surge and the recovery offer these multiples of the capacity.
 	surgeFactor, recoveryFactor = 3, 0.5
@@ -36,17 +35,6 @@ type OverloadResult struct {
 	// These divide the p99 of the other collections in a stage by that of the baseline.
 	SurgeP99Ratio float64 `json:"surge_p99_ratio"`
 	ScanP99Ratio  float64 `json:"scan_p99_ratio"`
-}
-
-// drawUnindexedSearch has a filter that no index serves, so that the query nodes are the bottleneck.
-func drawUnindexedSearch(random *rand.Rand) searchPlan {
-	expression := fmt.Sprintf("%s < %d and %[1]s %% %[3]d == %d",
-		rankField, rankCount/5, overloadModulus, random.IntN(overloadModulus))
-	return searchPlan{limit: topK, expression: expression}
-}
-
-func drawExactSearch(*rand.Rand) searchPlan {
-	return searchPlan{limit: topK, parameters: `{"exact": true}`}
 }
 
 // overloadStage is a stage with extra searches of the first collection.
@@ -78,7 +66,7 @@ func (r *run) runOverload(ctx context.Context) error {
 	searches, scans := r.newExtraTraffic(ctx, r.models[:1]), r.newExtraTraffic(ctx, r.models[:1])
 	defer searches.generators.Wait()
 	defer scans.generators.Wait()
-	searches.replacePlan, scans.replacePlan = drawUnindexedSearch, drawExactSearch
+	searches.searchParameters, scans.searchParameters = overloadParameters, scanParameters
 	baseline := r.traffic.searches.getHistogram(interval{r.stages[1].start, r.traffic.getTime()})
 	getP99Ratio := func(stage overloadStage) float64 {
 		return divide(r.traffic.searches.getHistogram(stage.period).getPercentile(99), baseline.getPercentile(99))

@@ -165,9 +165,8 @@ func (s *Scenario) Validate() error {
 		return fmt.Errorf("the search rate is %g and the write rate %g, expected a positive and a non-negative value", s.SearchRate, s.WriteRate)
 	case !(s.FilteredFraction >= 0 && s.FilteredFraction <= 1 && s.StrongFraction >= 0 && s.StrongFraction <= 1):
 		return fmt.Errorf("the filtered and strong fractions are %g and %g, expected values in [0, 1]", s.FilteredFraction, s.StrongFraction)
-	case s.Overload && (s.CollectionCount < 2 || s.RowCount/s.CollectionCount < minOverloadRowCount):
-		return fmt.Errorf("the overload has %d rows in %d collections, expected at least 2 collections of %d rows",
-			s.RowCount, s.CollectionCount, minOverloadRowCount)
+	case s.Overload && s.CollectionCount < 2:
+		return fmt.Errorf("the overload has %d collections, expected at least 2", s.CollectionCount)
 	case s.BaselineDuration < time.Second:
 		return fmt.Errorf("the baseline duration is %s, expected at least 1s", s.BaselineDuration)
 	}

@@ -33,8 +33,8 @@ type traffic struct {
 	checker  *checker
 	models   []*model
 	origin   time.Time
-	// replacePlan, if set, replaces the workload's searches.
-	replacePlan func(*rand.Rand) searchPlan
+	// searchParameters, if set, replaces those of client.
+	searchParameters string
 	// generators are those of extra traffic.
 	generators sync.WaitGroup
 
@@ -86,9 +86,7 @@ func (t *traffic) newSearch(random *rand.Rand, strong bool) *answer {
 func (t *traffic) sendSearch(scheduledAt time.Duration, random *rand.Rand) {
 	a := t.newSearch(random, random.Float64() < t.scenario.StrongFraction)
 	plan := a.model.workload.drawSearch(random, a.query, random.Float64() < t.scenario.FilteredFraction)
-	if t.replacePlan != nil {
-		plan = t.replacePlan(random)
-	}
+	plan.parameters = t.searchParameters
 	sampled := random.Float64() < versionFraction
 	err := t.client.search(t.ctx, a, &plan, sampled || a.strong)
 	a.read.end = t.getTime()
