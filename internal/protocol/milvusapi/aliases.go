@@ -8,6 +8,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -28,7 +29,14 @@ func (s *Server) setAlias(ctx context.Context, collectionName string, change *se
 		return nil, NewError(ErrAliasNotFound, "%q", change.GetAlias())
 	}
 	change.CollectionId = collection.GetCollection().GetId()
-	return toStatus(s.backend.SetAlias(ctx, change))
+	if err := s.backend.SetAlias(ctx, change); err != nil {
+		return nil, err
+	}
+	// After this delay, mayLackOwnWrite is true on every proxy for a read that follows a write through the alias.
+	if !syncutil.Sleep(ctx, aliasPropagationDelay) {
+		return nil, ctx.Err()
+	}
+	return newSuccess(), nil
 }
 
 // CreateAlias fails if the alias names another collection.

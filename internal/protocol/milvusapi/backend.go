@@ -25,6 +25,7 @@ type Backend interface {
 
 // CatalogBackend looks up and changes collections.
 type CatalogBackend interface {
+	NameView
 	// FindCollection resolves a collection name or an alias, or returns ErrCollectionNotFound. The result
 	// reflects every catalog change that has returned.
 	FindCollection(ctx context.Context, name string) (*Collection, error)
@@ -33,8 +34,6 @@ type CatalogBackend interface {
 	FindCachedCollection(ctx context.Context, name string) (*Collection, error)
 	// RefreshNames makes the cached names current. name is that of the request, or empty.
 	RefreshNames(ctx context.Context, name string) error
-	// GetRouting returns every collection and alias. The caller must not modify the result.
-	GetRouting() *seguepb.Routing
 	// GetCurrentRouting is GetRouting with a result that reflects every catalog change that has returned.
 	GetCurrentRouting(ctx context.Context) (*seguepb.Routing, error)
 	CreateCollection(ctx context.Context, request *seguepb.CreateCollectionRequest) error

@@ -15,7 +15,19 @@ const (
 	boundedTimestamp = 2
 	// maxStaleness is the age of a write beyond which every read reflects it.
 	maxStaleness = 5 * time.Second
+	// MaxAliasAge is the age of a proxy's names up to which it may conclude that a collection has no alias.
+	MaxAliasAge = 500 * time.Millisecond
+	// aliasPropagationDelay is at least MaxAliasAge on a clock that is 10% slower.
+	aliasPropagationDelay = MaxAliasAge * 10 / 9
 )
+
+// NameView is a proxy's copy of the names. Its methods do not block.
+type NameView interface {
+	// GetRouting returns every collection and alias. The caller must not modify the result.
+	GetRouting() *seguepb.Routing
+	// GetNameAge bounds the age of a completed name change that a later GetRouting can lack.
+	GetNameAge() time.Duration
+}
 
 // readRequest is what searches and queries have in common.
 type readRequest interface {
@@ -52,12 +64,13 @@ func isStrongLevel(collection *Collection, request readRequest, timestamp uint64
 
 // mayLackOwnWrite reports whether a read must be strong because timestamp may not be that of its client's last write.
 // The SDKs that send one keep it per name, so it omits the writes through an alias or a former name.
-func mayLackOwnWrite(routing *seguepb.Routing, collection *Collection, request readRequest, timestamp uint64) bool {
+func mayLackOwnWrite(names NameView, collection *Collection, request readRequest, timestamp uint64) bool {
 	if !request.GetUseDefaultConsistency() || timestamp == 0 {
 		return false
 	}
-	return hasHadOtherName(routing, collection.GetCollection().GetId()) &&
-		getConsistencyLevel(collection) != commonpb.ConsistencyLevel_Eventually
+	mayHaveOtherName := names.GetNameAge() >= MaxAliasAge ||
+		hasHadOtherName(names.GetRouting(), collection.GetCollection().GetId())
+	return mayHaveOtherName && getConsistencyLevel(collection) != commonpb.ConsistencyLevel_Eventually
 }
 
 // hasHadOtherName reports whether a collection may have had several names within maxStaleness.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -51,6 +52,8 @@ func (b *memoryBackend) FindCollection(_ context.Context, name string) (*Collect
 	}
 	return b.collection, nil
 }
+
+func (b *memoryBackend) GetNameAge() time.Duration { return 0 }
 
 func (b *memoryBackend) GetRouting() *seguepb.Routing {
 	return &seguepb.Routing{Collections: []*Collection{b.collection}}

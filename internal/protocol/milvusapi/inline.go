@@ -5,13 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 // InlineBackend runs the usual searches without a goroutine. Its methods do not block.
 type InlineBackend interface {
-	GetRouting() *seguepb.Routing
+	NameView
 	// PeekCollection is FindCachedCollection, but returns nil instead of waiting or failing.
 	PeekCollection(name string) *Collection
 	// StartSearch is DataBackend.Search with a callback. It returns false, without an effect, for a search that is
@@ -58,7 +57,7 @@ func (s *inlineServer) startSearch(call *unary.Call, encoded []byte) (isStarted 
 		return false
 	}
 	collection := template.plan.collection
-	if mayLackOwnWrite(s.backend.GetRouting(), collection, template.request, arguments.guaranteeTimestamp) {
+	if mayLackOwnWrite(s.backend, collection, template.request, arguments.guaranteeTimestamp) {
 		return false
 	}
 	if hasCollectionLevel(collection, template.request) &&

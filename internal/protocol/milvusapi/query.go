@@ -41,7 +41,7 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 	}
 	// The cursor of a query iterator is a key in its filter. A stale replica could move it past a row.
 	options.Strong = iterator.isIterator || isStrong(collection, request) ||
-		mayLackOwnWrite(s.backend.GetRouting(), collection, request, request.GetGuaranteeTimestamp())
+		mayLackOwnWrite(s.backend, collection, request, request.GetGuaranteeTimestamp())
 	if err := checkKeyFilter(ctx, collection, request.GetExpr()); err != nil {
 		return nil, err
 	}

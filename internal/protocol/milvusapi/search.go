@@ -50,7 +50,7 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 		return nil, err
 	}
 	plan.search.Strong = plan.search.Strong ||
-		mayLackOwnWrite(s.backend.GetRouting(), collection, request, request.GetGuaranteeTimestamp()) ||
+		mayLackOwnWrite(s.backend, collection, request, request.GetGuaranteeTimestamp()) ||
 		hasCollectionLevel(collection, request) && isNodeSDK(getHeader(ctx, userAgentHeader))
 	// pymilvus drops the other dynamic keys if one is listed, while the Node SDK needs it listed.
 	if plan.output.hasRedundantKeys() && strings.Contains(getHeader(ctx, userAgentHeader), "grpc-python") {

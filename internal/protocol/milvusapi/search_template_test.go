@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -41,6 +42,8 @@ func (b *inlineMemoryBackend) Search(ctx context.Context, collection *Collection
 	defer b.mutex.Unlock()
 	return b.memoryBackend.Search(ctx, collection, request)
 }
+
+func (b *inlineMemoryBackend) GetNameAge() time.Duration { return 0 }
 
 func (b *inlineMemoryBackend) GetRouting() *seguepb.Routing { return nil }
 

@@ -30,6 +30,8 @@ type freshNames struct{ nameSource }
 
 func (freshNames) AreNamesFresh() bool { return true }
 
+func (freshNames) GetNameAge() time.Duration { return 0 }
+
 // searchPort is the public port of a proxy with one collection.
 type searchPort struct {
 	backend backend

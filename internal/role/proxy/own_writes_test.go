@@ -1,13 +1,12 @@
 package proxy
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
 // isDefaultReadStrong sends the query of a pymilvus client that has not written under name.
@@ -46,13 +45,11 @@ func TestReadWithoutALevelIsStrongAfterItsCollectionLosesAName(t *testing.T) {
 }
 
 // The client has created an alias and written through it, both on another proxy.
-func TestKnownBugReadWithoutALevelIsStrongBeforeItsProxyKnowsOfAnAlias(t *testing.T) {
+func TestReadWithoutALevelIsStrongBeforeItsProxyKnowsOfAnAlias(t *testing.T) {
 	f := newNameFixture(t)
 	f.backdateNameLosses()
+	require.False(t, f.isDefaultReadStrong("second"))
 	f.switchAlias()
-	var violation error
-	if !f.isDefaultReadStrong("second") {
-		violation = errors.New("the read was not strong, and so can miss the write through the alias")
-	}
-	knownbug.ExpectFailure(t, "BUG-206", violation)
+	f.source.nameAge = milvusapi.MaxAliasAge
+	require.True(t, f.isDefaultReadStrong("second"))
 }

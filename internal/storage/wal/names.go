@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 )
@@ -28,8 +29,12 @@ func (c *Client) SetNameCache(cache NameCache) { c.nameCache.Store(&cache) }
 
 // AreNamesFresh reports whether the name cache has been updated by a read index that was requested less than
 // MaxStaleness ago. It does not block.
-func (c *Client) AreNamesFresh() bool {
-	return int64(c.config.Clock()) < c.namesExpiry.Load()
+func (c *Client) AreNamesFresh() bool { return c.GetNameAge() < MaxStaleness }
+
+// GetNameAge returns the time since the request of a read index that has updated the name cache, and at least
+// MaxStaleness if there is none. It does not block.
+func (c *Client) GetNameAge() time.Duration {
+	return MaxStaleness + c.config.Clock() - time.Duration(c.namesExpiry.Load())
 }
 
 // ReadNames updates the name cache from the bucket. Concurrent callers share one request.
