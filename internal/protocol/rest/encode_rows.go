@@ -22,7 +22,9 @@ type encoder struct {
 	text   []byte
 	// quotesInt64 writes 64-bit integers as strings, for clients whose numbers have 53 bits.
 	quotesInt64 bool
-	hasFailed   bool
+	// isNodeClient marks the HttpClient of the Node SDK, which misspells its header Content-Type.
+	isNodeClient bool
+	hasFailed    bool
 }
 
 // memberWriter writes the members of a successful response that follow "code".
@@ -182,10 +184,22 @@ func checkScoreKey(results *schemapb.SearchResultData) error {
 	return nil
 }
 
+// isMisdividedByNode reports whether the Node SDK would give a query vector other hits. It takes the vector's index
+// times its own hit count for the offset.
+func isMisdividedByNode(hitCounts []int64) bool {
+	var offset int64
+	for index, hitCount := range hitCounts {
+		if hitCount > 0 && offset != int64(index)*hitCount {
+			return true
+		}
+		offset += hitCount
+	}
+	return false
+}
+
 // writeHits writes the hits of all query vectors as one array, which "topks" divides.
 func (e *encoder) writeHits(results *schemapb.SearchResultData) {
-	e.writeKey("data")
-	e.writeArray(len(results.Scores), func(row int) {
+	writeHit := func(row int) {
 		e.writeRaw("{")
 		e.writeKey(results.PrimaryFieldName)
 		e.writeID(results.Ids, row)
@@ -193,7 +207,19 @@ func (e *encoder) writeHits(results *schemapb.SearchResultData) {
 		e.writeKey(scoreKey)
 		e.writeScore(results.Scores[row])
 		e.writeRaw("}")
-	})
+	}
+	e.writeKey("data")
+	if e.isNodeClient && isMisdividedByNode(results.Topks) {
+		// Without "topks", that client returns the data unchanged.
+		firstRow := 0
+		e.writeArray(len(results.Topks), func(queryIndex int) {
+			hitCount := int(results.Topks[queryIndex])
+			e.writeArray(hitCount, func(index int) { writeHit(firstRow + index) })
+			firstRow += hitCount
+		})
+		return
+	}
+	e.writeArray(len(results.Scores), writeHit)
 	e.writeKey("topks")
 	e.writeArray(len(results.Topks), func(index int) { e.writeInt(results.Topks[index]) })
 }

@@ -106,6 +106,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 	buffer := h.buffers.Get().(*[]byte)
 	output := &encoder{output: writer, text: (*buffer)[:0], quotesInt64: strings.EqualFold(request.Header.Get("Accept-Type-Allow-Int64"), "false")}
+	output.isNodeClient = request.Header.Get("ContentType") != "" && request.Header.Get("Accept-Type-Allow-Int64") != ""
 	writer.Header().Set("Content-Type", "application/json; charset=utf-8")
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseTimeout))
 	if err != nil {
