@@ -21,10 +21,15 @@ const (
 )
 
 // messageReservation is the memory of one gRPC request.
-type messageReservation struct{ Reservation }
+type messageReservation struct {
+	Reservation
+	call *unary.Call
+}
 
 // reserveMessage admits a gRPC request by its length prefix.
-func (b *MemoryBudget) reserveMessage(messageBytes int, isCompressed bool) (unary.Reservation, error) {
+func (b *MemoryBudget) reserveMessage(
+	call *unary.Call, messageBytes int, isCompressed bool,
+) (unary.Reservation, error) {
 	if messageBytes > MaxRequestBytes {
 		return nil, status.Errorf(codes.ResourceExhausted,
 			"the request has %d bytes, and the limit is %d", messageBytes, MaxRequestBytes)
@@ -33,7 +38,7 @@ func (b *MemoryBudget) reserveMessage(messageBytes int, isCompressed bool) (unar
 	if isCompressed {
 		return nil, status.Error(codes.InvalidArgument, newUnsupportedError("gRPC compression").Error())
 	}
-	reservation := &messageReservation{b.NewReservation()}
+	reservation := &messageReservation{b.NewReservation(), call}
 	// At any time a request exists in two forms: frames and bytes, bytes and message, or message and records.
 	return reservation, reservation.reserveMemory(requestOverheadBytes + 2*messageBytes)
 }
@@ -54,7 +59,7 @@ func (r *messageReservation) reserveMemory(byteCount int) error {
 	switch err := r.Grow(byteCount); {
 	case err == nil:
 		return nil
-	case errors.Is(err, ErrUnavailable):
+	case errors.Is(err, ErrUnavailable) && r.budget.javaRefusals.allowRetry(r.call):
 		return status.Error(codes.Unavailable, err.Error())
 	default:
 		return status.Error(codes.ResourceExhausted, err.Error())

@@ -2,6 +2,7 @@ package milvusapi
 
 import (
 	"testing"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/stretchr/testify/require"
@@ -9,12 +10,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
-
-	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 // When its retries of UNAVAILABLE end, the Java SDK returns null instead of throwing.
-func TestKnownBugExhaustedRequestMemoryGivesTheJavaSDKACodeThatItDoesNotThrow(t *testing.T) {
+func TestLastingExhaustionOfRequestMemoryGivesTheJavaSDKACodeThatItThrows(t *testing.T) {
 	server, _ := newTestServer(t, makeSchema())
 	budget := NewMemoryBudget(8 << 20)
 	for isExhausted := false; !isExhausted; {
@@ -25,10 +24,32 @@ func TestKnownBugExhaustedRequestMemoryGivesTheJavaSDKACodeThatItDoesNotThrow(t 
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUserAgent("grpc-java-netty/1.59"))
 	require.NoError(t, err)
 	defer connection.Close()
-	_, err = milvuspb.NewMilvusServiceClient(connection).Insert(t.Context(), makeInsert())
-	var violation error
-	if status.Code(err) == codes.Unavailable {
-		violation = err
+	client := milvuspb.NewMilvusServiceClient(connection)
+	_, err = client.Insert(t.Context(), makeInsert())
+	require.Equal(t, codes.Unavailable, status.Code(err))
+
+	series := &budget.javaRefusals
+	series.mutex.Lock()
+	series.startTime, series.lastTime = time.Now().Add(maxJavaAttemptGap-javaRefusalPeriod), time.Now()
+	series.mutex.Unlock()
+	_, err = client.Insert(t.Context(), makeInsert())
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+	_, err = client.Query(t.Context(), &milvuspb.QueryRequest{})
+	require.Equal(t, codes.Unavailable, status.Code(err))
+}
+
+func TestEveryRefusedCallOfTheJavaSDKGetsAFinalRefusalWithinItsRetries(t *testing.T) {
+	const attemptCount = 75
+	for callStart := time.Duration(0); callStart < 3*javaRefusalPeriod; callStart += 700 * time.Millisecond {
+		var series refusalSeries
+		origin := time.Now()
+		for elapsed := time.Duration(0); elapsed < callStart; elapsed += maxJavaRetryDelay {
+			require.False(t, series.recordRefusal(origin.Add(elapsed)) && elapsed < 3*time.Minute)
+		}
+		isFinal, now, delay := false, origin.Add(callStart), minJavaRetryDelay
+		for attempt := 0; attempt < attemptCount && !isFinal; attempt++ {
+			isFinal, now, delay = series.recordRefusal(now), now.Add(delay), min(3*delay, maxJavaRetryDelay)
+		}
+		require.True(t, isFinal, "call start %v", callStart)
 	}
-	knownbug.ExpectFailure(t, "BUG-121", violation)
 }

@@ -52,7 +52,8 @@ func (c *byteCounter) tryAddBytes(byteCount, limit int64) bool {
 type MemoryBudget struct {
 	byteCounter
 	// responses counts the unread responses of reads. It is separate, so that a stalled reader refuses no write.
-	responses byteCounter
+	responses    byteCounter
+	javaRefusals refusalSeries
 	// OnOverload, if set before the first reservation, is called for each ErrUnavailable of a Reservation.
 	OnOverload func()
 }

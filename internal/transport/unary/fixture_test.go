@@ -50,7 +50,7 @@ func (testReservation) ReleaseRequest(int) {}
 
 func (r testReservation) Release() { r.server.reservedBytes.Add(-r.byteCount) }
 
-func (s *testServer) reserveMessage(messageBytes int, isCompressed bool) (Reservation, error) {
+func (s *testServer) reserveMessage(_ *Call, messageBytes int, isCompressed bool) (Reservation, error) {
 	if messageBytes > maxTestRequestBytes || isCompressed {
 		return nil, status.Error(codes.ResourceExhausted, "not admitted")
 	}

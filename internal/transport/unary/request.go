@@ -174,7 +174,7 @@ func (c *Call) storeData(data []byte) error {
 func (c *Call) admitMessage(availableBytes int) error {
 	config, encoding := &c.session.server.config, c.getHeader("grpc-encoding")
 	c.missingBytes = int(binary.BigEndian.Uint32(c.prefix[1:]))
-	reservation, err := config.Reserve(c.missingBytes, c.prefix[0] != 0 || encoding != "" && encoding != "identity")
+	reservation, err := config.Reserve(c, c.missingBytes, c.prefix[0] != 0 || encoding != "" && encoding != "identity")
 	if err != nil {
 		return err
 	}

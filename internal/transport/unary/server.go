@@ -47,7 +47,7 @@ type Config struct {
 	// RefuseMethod returns the error for a method that is not registered.
 	RefuseMethod func(fullMethod string) error
 	// Reserve admits a request by its prefix, before its body is buffered. It must refuse a compressed one.
-	Reserve func(messageBytes int, isCompressed bool) (Reservation, error)
+	Reserve func(call *Call, messageBytes int, isCompressed bool) (Reservation, error)
 	// BodyTimeout bounds the time from then until the body has arrived.
 	BodyTimeout      time.Duration
 	MaxResponseBytes int
