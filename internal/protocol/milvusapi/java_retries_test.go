@@ -10,10 +10,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
-// When its retries of UNAVAILABLE end, the Java SDK returns null instead of throwing.
-func TestLastingExhaustionOfRequestMemoryGivesTheJavaSDKACodeThatItThrows(t *testing.T) {
+func connectJavaWithoutRequestMemory(t *testing.T) (milvuspb.MilvusServiceClient, *MemoryBudget) {
 	server, _ := newTestServer(t, makeSchema())
 	budget := NewMemoryBudget(8 << 20)
 	for isExhausted := false; !isExhausted; {
@@ -23,9 +24,26 @@ func TestLastingExhaustionOfRequestMemoryGivesTheJavaSDKACodeThatItThrows(t *tes
 	connection, err := grpc.NewClient(connectWithBudget(t, server, budget).Target(), grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUserAgent("grpc-java-netty/1.59"))
 	require.NoError(t, err)
-	defer connection.Close()
-	client := milvuspb.NewMilvusServiceClient(connection)
-	_, err = client.Insert(t.Context(), makeInsert())
+	t.Cleanup(func() { _ = connection.Close() })
+	return milvuspb.NewMilvusServiceClient(connection), budget
+}
+
+func TestKnownBugJavaSDKWithFewRetriesGetsACodeThatItDoesNotThrow(t *testing.T) {
+	client, _ := connectJavaWithoutRequestMemory(t)
+	var violation error
+	for range 2 {
+		if _, violation = client.Insert(t.Context(), makeInsert()); status.Code(violation) != codes.Unavailable {
+			violation = nil
+			break
+		}
+	}
+	knownbug.ExpectFailure(t, "BUG-121", violation)
+}
+
+// When its retries of UNAVAILABLE end, the Java SDK returns null instead of throwing.
+func TestLastingExhaustionOfRequestMemoryGivesTheJavaSDKACodeThatItThrows(t *testing.T) {
+	client, budget := connectJavaWithoutRequestMemory(t)
+	_, err := client.Insert(t.Context(), makeInsert())
 	require.Equal(t, codes.Unavailable, status.Code(err))
 
 	series := &budget.javaRefusals
