@@ -15,5 +15,11 @@
 
 **Cost.** A waiting call keeps its share of the proxy's request memory. A deadline, and no longer `RetryConfig`, shortens the wait.
 
-**Remaining.** The SDK still returns null if no attempt reaches a handler: while no proxy is reachable, or its request memory is exhausted. The first needs a fix of the SDK.
-`TestKnownBugExhaustedRequestMemoryGivesTheJavaSDKACodeThatItDoesNotThrow` shows the code of the second.
+**Request memory.** A call without request memory reaches no handler, and its attempts do not identify it. While such refusals of Java changes continue, 9 s of every 192 s answer
+`RESOURCE_EXHAUSTED`, which the SDK throws. Every call with the default retries has an attempt there; younger calls that are refused then fail too.
+The tests are `TestLastingExhaustionOfRequestMemoryGivesTheJavaSDKACodeThatItThrows` and `TestEveryRefusedCallOfTheJavaSDKGetsAFinalRefusalWithinItsRetries`.
+
+**Not reproduced.** Without any proxy the SDK does not return null: a delete on a stopped cluster was still waiting after 10 minutes.
+
+**Remaining.** A request does not say how many attempts are left, so with a shorter `RetryConfig` the last one looks like the first of a default client
+(`TestKnownBugJavaSDKWithFewRetriesGetsACodeThatItDoesNotThrow`). A load balancer's own `UNAVAILABLE` never reaches Segue.

@@ -16,5 +16,6 @@
 **Former names.** With the log delayed by 0.2 s, pymilvus still missed its write in 8 of 10 reads after a rename, and in 9 of 10 after the last alias was dropped. Such reads now also run as Strong
 for 5 s after a proxy has seen the collection lose a name, or has first seen it, and none missed (`TestReadWithoutALevelIsStrongAfterItsCollectionLosesAName`).
 
-**Remaining.** A client can create an alias, write through it, and then read by name on another proxy that does not know the alias yet
-(`TestKnownBugReadWithoutALevelIsStrongBeforeItsProxyKnowsOfAnAlias`). Preventing that needs a wait of 5 s in each alias change, which was not attempted.
+**New aliases.** A client could create an alias, write through it, and read by name on a proxy that did not know the alias yet. A proxy now concludes that a collection has no alias only from
+names under 0.5 s old, which it polls every 0.25 s. `create_alias` and `alter_alias` return 0.56 s after their barrier, which is their added cost. A write that is concurrent with that call is not covered.
+The tests are `TestReadWithoutALevelIsStrongBeforeItsProxyKnowsOfAnAlias` and `TestAliasCreationReturnsAfterEarlierNamesHaveExpired`.
