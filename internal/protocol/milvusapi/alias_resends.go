@@ -50,7 +50,8 @@ func (s *Server) findEarlierResult(
 		return nil, nil
 	}
 	for _, target := range backend.ListFormerTargets(collection) {
-		if findIdempotencyKey(ctx, target) == "" && findNodeCallKey(ctx) == "" {
+		// The Node SDK's key cannot tell a resend from an equal write to the former target's own name.
+		if findIdempotencyKey(ctx, target) == "" {
 			continue
 		}
 		lookup := &lookupBackend{ResendBackend: backend, target: target}
