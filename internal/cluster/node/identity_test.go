@@ -117,6 +117,7 @@ func TestARestartedNodeDoesNotWaitForTheRegistrationsOfDeadProcesses(t *testing.
 	f := newFixture(t)
 	closed := f.registerPeer(f.config.ID, feature.PeerService)
 	require.NoError(t, closed.Close())
+	f.registerPeer(f.config.ID, feature.PeerService)
 	servePeer(t, f.registerPeer(f.config.ID, feature.PeerService), objstore.NewMemory())
 	f.config.AdvertiseAddress = f.registerPeer("previous-user-of-the-address", feature.PeerService).Addr().String()
 	f.startNode()
