@@ -11,11 +11,20 @@
 | Race-built | 3, shared | No recovery within 45 s of the first faults. Over 40% of the requests timed out or were refused for overload. |
 | Normal | 3, shared | No recovery within 45 s in the conversion stage. One collection refused every write because of compaction debt. |
 
-**Cause.** Most probably a lack of CPU time: the load is open loop, and a recovery needs nine consecutive successful requests. No run broke another rule.
+**Cause.** With race-built servers, most probably a lack of CPU time: the load is open loop, and a recovery needs nine consecutive successful requests.
 
-**Fix.** None. The limits are unchanged.
+In the last run, tasks started strictly in the order of their triggers. In 57 s, the other collections committed 402 merges of runs, 345 of them with at most five
+inputs, and no merge for dead rows was committed. The planned merge for dead rows includes all runs of its shard, so that shard had no task of higher priority.
 
-**Remaining.** In the last run, nearly all other requests succeeded, and other collections kept compacting. Why the overloaded shard did not catch up sooner is not established.
+**Fix.** A shard at twice a trigger's threshold precedes the others, and an overloaded one comes first. The seed's limits are unchanged.
+
+**Rejected guess.** The training of a codebook pauses compaction, but the log shows none for that collection in that time, and it merged tombstones meanwhile.
+
+**Test.** `TestMergesOfTinyRunsDoNotStarveAShardWithManyDeadRows`. The seed was not run again after the fix.
+
+**Cost.** While slots are scarce, other shards' manual compactions and reassignments wait for such a shard. Not measured.
+
+**Remaining.** Tombstone merges still wait while merges of runs occupy every slot. That refuses no write.
 
 **Seed 13.** It seemed to fail more requests than on a3fa6a5. In simultaneous runs, 17.9% failed on the current servers and 17.7% on those of a3fa6a5. In both, nearly nine in ten
 failures were refused or broken connections.

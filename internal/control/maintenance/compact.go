@@ -17,6 +17,9 @@ import (
 const (
 	// conversionSlotDivisor gives conversion a quarter of the slots even while other work waits.
 	conversionSlotDivisor = 4
+	// urgentPressure is the compaction.Debt.Pressure from which a shard precedes the others. Every overloaded
+	// shard exceeds it.
+	urgentPressure = 2
 	// maxCandidatesPerShard bounds the tasks of a shard that one step considers.
 	maxCandidatesPerShard = 8
 	// Tasks that share the budget all finish late. So a task starts only while the inputs of its running
@@ -34,6 +37,18 @@ type candidate struct {
 	task  *compaction.Task
 	// rank is the number of the shard's tasks that run or come first. It interleaves the shards.
 	rank int
+}
+
+// getUrgency orders candidates before their triggers do, because a trigger of higher priority can occupy every slot
+// indefinitely. Conversions stay last, and have their own share.
+func (c candidate) getUrgency() int {
+	switch debt := c.shard.debt; {
+	case c.task.Trigger == compaction.TriggerConversion || debt.Pressure < urgentPressure:
+		return 0
+	case debt.IsOverloaded:
+		return 2
+	}
+	return 1
 }
 
 // runningSizes has the input sizes of the running tasks, by whether they are conversions.
@@ -77,7 +92,8 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 		}
 	}
 	slices.SortFunc(candidates, func(left, right candidate) int {
-		return cmp.Or(cmp.Compare(left.task.Trigger, right.task.Trigger), cmp.Compare(left.rank, right.rank),
+		return cmp.Or(cmp.Compare(right.getUrgency(), left.getUrgency()),
+			cmp.Compare(left.task.Trigger, right.task.Trigger), cmp.Compare(left.rank, right.rank),
 			cmp.Compare(right.shard.debt.GetDeadRatio(), left.shard.debt.GetDeadRatio()))
 	})
 	if first := slices.IndexFunc(candidates, func(c candidate) bool { return c.task.Trigger == compaction.TriggerConversion }); first > 0 {
