@@ -1,7 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +24,7 @@ const (
 	// The replicas are measured again after each measurementStepBytes of log records.
 	measurementStepBytes  = 1 << 20
 	unflushedPollInterval = 50 * time.Millisecond
-	// flushPause lets the replicas load the result of one flush before the next is requested.
+	// flushPause lets the replicas load the result of a collection's flush before its next is requested.
 	flushPause   = 500 * time.Millisecond
 	flushTimeout = time.Minute
 )
@@ -32,7 +36,8 @@ type unflushedLimiter struct {
 	flushCollection func(collectionID uint64)
 	// unmeasuredBytes is the size of the records since the last measurement that found room.
 	unmeasuredBytes atomic.Int64
-	isFlushing      atomic.Bool
+	// flushingIDs has the ID of each collection with a running request, as a key.
+	flushingIDs sync.Map
 }
 
 func (c *component) newUnflushedLimiter() *unflushedLimiter {
@@ -79,29 +84,44 @@ func (l *unflushedLimiter) waitForRoom(ctx context.Context, held *replica, batch
 	return nil
 }
 
-// checkRoom starts a flush at three quarters of the limit. Above the limit, it admits only a replica that is within
-// an equal share of it, so a bulk write does not stop the replicas of small collections.
+// checkRoom starts flushes at three quarters of the limit, enough to return to half of it. Above the limit, it admits
+// only a replica that is within an equal share of it, so a bulk write does not stop the replicas of small collections.
 func (l *unflushedLimiter) checkRoom(held *replica, byteCount int64) (hasRoom bool) {
-	replicas, largest := *l.replicas.Load(), held
-	var totalBytes, largestBytes int64
-	for _, other := range replicas {
-		otherBytes := other.shard.CountUnflushedBytes()
-		totalBytes += otherBytes
-		if otherBytes > largestBytes {
-			largest, largestBytes = other, otherBytes
+	replicas, bytesByCollection := *l.replicas.Load(), map[uint64]int64{held.selector.CollectionID: byteCount}
+	totalBytes := byteCount
+	for key, other := range replicas {
+		if otherBytes := other.shard.CountUnflushedBytes(); otherBytes > 0 {
+			totalBytes += otherBytes
+			bytesByCollection[key.collectionID] += otherBytes
 		}
 	}
 	limitBytes := l.getLimitBytes()
-	if totalBytes+byteCount > limitBytes/4*3 && !l.isFlushing.Swap(true) {
-		go func() {
-			defer l.isFlushing.Store(false)
-			l.flushCollection(largest.selector.CollectionID)
-			time.Sleep(flushPause)
-		}()
+	if totalBytes > limitBytes/4*3 {
+		l.flushLargestCollections(bytesByCollection, totalBytes-limitBytes/2)
 	}
-	if totalBytes+byteCount <= limitBytes {
+	if totalBytes <= limitBytes {
 		l.unmeasuredBytes.Store(0)
 		return true
 	}
 	return held.shard.CountUnflushedBytes()*int64(len(replicas)) <= limitBytes
+}
+
+// flushLargestCollections ensures that collections with at least excessBytes in total are being flushed.
+func (l *unflushedLimiter) flushLargestCollections(bytesByCollection map[uint64]int64, excessBytes int64) {
+	collectionIDs := slices.SortedFunc(maps.Keys(bytesByCollection), func(left, right uint64) int {
+		return cmp.Or(cmp.Compare(bytesByCollection[right], bytesByCollection[left]), cmp.Compare(left, right))
+	})
+	for _, collectionID := range collectionIDs {
+		if excessBytes <= 0 {
+			return
+		}
+		excessBytes -= bytesByCollection[collectionID]
+		if _, isFlushing := l.flushingIDs.LoadOrStore(collectionID, true); !isFlushing {
+			go func() {
+				defer l.flushingIDs.Delete(collectionID)
+				l.flushCollection(collectionID)
+				time.Sleep(flushPause)
+			}()
+		}
+	}
 }

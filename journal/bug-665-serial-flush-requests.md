@@ -1,0 +1,15 @@
+# BUG-665: the limit of unflushed rows stopped the reads of many small collections
+
+**Finder.** An independent tester (a model) of the operator's tools. It is a regression of the fix of BUG-302.
+
+**Symptom.** With 1 GiB per query node, and 2.8 MiB written to each of 150 collections, 61 and 77 of 150 searches failed as stale.
+
+**Cause.** A node requested the flush of one collection at a time, with a pause of 0.5 s. That freed about 4 MiB/s, while its replicas waited.
+
+**Fix.** A node requests concurrent flushes of its largest collections, enough to return to half of its limit. The pause is per collection.
+
+**Test.** `TestEnoughCollectionsAreFlushedConcurrently`.
+
+**Cost.** More small flushes on a node with little memory. Not measured.
+
+**Remaining.** A replica at the limit applies no record until a flush is loaded. On a slow store, that can make it stale.
