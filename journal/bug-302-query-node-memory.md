@@ -28,6 +28,10 @@ While no flush is possible, a replica at the limit becomes stale and refuses rea
 
 **Margin.** In four runs, the import completed in 7 to 16 s, and the nodes mapped 440 to 589 MiB of their 600 MiB.
 
-**Not covered.** The log records that wait for a replica have only a limit per shard, of about 64 MiB.
-Loaded segments and their indexes have no limit, nor do decoded columns that a full disk cannot hold. The memory of
-whole-shard merges, which no tester showed, was not examined.
+**Not covered.** No fix was attempted for these. Each was run once, with `RLIMIT_DATA` at 600 MiB:
+
+| Work | Result | Expected failure |
+| --- | --- | --- |
+| Loaded segments and their indexes have no limit, nor do decoded columns that a full disk cannot hold. | An import of 2 million rows of 8 dimensions ended a query node, which was building a scalar index of a merged index. | None |
+| Only conversions wait for a worker's memory. | A `compact` of one shard of 6 million rows (653 MiB) ended both data nodes, one after the other. | `TestKnownBugMergeStartsOnAWorkerWithoutMemory` |
+| The log records that wait for a replica have only a limit per shard, of about 64 MiB. | Eight concurrent imports of 940 MiB in total, into 32 shards, ended no node. The nodes mapped 538 MiB. | `TestKnownBugPendingRecordsHaveNoLimitPerNode` |

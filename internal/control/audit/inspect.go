@@ -158,8 +158,8 @@ func findUnlistedSnapshots(records catalog.CollectionRecords, epoch uint64) (dam
 			damages = append(damages, catalog.Damage{
 				Kind: catalog.DamageUnlistedSnapshot, Key: catalog.FormatManifestKey(records.ID, shardID),
 				SnapshotID: snapshotID, SnapshotName: names[snapshotID],
-				Problem: fmt.Sprintf("the manifest keeps the files of snapshot %s, whose creation was interrupted "+
-					"or whose directory entry is lost", snapshotID),
+				Problem: fmt.Sprintf("the manifest keeps the files of snapshot %s, whose directory entry is lost, "+
+					"or whose creation or drop was interrupted", snapshotID),
 			})
 		}
 	}
