@@ -25,6 +25,6 @@ corrupts files still commits no compaction. The check of each row's size was not
 | A small write waits for an admitted burst. | `TestKnownBugSmallWriteWaitsForAnAdmittedBurst`: 8.3 s behind 256 MiB at 30 MiB/s. A window that held the burst in the proxy caused [BUG-663](bug-663-write-window-refuses-bursts.md), and was removed. |
 | Reloads after a lost machine fail searches. | [BUG-602](bug-602-group-without-a-serving-node.md) was one cause. Concurrent loads still have no limit. The fault run was not repeated. |
 | A new codebook fails searches. | Not run. Until a shard is reassigned, each search probes two codebooks, which needs spare cores. |
-| `shop` collapses. | Not run, for lack of an idle host. [BUG-603](bug-603-retries-sustain-an-overload.md) may have been a cause, as of BUG-319. |
+| `shop` collapses. | Reproduced: see [BUG-319](bug-319-saturated-host.md). |
 | A permit overloads the remaining replica. | `TestKnownBugPermitOverloadsTheRemainingReplica` shows it where no node has room for a copy. Withholding the permit would block a restart for as long as the load lasts; that was not tried. |
 | The duplicate of a paused node starts. | `TestKnownBugDuplicateOfAPausedNodeStarts`. A paused process cannot be told from one on a dead host, whose successor must start. |
