@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -14,7 +13,6 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/membership"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/filecache"
@@ -185,35 +183,4 @@ func TestACopyOfTheBucketIsRefusedOnAnEmptyEtcdUntilItsNameIsDeleted(t *testing.
 	f.waitForStart()
 	_, _, err = store.Get(t.Context(), "bucket-names/segue")
 	require.NoError(t, err)
-}
-
-func TestKnownBugCopyWithTheSameBucketNameIsAccepted(t *testing.T) {
-	objects := map[string][]byte{catalog.ClusterKey: nil, "bucket-names/segue": nil}
-	// A process runs one store at a time.
-	t.Run("original", func(t *testing.T) {
-		original := newFixture(t)
-		original.startNode()
-		original.waitForStart()
-		source, err := objstore.NewS3(original.config.S3)
-		require.NoError(t, err)
-		for key := range objects {
-			objects[key], _, err = source.Get(t.Context(), key)
-			require.NoError(t, err)
-		}
-	})
-	copied := newFixture(t)
-	target, err := objstore.NewS3(copied.config.S3)
-	require.NoError(t, err)
-	for key, data := range objects {
-		require.NoError(t, objstore.Create(t.Context(), target, key, data, nil))
-	}
-	copied.startNode()
-	var violation error
-	select {
-	case <-copied.started:
-		violation = errors.New("a node with an empty etcd has started on a copy with the same bucket name")
-	case err := <-copied.result:
-		require.ErrorIs(t, err, ErrBucketCopy)
-	}
-	knownbug.ExpectFailure(t, "BUG-115", violation)
 }

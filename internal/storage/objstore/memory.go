@@ -129,7 +129,7 @@ func (m *Memory) List(ctx context.Context, prefix, startAfter string, limit int)
 	err := m.run(ctx, Request{"LIST", prefix}, func(objects map[string]memoryObject) error {
 		for key, object := range objects {
 			if strings.HasPrefix(key, prefix) && key > startAfter {
-				listed = append(listed, ObjectInfo{key, int64(len(object.data))})
+				listed = append(listed, ObjectInfo{Key: key, SizeBytes: int64(len(object.data))})
 			}
 		}
 		return nil

@@ -293,7 +293,8 @@ func (s *S3) List(ctx context.Context, prefix, startAfter string, limit int) ([]
 		}
 		for _, object := range page.Contents {
 			previousKey = aws.ToString(object.Key)
-			objects = append(objects, ObjectInfo{previousKey, aws.ToInt64(object.Size)})
+			modifiedUnixSeconds := max(aws.ToTime(object.LastModified).Unix(), 0)
+			objects = append(objects, ObjectInfo{previousKey, aws.ToInt64(object.Size), modifiedUnixSeconds})
 		}
 		if limit > 0 && len(objects) >= limit {
 			return objects[:limit], nil
