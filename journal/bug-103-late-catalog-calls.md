@@ -21,5 +21,10 @@
 
 **Cost.** Each call takes one more round trip to the leader and one to the client (not measured).
 
-**Remains.** An SDK's or `seguectl`'s own resend is a new call. REST has no PING, so a request that is delayed before it has a token is stopped only by a noticed
-cancellation. `TestKnownBugDelayedRESTDropRemovesTheNextCollection` shows that. The rules need a fixed proxy and leader.
+**Stalled REST calls.** REST has no PING. A request that has stalled for 400 ms sends the stall's age with its token, and the leader refuses it if another call on
+the name, or its own term, has begun since. The request's first successful call ends that check, because a quick setup makes several.
+`TestStalledRESTCatalogCallDoesNotFollowALaterCall` fails without it. A client that still waits gets an error for such a call, and must repeat it.
+
+**Remains.** An SDK's or `seguectl`'s own resend is a new call, and so is a whole REST request that is delayed on a reused connection. Both have the bytes and the timing of
+a new call, as in [BUG-112](bug-112-late-rest-writes.md), so no fix exists without the client.
+`TestKnownBugWholeRESTDropDelayedOnAReusedConnectionRemovesTheNextCollection` shows the second. The rules need a fixed proxy and leader.

@@ -1,12 +1,15 @@
 package cluster
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"net"
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -74,28 +77,63 @@ func TestConcurrentAndRepeatedCatalogCalls(t *testing.T) {
 }
 
 // The connection stands for one whose request and FIN the network has delayed beyond the client's timeout.
-func TestKnownBugDelayedRESTDropRemovesTheNextCollection(t *testing.T) {
+// restStallDuration exceeds the pause in a request's arrival that a proxy takes for a stall.
+const restStallDuration = time.Second
+
+func (c *collection) isListed() bool {
+	exists, err := c.client.HasCollection(c.ctx, &milvuspb.HasCollectionRequest{CollectionName: c.name})
+	c.requireSuccess(exists.GetStatus(), err)
+	return exists.GetValue()
+}
+
+func TestStalledRESTCatalogCallDoesNotFollowALaterCall(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, makeMinimalConfig())
+	items := c.createCollection("items", 1)
+	c.createCollection("blue", 1)
+	c.requireRESTData("aliases/create", "", `{"collectionName":"blue","aliasName":"live"}`)
+	finishDrop := c.startRESTCall("collections/drop", "", `{"collectionName":"items"}`)
+	finishAlter := c.startRESTCall("aliases/alter", "", `{"collectionName":"items","aliasName":"live"}`)
+	// This request makes several catalog calls, and no other call concerns its name.
+	finishCreate := c.startRESTCall("collections/create", "", `{"collectionName":"other","dimension":2}`)
+	time.Sleep(restStallDuration)
+	items.drop()
+	c.createCollection("items", 1)
+	c.requireRESTData("aliases/alter", "", `{"collectionName":"blue","aliasName":"live"}`)
+
+	require.Contains(t, finishDrop().Message, "the request has stalled")
+	require.True(t, items.isListed())
+	require.Contains(t, finishAlter().Message, "the request has stalled")
+	require.Contains(t, c.requireRESTData("aliases/describe", "", `{"aliasName":"live"}`), `"blue"`)
+	require.Zero(t, finishCreate().Code)
+	c.requireRESTCount(0, "other", "")
+}
+
+func TestKnownBugWholeRESTDropDelayedOnAReusedConnectionRemovesTheNextCollection(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, makeMinimalConfig())
 	items := c.createCollection("items", 1)
 	connection, err := net.Dial("tcp", c.readState().Proxies[0])
 	require.NoError(t, err)
 	defer connection.Close()
-	const body = `{"collectionName":"items"}`
-	_, err = fmt.Fprintf(connection, "POST /v2/vectordb/collections/drop HTTP/1.1\r\nHost: segue\r\n"+
-		"Connection: close\r\nContent-Length: %d\r\n\r\n", len(body))
-	require.NoError(t, err)
+	reader := bufio.NewReader(connection)
+	deliverRequest := func(path string) {
+		request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, "http://segue/v2/vectordb/"+path,
+			strings.NewReader(`{"collectionName":"items"}`))
+		require.NoError(t, err)
+		require.NoError(t, request.Write(connection))
+		response, err := http.ReadResponse(reader, request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+	}
+	deliverRequest("collections/has")
+	// The network holds the drop, which the client has sent at this point and then repeats over gRPC.
 	items.drop()
 	c.createCollection("items", 1)
-	_, err = io.WriteString(connection, body)
-	require.NoError(t, err)
-	_, err = io.ReadAll(connection)
-	require.NoError(t, err)
+	deliverRequest("collections/drop")
 
-	exists, err := items.client.HasCollection(c.ctx, &milvuspb.HasCollectionRequest{CollectionName: "items"})
-	items.requireSuccess(exists.GetStatus(), err)
 	var violation error
-	if !exists.GetValue() {
+	if !items.isListed() {
 		violation = errors.New("a delayed REST drop removed a collection that was created after it was sent")
 	}
 	knownbug.ExpectFailure(t, "BUG-103", violation)

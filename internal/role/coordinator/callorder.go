@@ -25,6 +25,9 @@ const (
 var errRepetitionOvertaken = status.Error(codes.Unknown,
 	"an interrupted attempt of this call may have been applied and then replaced by another call")
 
+var errStalledCallOvertaken = status.Error(codes.Aborted,
+	"the request has stalled on its way to the proxy, and a later call on its name or a new leader may have overtaken it")
+
 // editToken orders a catalog call. Its times are those of the callOrder with its nonce.
 type editToken struct {
 	nonce uint64
@@ -133,6 +136,11 @@ func (o *callOrder) admitCall(ctx context.Context, names []string, directoryRevi
 	minIssueTime := o.resetTime
 	for _, name := range names {
 		minIssueTime = max(minIssueTime, o.histories[name].maxStartTime)
+	}
+	// The proxy has measured the stall after it had the token, so the stall began no earlier than the difference.
+	stallDuration, _ := time.ParseDuration(precondition.GetValue(ctx, precondition.StallDurationKey))
+	if stallDuration > 0 && token.issueTime-stallDuration < minIssueTime {
+		return errStalledCallOvertaken
 	}
 	if token.issueTime < minIssueTime {
 		resumeTime := now + min(2*(now-token.issueTime), maxTokenDelay)

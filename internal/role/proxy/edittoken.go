@@ -40,7 +40,14 @@ func withEditToken[Client, Request, Response any](
 			var trailer metadata.MD
 			token := cmp.Or(tokens.current, precondition.PlaceholderToken)
 			tokenContext := precondition.AppendValue(ctx, precondition.TokenKey, token)
+			if stallTime := getStallTime(ctx); !stallTime.IsZero() {
+				tokenContext = precondition.AppendValue(tokenContext, precondition.StallDurationKey, time.Since(stallTime).String())
+			}
 			response, err := method(client, tokenContext, request, grpc.Trailer(&trailer))
+			if err == nil {
+				// The request's next catalog call must not count this one as a later call.
+				clearStallTime(ctx)
+			}
 			newToken := cmp.Or(trailer.Get(precondition.TokenKey)...)
 			if status.Code(err) != codes.Aborted || newToken == "" {
 				tokens.attempted = cmp.Or(tokens.attempted, tokens.current)

@@ -72,3 +72,9 @@ func getStallTime(ctx context.Context) time.Time {
 	}
 	return time.Time{}
 }
+
+func clearStallTime(ctx context.Context) {
+	if arrival, isREST := ctx.Value(requestArrivalKey{}).(*requestArrival); isREST {
+		arrival.stallTime = time.Time{}
+	}
+}

@@ -17,6 +17,8 @@ const (
 	TokenKey = "segue-edit-token"
 	// AttemptedTokenKey holds the token of the call's first attempt with an unknown outcome.
 	AttemptedTokenKey = "segue-attempted-token"
+	// StallDurationKey holds the time since which the call's REST client may have abandoned it, as a Go duration.
+	StallDurationKey = "segue-stall-duration"
 	// CollectionIDKey holds the ID that the name of a drop must have, or 0 for a name that was free.
 	CollectionIDKey = "segue-collection-id"
 	// CollectionNameKey holds the name that the collection of a rename must have.
