@@ -18,5 +18,8 @@ the SDK's retry warning on standard output for an error; it passes once it reads
 
 **Cost.** An intended filter of that form needs parentheses. A Go client repeats one write per proxy.
 
-**Remains.** The earlier schema is unknown after a purge (`TestKnownBugKeyFilterOfAPurgedCollectionIsAccepted`), and after a failover between a rename or `drop_alias` and the reuse.
-A Go request that was built before the client's refresh and arrives after it is accepted.
+**Purges and failovers.** The leader first kept released names in memory, and a purge removed the record. It now stores a summary in the object `name-history` before
+a name is released. `TestEarlierSchemaIsKnownAfterAPurgeAndAFailover` fails without it. Each rename, alias change and purge costs one more GET and PUT, and each use of a name one GET.
+
+**Remains.** A Go request that was built before the client's reload and arrives after it is accepted (`TestKnownBugGoWriteBuiltBeforeTheSchemaReloadIsAccepted`). It has the
+same bytes as a later row that omits the nullable field on purpose, and no schema timestamp. The history forgets releases beyond 1 MiB.

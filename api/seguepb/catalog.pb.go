@@ -1374,6 +1374,112 @@ func (x *Snapshot) GetSizeBytes() uint64 {
 	return 0
 }
 
+// The collections that have lost a name or an alias, latest first. Earlier releases ignore it.
+type NameHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *RecordHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Releases      []*NameRelease         `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameHistory) Reset() {
+	*x = NameHistory{}
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameHistory) ProtoMessage() {}
+
+func (x *NameHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameHistory.ProtoReflect.Descriptor instead.
+func (*NameHistory) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *NameHistory) GetHeader() *RecordHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *NameHistory) GetReleases() []*NameRelease {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
+type NameRelease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Has only the ID, the names of the fields, the primary key, and the attributes that concern the name.
+	Collection    *CollectionRecord `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameRelease) Reset() {
+	*x = NameRelease{}
+	mi := &file_seguepb_catalog_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameRelease) ProtoMessage() {}
+
+func (x *NameRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameRelease.ProtoReflect.Descriptor instead.
+func (*NameRelease) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *NameRelease) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NameRelease) GetCollection() *CollectionRecord {
+	if x != nil {
+		return x.Collection
+	}
+	return nil
+}
+
 // A counter that never decreases: a log's trim point or the automatic ID allocator.
 type CounterRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1385,7 +1491,7 @@ type CounterRecord struct {
 
 func (x *CounterRecord) Reset() {
 	*x = CounterRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1503,7 @@ func (x *CounterRecord) String() string {
 func (*CounterRecord) ProtoMessage() {}
 
 func (x *CounterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1516,7 @@ func (x *CounterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterRecord.ProtoReflect.Descriptor instead.
 func (*CounterRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CounterRecord) GetHeader() *RecordHeader {
@@ -1562,7 +1668,15 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\"R\n" +
+	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\"j\n" +
+	"\vNameHistory\x12+\n" +
+	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12.\n" +
+	"\breleases\x18\x02 \x03(\v2\x12.segue.NameReleaseR\breleases\"Z\n" +
+	"\vNameRelease\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
+	"\n" +
+	"collection\x18\x02 \x01(\v2\x17.segue.CollectionRecordR\n" +
+	"collection\"R\n" +
 	"\rCounterRecord\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value*\x85\x01\n" +
@@ -1586,7 +1700,7 @@ func file_seguepb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_seguepb_catalog_proto_goTypes = []any{
 	(GateState)(0),            // 0: segue.GateState
 	(*RecordHeader)(nil),      // 1: segue.RecordHeader
@@ -1605,15 +1719,17 @@ var file_seguepb_catalog_proto_goTypes = []any{
 	(*RetiredFile)(nil),       // 14: segue.RetiredFile
 	(*Manifest)(nil),          // 15: segue.Manifest
 	(*Snapshot)(nil),          // 16: segue.Snapshot
-	(*CounterRecord)(nil),     // 17: segue.CounterRecord
-	nil,                       // 18: segue.Directory.CollectionsEntry
-	nil,                       // 19: segue.Directory.AliasesEntry
-	nil,                       // 20: segue.Directory.SnapshotsEntry
-	nil,                       // 21: segue.CollectionRecord.AttributesEntry
-	nil,                       // 22: segue.Manifest.SnapshotsEntry
-	(*Schema)(nil),            // 23: segue.Schema
-	(*HashRange)(nil),         // 24: segue.HashRange
-	(Metric)(0),               // 25: segue.Metric
+	(*NameHistory)(nil),       // 17: segue.NameHistory
+	(*NameRelease)(nil),       // 18: segue.NameRelease
+	(*CounterRecord)(nil),     // 19: segue.CounterRecord
+	nil,                       // 20: segue.Directory.CollectionsEntry
+	nil,                       // 21: segue.Directory.AliasesEntry
+	nil,                       // 22: segue.Directory.SnapshotsEntry
+	nil,                       // 23: segue.CollectionRecord.AttributesEntry
+	nil,                       // 24: segue.Manifest.SnapshotsEntry
+	(*Schema)(nil),            // 25: segue.Schema
+	(*HashRange)(nil),         // 26: segue.HashRange
+	(Metric)(0),               // 27: segue.Metric
 }
 var file_seguepb_catalog_proto_depIdxs = []int32{
 	0,  // 0: segue.Gate.state:type_name -> segue.GateState
@@ -1621,37 +1737,40 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	2,  // 2: segue.ClusterRecord.gate:type_name -> segue.Gate
 	4,  // 3: segue.ClusterRecord.etcd_claim:type_name -> segue.EtcdClaim
 	1,  // 4: segue.Directory.header:type_name -> segue.RecordHeader
-	18, // 5: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
-	19, // 6: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
-	20, // 7: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
+	20, // 5: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
+	21, // 6: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
+	22, // 7: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
 	1,  // 8: segue.CollectionRecord.header:type_name -> segue.RecordHeader
-	23, // 9: segue.CollectionRecord.schema:type_name -> segue.Schema
+	25, // 9: segue.CollectionRecord.schema:type_name -> segue.Schema
 	7,  // 10: segue.CollectionRecord.shards:type_name -> segue.Shard
 	9,  // 11: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
-	21, // 12: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
-	24, // 13: segue.Shard.range:type_name -> segue.HashRange
-	25, // 14: segue.CodebookReference.metric:type_name -> segue.Metric
+	23, // 12: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
+	26, // 13: segue.Shard.range:type_name -> segue.HashRange
+	27, // 14: segue.CodebookReference.metric:type_name -> segue.Metric
 	8,  // 15: segue.CodebookReference.file:type_name -> segue.FileReference
 	8,  // 16: segue.IndexReference.file:type_name -> segue.FileReference
 	8,  // 17: segue.Segment.files:type_name -> segue.FileReference
 	10, // 18: segue.Segment.indexes:type_name -> segue.IndexReference
-	24, // 19: segue.Segment.range:type_name -> segue.HashRange
+	26, // 19: segue.Segment.range:type_name -> segue.HashRange
 	8,  // 20: segue.TombstoneFile.file:type_name -> segue.FileReference
 	11, // 21: segue.ShardContents.segments:type_name -> segue.Segment
 	12, // 22: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
 	1,  // 23: segue.Manifest.header:type_name -> segue.RecordHeader
 	13, // 24: segue.Manifest.contents:type_name -> segue.ShardContents
-	22, // 25: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
+	24, // 25: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
 	14, // 26: segue.Manifest.retired_files:type_name -> segue.RetiredFile
 	6,  // 27: segue.Snapshot.collection:type_name -> segue.CollectionRecord
-	1,  // 28: segue.CounterRecord.header:type_name -> segue.RecordHeader
-	16, // 29: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
-	13, // 30: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	1,  // 28: segue.NameHistory.header:type_name -> segue.RecordHeader
+	18, // 29: segue.NameHistory.releases:type_name -> segue.NameRelease
+	6,  // 30: segue.NameRelease.collection:type_name -> segue.CollectionRecord
+	1,  // 31: segue.CounterRecord.header:type_name -> segue.RecordHeader
+	16, // 32: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
+	13, // 33: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_catalog_proto_init() }
@@ -1666,7 +1785,7 @@ func file_seguepb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_catalog_proto_rawDesc), len(file_seguepb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,14 +24,16 @@ const (
 	KindCluster    Kind = 10
 	KindCounter    Kind = 11
 
-	// KindRequestArchive is outside the version gate: a node that lacks it never reads one.
+	// These kinds are outside the version gate: a node that lacks one never reads such an object.
 	KindRequestArchive Kind = 12
+	KindNameHistory    Kind = 13
 )
 
 var kindNames = map[Kind]string{
 	KindSegment: "segment", KindRecord: "record", KindIndex: "index", KindTombstone: "tombstone",
 	KindCodebook: "codebook", KindChunk: "chunk", KindManifest: "manifest", KindCollection: "collection",
 	KindDirectory: "directory", KindCluster: "cluster", KindCounter: "counter", KindRequestArchive: "request archive",
+	KindNameHistory: "name history",
 }
 
 func (k Kind) String() string {

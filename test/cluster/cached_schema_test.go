@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/dev/localcluster"
 )
 
 const schemaMismatchCode = 109
@@ -53,20 +55,31 @@ func (c cachingClient) requireRefusals(name string) {
 	require.NoError(c.t, err)
 	require.EqualValues(c.t, schemaMismatchCode, rows.GetStatus().GetCode(), name)
 
+	for _, expectedCode := range []int32{schemaMismatchCode, 0} {
+		c.reloadSchema(name)
+		for range 2 {
+			require.Equal(c.t, expectedCode, c.sendUpsertWithoutPrice(name), name)
+		}
+	}
+}
+
+func (c cachingClient) newIdentifiedContext() context.Context {
+	return metadata.AppendToOutgoingContext(c.ctx, "identifier", "7")
+}
+
+func (c cachingClient) reloadSchema(name string) {
+	_, err := c.client.DescribeCollection(c.newIdentifiedContext(), &milvuspb.DescribeCollectionRequest{CollectionName: name})
+	require.NoError(c.t, err)
+}
+
+func (c cachingClient) sendUpsertWithoutPrice(name string) (code int32) {
 	upsert := &milvuspb.UpsertRequest{}
 	require.NoError(c.t, prototext.Unmarshal([]byte(`collection_name: "`+name+`" num_rows: 1
 		fields_data {field_name: "sku" scalars {long_data {data: 1}}}
 		fields_data {field_name: "vector" vectors {dim: 2 float_vector {data: [1, 2]}}}`), upsert))
-	ctx := metadata.AppendToOutgoingContext(c.ctx, "identifier", "7")
-	for _, expectedCode := range []int32{schemaMismatchCode, 0} {
-		_, err := c.client.DescribeCollection(ctx, &milvuspb.DescribeCollectionRequest{CollectionName: name})
-		require.NoError(c.t, err)
-		for range 2 {
-			result, err := c.client.Upsert(ctx, upsert)
-			require.NoError(c.t, err)
-			require.Equal(c.t, expectedCode, result.GetStatus().GetCode(), name)
-		}
-	}
+	result, err := c.client.Upsert(c.newIdentifiedContext(), upsert)
+	require.NoError(c.t, err)
+	return result.GetStatus().GetCode()
 }
 
 func TestRequestFromTheSchemaOfAnEarlierCollectionIsRefused(t *testing.T) {
@@ -98,18 +111,39 @@ func TestRequestFromTheSchemaOfAnEarlierCollectionIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownBugKeyFilterOfAPurgedCollectionIsAccepted(t *testing.T) {
+func TestEarlierSchemaIsKnownAfterAPurgeAndAFailover(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, makeMinimalConfig())
 	c := newCachingClient(cluster)
-	c.name = "items"
+	c.name = "purged"
 	c.createVersion(c.name, false)
 	c.drop()
 	cluster.runSeguectl("collection", "purge", c.name)
+	c.createVersion("renamed", false)
+	c.requireSuccess(c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "live", CollectionName: "renamed"}))
+	c.requireSuccess(c.client.DropAlias(c.ctx, &milvuspb.DropAliasRequest{Alias: "live"}))
+	c.requireSuccess(c.client.RenameCollection(c.ctx, &milvuspb.RenameCollectionRequest{OldName: "renamed", NewName: "previous"}))
+
+	cluster.restartNodes(localcluster.RoleCoordinator)
+	for _, name := range []string{"purged", "renamed", "live"} {
+		c.createVersion(name, true)
+		c.requireRefusals(name)
+	}
+}
+
+func TestKnownBugGoWriteBuiltBeforeTheSchemaReloadIsAccepted(t *testing.T) {
+	t.Parallel()
+	c := newCachingClient(startCluster(t, makeMinimalConfig()))
+	c.name = "items"
+	c.createVersion(c.name, false)
+	c.drop()
 	c.createVersion(c.name, true)
+	// Two goroutines have built their writes from the cached schema. The first one causes the reload.
+	require.EqualValues(t, schemaMismatchCode, c.sendUpsertWithoutPrice(c.name))
+	c.reloadSchema(c.name)
 	var violation error
-	if c.sendDelete(c.name, "id in [1]") == 0 {
-		violation = errors.New("a delete by the keys of a purged collection ran as a filter on a dynamic key")
+	if c.sendUpsertWithoutPrice(c.name) == 0 {
+		violation = errors.New("a write from the earlier schema has stored null in the added field")
 	}
 	knownbug.ExpectFailure(t, "BUG-119", violation)
 }

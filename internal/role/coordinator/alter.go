@@ -90,7 +90,9 @@ func (e *catalogEditor) applyAlteration(
 	if err := e.storePredecessors(ctx, collectionID, newName); err != nil {
 		return err
 	}
-	e.recordNameRelease(name, collectionID)
+	if err := e.mirror.StoreNameRelease(ctx, name, collectionID); err != nil {
+		return err
+	}
 	e.lastNameChange++
 	if err := e.setCollectionName(ctx, collectionID, newName); err != nil {
 		return err

@@ -27,7 +27,7 @@ func BenchmarkPass(b *testing.B) {
 	for index := range uint64(1000) {
 		creation, err := mirror.BeginCreation(b.Context())
 		require.NoError(b, err)
-		require.NoError(b, editor.writeCollection(b.Context(), creation, newCreateRequest(fmt.Sprint("collection-", index), 4)))
+		require.NoError(b, editor.writeCollection(b.Context(), creation, newCreateRequest(fmt.Sprint("collection-", index), 4), nil))
 	}
 	for capability, count := range map[string]int{node.CapabilityQuery: 1000, node.CapabilityProxy: 16, node.CapabilityLog: 16} {
 		for index := range count {

@@ -16,6 +16,7 @@ const (
 	ClusterKey        = "cluster"
 	DirectoryKey      = "directory"
 	AutoIDKey         = "auto-id"
+	NameHistoryKey    = "name-history"
 	LogsPrefix        = "logs/"
 	CollectionsPrefix = "collections/"
 	// ShadowsPrefix precedes the key of a record in the key of its shadow, a second copy for repairs.

@@ -44,6 +44,8 @@ func newRecord(kind format.Kind) Record {
 		return &seguepb.Manifest{}
 	case format.KindCounter:
 		return &seguepb.CounterRecord{}
+	case format.KindNameHistory:
+		return &seguepb.NameHistory{}
 	}
 	return nil
 }
