@@ -50,11 +50,17 @@ func readStartTime(pid int) string {
 		}
 		return ""
 	}
-	// The main thread is a zombie while the other threads still hold the process's sockets.
-	if fields := readStatFields(pid); fields != nil && (fields[statState] != "Z" || fields[statThreadCount] != "1") {
-		return fields[statStartTime]
+	fields := readStatFields(pid)
+	if fields == nil {
+		return ""
 	}
-	return ""
+	// The main thread is a zombie while the other threads still hold the process's sockets. While the parent reaps
+	// the process, its state becomes X, and its thread count 0.
+	threadCount, _ := strconv.Atoi(fields[statThreadCount])
+	if strings.ContainsAny(fields[statState], "ZX") && threadCount <= 1 {
+		return ""
+	}
+	return fields[statStartTime]
 }
 
 // IsRunning reports whether the process exists. A paused process does.
