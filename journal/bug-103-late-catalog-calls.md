@@ -19,7 +19,7 @@
 
 **Tests.** `callorder_test.go` in the coordinator and `edittoken_test.go` in the proxy; each test fails with the checks disabled. The three cases and their controls pass.
 
-**Cost.** Each call takes one more round trip to the leader and one to the client (not measured).
+**Cost.** Each call takes one more round trip to the leader and one to the client; see the [measurements](cost-of-fixes.md).
 
 **Stalled REST calls.** REST has no PING. A request that has stalled for 400 ms sends the stall's age with its token, and the leader refuses it if another call on
 the name, or its own term, has begun since. The request's first successful call ends that check, because a quick setup makes several.
