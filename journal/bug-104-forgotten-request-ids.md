@@ -25,7 +25,7 @@ An independent check (a model) found that `seguectl check` did not read the new 
 [BUG-115](bug-115-bucket-copy-on-empty-etcd.md) corrupt. `TestCheckBucketWarnsOfACorruptRequestArchiveOrCheckpoint` and `TestDescribeKeyVerifiesABucketName` fail without those fixes.
 
 **Cost.** One GET per trimmed chunk, and a LIST, a PUT and a DELETE per trim. A table that received 6,250 IDs per second held 1.9 million in 191 MiB. After a change
-of owner, resendable writes wait for one store round trip per 64 untrimmed chunks; that was not measured under load. Keyed inserts with automatic keys are
+of owner, resendable writes wait for one store round trip per 64 untrimmed chunks; see the [measurements](cost-of-fixes.md). Keyed inserts with automatic keys are
 matched by 64 bits, so at that table size one in 10¹³ is mistaken for a resend.
 
 **Remaining.** Keys have no age, so a resend after the window applies again. So does one whose chunk or archive is lost or was replaced by a repair, or was trimmed by a

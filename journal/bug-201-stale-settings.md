@@ -17,7 +17,7 @@ again after its read index. A list with an unrouted name fails.
 **Replaced assertions.** `TestNameChangeReturnsAfterABarrierOnEveryLogAlsoIfItIsRepeated` and `TestNameIsNotReusedBeforeTheBarrierOfItsPreviousChange` counted no barrier for a
 creation. They now count exactly one, and the second also checks that the refused creation stored no name.
 
-**Cost.** Creations and changes of settings need every log. A prototype at 30 ms of store latency took about 300 ms for a load or release instead of 4 to 30 ms; this version was not
-measured. A delete by filter of over 100,000 rows ends with an unknown outcome if settings change between its pages.
+**Cost.** Creations and changes of settings need every log. See the [measurements](cost-of-fixes.md).
+A delete by filter of over 100,000 rows ends with an unknown outcome if settings change between its pages.
 
 **Remains.** Writes and bounded reads may use settings that are 5 s old, as documented. The rules need a fixed proxy and leader.

@@ -8,6 +8,6 @@
 
 **Fix.** That client is recognized by its headers `ContentType` and `Accept-Type-Allow-Int64`. If its slices would be wrong, it gets one array per vector and no `topks`, and returns that unchanged.
 
-**Test:** `TestNodeClientGetsTheHitsOfEachQueryVector`. The tester's script passes with the real SDK.
+**Tests:** `TestNodeClientGetsTheHitsOfEachQueryVector`, and `test_node_http_client_gets_the_hits_of_each_query_vector` with the real SDK.
 
 **Cost.** Such a response lacks `topks`.
