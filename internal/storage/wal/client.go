@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -53,8 +52,7 @@ type Client struct {
 	assignmentMutex sync.Mutex
 	localServer     atomic.Pointer[Server]
 	batches         openBatches
-	// windowRequests has maxWindowRequests.
-	windowRequests *semaphore.Weighted
+	windowLimiter   *windowLimiter
 
 	nameCache atomic.Pointer[NameCache]
 	// namesExpiry is the clock value until which the name cache is fresh.
@@ -72,7 +70,7 @@ func NewClient(config ClientConfig) *Client {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{config: config, ctx: ctx, cancel: cancel}
-	client.windowRequests = semaphore.NewWeighted(maxWindowRequests)
+	client.windowLimiter = newWindowLimiter()
 	client.batches.byKey = map[batchKey]*appendBatch{}
 	client.directoryReads.execute = client.fetchDirectory
 	return client

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -19,8 +21,6 @@ const (
 	// less than one chunk.
 	windowChunkCount = 128
 	windowBytes      = 32 << 20
-	// maxWindowRequests bounds the concurrent bucket requests of all range reads of a Client.
-	maxWindowRequests = 512
 	// tailHedgeDelay is how long a read waits for the owner's memory before it also reads the bucket.
 	tailHedgeDelay  = 250 * time.Millisecond
 	readTailTimeout = 10 * time.Second
@@ -80,12 +80,7 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 	var bucketErr error
 	windowEnd := min(end, from+windowChunkCount)
 	readBucket := func(ctx context.Context) (batch *seguepb.LogBatch, err error) {
-		requestCount := int64(min(windowEnd-from+1, readConcurrency))
-		if bucketErr = l.windowRequests.Acquire(ctx, requestCount); bucketErr != nil {
-			return nil, bucketErr
-		}
-		defer l.windowRequests.Release(requestCount)
-		batch, bucketErr = l.bucket.readWindow(ctx, selector, from, windowEnd)
+		batch, bucketErr = l.readWindow(ctx, selector, from, windowEnd)
 		return batch, bucketErr
 	}
 	delay := tailHedgeDelay
@@ -131,30 +126,63 @@ func (l *logClient) retryOwnerRead(ctx context.Context, read func(context.Contex
 }
 
 // readWindow returns a nonempty prefix of [from, end), validated against the trim point.
-func (b bucketLog) readWindow(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
-	batch, readErr := b.readSections(ctx, selector, from, end)
+func (l *logClient) readWindow(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
+	batch, readErr := l.readSections(ctx, selector, from, end)
 	// A trimmed key can be absent, or hold the fence of an owner that was paused.
-	trimPoint, err := b.readTrimPoint(ctx)
+	var trimPoint uint64
+	keys := []string{catalog.FormatTrimKey(l.bucket.log)}
+	err := l.windowLimiter.runRequests(ctx, keys, func(ctx context.Context, _ int) (err error) {
+		trimPoint, err = l.bucket.readTrimPoint(ctx)
+		return err
+	})
 	switch {
 	case err != nil:
 		return nil, err
 	case trimPoint > from:
-		return nil, &TrimmedError{Log: b.log, Sequence: from, TrimPoint: trimPoint}
+		return nil, &TrimmedError{Log: l.bucket.log, Sequence: from, TrimPoint: trimPoint}
 	case errors.Is(readErr, objstore.ErrNotFound):
 		return nil, format.NewCorruptError(format.KindChunk, "a chunk in [%d, %d) is absent, with trim point %d: %v", from, end, trimPoint, readErr)
 	}
 	return batch, readErr
 }
 
-func (b bucketLog) readSections(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
+// selectedSection has data if the section was in the prefix that was read with the index.
+type selectedSection struct {
+	chunk.Section
+	data []byte
+}
+
+// readSelectedSections returns the selected sections of each chunk in [from, end). It keeps nothing else of a chunk,
+// since thousands of shards may wait for a stalled one with their other chunks in memory.
+func (l *logClient) readSelectedSections(
+	ctx context.Context, selector *seguepb.LogSelector, from, end uint64,
+) ([][]selectedSection, error) {
 	// The chunk at end, if it exists, confirms the last one.
-	indexes, prefixes := make([]*chunk.Index, end-from+1), make([][]byte, end-from+1)
-	err := runParallel(ctx, len(indexes), func(ctx context.Context, i int) (err error) {
-		indexes[i], prefixes[i], err = b.readIndex(ctx, from+uint64(i))
-		if from+uint64(i) == end {
-			return ignoreDamage(err)
+	keys := make([]string, end-from+1)
+	for i := range keys {
+		keys[i] = catalog.FormatChunkKey(l.bucket.log, from+uint64(i))
+	}
+	indexes, sections := make([]*chunk.Index, len(keys)), make([][]selectedSection, len(keys))
+	err := l.windowLimiter.runRequests(ctx, keys, func(ctx context.Context, i int) error {
+		index, prefix, err := l.bucket.readIndex(ctx, from+uint64(i))
+		if err != nil {
+			if from+uint64(i) == end {
+				return ignoreDamage(err)
+			}
+			return err
 		}
-		return err
+		indexes[i] = &chunk.Index{Identity: index.Identity, Type: index.Type}
+		for _, section := range index.Sections {
+			if !isSelected(selector, section.CollectionID, section.Range) {
+				continue
+			}
+			selected := selectedSection{Section: section}
+			if section.Offset+section.Length <= len(prefix) {
+				selected.data = bytes.Clone(prefix[section.Offset:][:section.Length])
+			}
+			sections[i] = append(sections[i], selected)
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, err
@@ -164,37 +192,61 @@ func (b bucketLog) readSections(ctx context.Context, selector *seguepb.LogSelect
 			return nil, err
 		}
 	}
+	return sections[:end-from], nil
+}
 
+func (l *logClient) readSections(
+	ctx context.Context, selector *seguepb.LogSelector, from, end uint64,
+) (*seguepb.LogBatch, error) {
+	sectionsByChunk, err := l.readSelectedSections(ctx, selector, from, end)
+	if err != nil {
+		return nil, err
+	}
 	batch := &seguepb.LogBatch{FromSequence: from, EndSequence: from}
-	var sections []chunk.Section
+	var sections []selectedSection
 	for byteCount := 0; batch.EndSequence < end && byteCount < windowBytes; batch.EndSequence++ {
-		for _, section := range indexes[batch.EndSequence-from].Sections {
-			if isSelected(selector, section.CollectionID, section.Range) {
-				sections = append(sections, section)
-				byteCount += section.Length
-			}
+		for _, section := range sectionsByChunk[batch.EndSequence-from] {
+			sections = append(sections, section)
+			byteCount += section.Length
 		}
 	}
-	records := make([][]*seguepb.LogRecord, len(sections))
-	err = runParallel(ctx, len(sections), func(ctx context.Context, i int) (err error) {
-		section := sections[i]
-		sequence := section.FirstPosition.Sequence()
-		var data []byte
-		if prefix := prefixes[sequence-from]; section.Offset+section.Length <= len(prefix) {
-			// The copy keeps a retained record from pinning the prefix.
-			data = append(data, prefix[section.Offset:][:section.Length]...)
-		} else if data, err = b.readRange(ctx, sequence, section.Offset, section.Length); err != nil {
-			return err
+	if err := l.downloadSections(ctx, sections); err != nil {
+		return nil, err
+	}
+	for _, section := range sections {
+		records, err := chunk.DecodeSection(section.Section, section.data)
+		if err != nil {
+			return nil, fmt.Errorf("decode chunk %d of log %d: %w", section.FirstPosition.Sequence(), l.bucket.log, err)
 		}
-		if records[i], err = chunk.DecodeSection(section, data); err != nil {
-			return fmt.Errorf("decode chunk %d of log %d: %w", sequence, b.log, err)
+		batch.Records = append(batch.Records, records...)
+	}
+	return batch, nil
+}
+
+// downloadSections sets the data of the sections that have none.
+func (l *logClient) downloadSections(ctx context.Context, sections []selectedSection) error {
+	var missing []*selectedSection
+	var keys []string
+	var byteCount int64
+	for i := range sections {
+		if section := &sections[i]; section.data == nil {
+			missing = append(missing, section)
+			keys = append(keys, catalog.FormatChunkKey(l.bucket.log, section.FirstPosition.Sequence()))
+			byteCount = min(byteCount+int64(section.Length), maxWindowSectionBytes)
 		}
+	}
+	if len(missing) == 0 {
 		return nil
-	})
-	for _, sectionRecords := range records {
-		batch.Records = append(batch.Records, sectionRecords...)
 	}
-	return batch, err
+	if err := l.windowLimiter.sectionBytes.Acquire(ctx, byteCount); err != nil {
+		return err
+	}
+	defer l.windowLimiter.sectionBytes.Release(byteCount)
+	return l.windowLimiter.runRequests(ctx, keys, func(ctx context.Context, i int) (err error) {
+		section := missing[i]
+		section.data, err = l.bucket.readRange(ctx, section.FirstPosition.Sequence(), section.Offset, section.Length)
+		return err
+	})
 }
 
 func isSelected(selector *seguepb.LogSelector, collectionID uint64, hashRange *seguepb.HashRange) bool {

@@ -2,25 +2,30 @@ package wal
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
-func TestKnownBugReadsOfAStalledChunkBlockOtherRangeReads(t *testing.T) {
-	var violation error
+func TestReadsOfAStalledChunkBlockNoOtherRangeRead(t *testing.T) {
+	for _, stalledCount := range []int{maxWindowRequests / readConcurrency, 2 * maxWindowRequests} {
+		t.Run(fmt.Sprint(stalledCount), func(t *testing.T) { checkReadBesideStalledReads(t, stalledCount) })
+	}
+}
+
+func checkReadBesideStalledReads(t *testing.T, stalledCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		const chunkCount = readConcurrency
 		store, hashRange := objstore.NewMemory(), &seguepb.HashRange{End: schema.HashSpace}
@@ -48,17 +53,15 @@ func TestKnownBugReadsOfAStalledChunkBlockOtherRangeReads(t *testing.T) {
 				return client.ReadRange(t.Context(), selector, from, chunkCount+1, func(Batch) error { return nil })
 			})
 		}
-		for range maxWindowRequests / readConcurrency {
+		for range stalledCount {
 			startRead(1)
 		}
 		time.Sleep(time.Second)
 		startRead(2)
 		time.Sleep(time.Second)
-		if finishedCount.Load() == 0 {
-			violation = errors.New("a read from chunk 2 waits for the stalled reads of chunk 1")
-		}
+		assert.EqualValues(t, 1, finishedCount.Load(), "the read from chunk 2 does not need the stalled chunk 1")
 		close(resume)
 		require.NoError(t, readers.Wait())
+		assert.Empty(t, client.windowLimiter.objects)
 	})
-	knownbug.ExpectFailure(t, "BUG-671", violation)
 }
