@@ -479,8 +479,9 @@ type Search struct {
 	IsProbeCountFixed bool    `protobuf:"varint,11,opt,name=is_probe_count_fixed,json=isProbeCountFixed,proto3" json:"is_probe_count_fixed,omitempty"`
 	// Raises the calibrated number of lists. A node that predates it uses the calibrated number.
 	MinProbeCount uint32 `protobuf:"varint,12,opt,name=min_probe_count,json=minProbeCount,proto3" json:"min_probe_count,omitempty"`
-	// The node may return only ivf.GetShareCount(limit, hash_fraction) hits per vector. If the merged hits are then
-	// fewer than limit, the caller repeats the search without it. A node that predates it returns limit hits.
+	// The node may return only ivf.GetShareCount(limit, hash_fraction) hits per vector. If the merge uses up a node's
+	// share, or the best hits are on too few nodes, the caller repeats the search without it and with hash_fraction 1.
+	// A node that predates it returns limit hits.
 	ReturnsShare  bool `protobuf:"varint,13,opt,name=returns_share,json=returnsShare,proto3" json:"returns_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -616,7 +617,7 @@ type ReadResponse struct {
 	Ranges  []*HashRange  `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	Columns []*ColumnData `protobuf:"bytes,5,rep,name=columns,proto3" json:"columns,omitempty"`
 	// One per row, lower is nearer: the squared L2 distance or the negated similarity.
-	// The rows of each query vector are sorted by (distance, key).
+	// The rows of each query vector are sorted by (distance, residual, key).
 	Distances []float32 `protobuf:"fixed32,6,rep,packed,name=distances,proto3" json:"distances,omitempty"`
 	// Rows per query vector.
 	HitCounts []uint32 `protobuf:"varint,7,rep,packed,name=hit_counts,json=hitCounts,proto3" json:"hit_counts,omitempty"`
@@ -628,8 +629,10 @@ type ReadResponse struct {
 	Fingerprint *uint32 `protobuf:"varint,16,opt,name=fingerprint,proto3,oneof" json:"fingerprint,omitempty"`
 	// For an iteration: one entry per shard, unless the node lacks the feature iteration_restore.
 	IterationViews []*IterationView `protobuf:"bytes,17,rep,name=iteration_views,json=iterationViews,proto3" json:"iteration_views,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One per row: the float64 distance minus its entry of distances. Empty means 0 for each row.
+	DistanceResiduals []float32 `protobuf:"fixed32,14,rep,packed,name=distance_residuals,json=distanceResiduals,proto3" json:"distance_residuals,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -735,6 +738,13 @@ func (x *ReadResponse) GetFingerprint() uint32 {
 func (x *ReadResponse) GetIterationViews() []*IterationView {
 	if x != nil {
 		return x.IterationViews
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetDistanceResiduals() []float32 {
+	if x != nil {
+		return x.DistanceResiduals
 	}
 	return nil
 }
@@ -885,7 +895,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x0fmin_probe_count\x18\f \x01(\rR\rminProbeCount\x12#\n" +
 	"\rreturns_share\x18\r \x01(\bR\freturnsShareB\x0f\n" +
 	"\r_min_distanceB\x0f\n" +
-	"\r_max_distance\"\xbd\x03\n" +
+	"\r_max_distance\"\xec\x03\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -899,7 +909,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x05count\x18\b \x01(\x04R\x05count\x12!\n" +
 	"\fexecution_us\x18\t \x01(\rR\vexecutionUs\x12%\n" +
 	"\vfingerprint\x18\x10 \x01(\rH\x00R\vfingerprint\x88\x01\x01\x12=\n" +
-	"\x0fiteration_views\x18\x11 \x03(\v2\x14.segue.IterationViewR\x0eiterationViewsB\x0e\n" +
+	"\x0fiteration_views\x18\x11 \x03(\v2\x14.segue.IterationViewR\x0eiterationViews\x12-\n" +
+	"\x12distance_residuals\x18\x0e \x03(\x02R\x11distanceResidualsB\x0e\n" +
 	"\f_fingerprint\"]\n" +
 	"\x0fPrefetchRequest\x12*\n" +
 	"\x05files\x18\x01 \x03(\v2\x14.segue.FileReferenceR\x05files\x12\x1e\n" +

@@ -10,7 +10,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 // drawGroupedRows returns rows in groups of about groupSize, their groups, and queries that are in no group.
@@ -146,14 +145,10 @@ func TestRangeSearchFindsTheRowsOfSeveralGroups(t *testing.T) {
 	assert.GreaterOrEqual(t, float64(foundCount)/(rangeRowCount*queryCount), 0.95)
 }
 
-// The cosines of these rows differ by a few float32 steps, so an exact search has the same recall.
-func TestKnownBugAlmostParallelRowsAreNotOrderedByCosine(t *testing.T) {
+// The cosines of these rows differ by a few float32 steps.
+func TestAlmostParallelRowsAreOrderedByCosine(t *testing.T) {
 	t.Parallel()
 	vectors, queries := drawOffsetRows(3, 1000)
 	c := newCollection(t, collectionConfig{metric: metricCosine, vectors: vectors})
-	var violation error
-	if recall := c.measureSearches(queries[:30], searchCase{}).recall; recall < 0.95 {
-		violation = fmt.Errorf("the recall against float64 cosines is %.3f, expected at least 0.95", recall)
-	}
-	knownbug.ExpectFailure(t, "BUG-207", violation)
+	assertRecall(t, c.measureSearches(queries[:30], searchCase{}), "against float64 cosines")
 }

@@ -84,6 +84,8 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		Metric: search.GetMetric(), K: int(e.request.GetLimit()), Exact: search.GetExact(),
 		MinDistance: search.MinDistance, MaxDistance: search.MaxDistance, HashFraction: search.GetHashFraction(), CompareTies: e.compareHits,
 		ReturnsShare: search.GetReturnsShare(), Checkpoint: &e.checkpoint,
+		// The cursor of an iterator can come from a node of another release.
+		UsesFloat32: e.request.GetIteration() != nil,
 	}
 	if search.GetIsProbeCountFixed() {
 		e.query.ProbeCount = int(search.GetProbeCount())
@@ -116,6 +118,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	e.response.Distances = slices.Grow(e.response.Distances, len(e.hits))[:len(e.hits)]
 	for index, hit := range e.hits {
 		e.response.Distances[index] = hit.Distance
+		e.response.DistanceResiduals = append(e.response.DistanceResiduals, hit.Residual)
 	}
 	return nil
 }

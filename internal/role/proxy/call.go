@@ -96,6 +96,9 @@ func (c *call) validateResponse(response *seguepb.ReadResponse) error {
 		if len(response.GetHitCounts()) != c.read.queryCount || hitCount != rowCount || len(response.GetDistances()) != rowCount {
 			return errors.New("the hit counts, the distances and the rows of the response disagree")
 		}
+		if residualCount := len(response.GetDistanceResiduals()); residualCount != 0 && residualCount != rowCount {
+			return errors.New("distance_residuals and the rows of the response disagree")
+		}
 	}
 	if rowCount == 0 {
 		return nil

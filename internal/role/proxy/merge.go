@@ -15,13 +15,25 @@ type cursor struct {
 	// distances and hitCounts are empty for a query.
 	distances []float32
 	hitCounts []uint32
+	// residuals is also empty for a node that predates ReadResponse.distance_residuals.
+	residuals []float32
 	row, end  int
 }
 
-// isBefore orders the current rows of two cursors by (distance, key).
+func (c *cursor) getResidual() float32 {
+	if len(c.residuals) == 0 {
+		return 0
+	}
+	return c.residuals[c.row]
+}
+
+// isBefore orders the current rows of two cursors by (distance, residual, key).
 func (c *cursor) isBefore(other *cursor) bool {
 	if len(c.distances) > 0 {
 		if order := cmp.Compare(c.distances[c.row], other.distances[other.row]); order != 0 {
+			return order < 0
+		}
+		if order := cmp.Compare(c.getResidual(), other.getResidual()); order != 0 {
 			return order < 0
 		}
 	}
@@ -49,6 +61,7 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 			next := cursor{rows: answer.rows}
 			if response := answer.getResponse(); plan.search != nil {
 				next.distances, next.hitCounts = response.GetDistances(), response.GetHitCounts()
+				next.residuals = response.GetDistanceResiduals()
 			}
 			cursors, totalRowCount = append(cursors, next), totalRowCount+rowCount
 		}

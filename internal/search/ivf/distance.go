@@ -16,12 +16,14 @@ type exactScorer struct {
 	query       []float32
 	metric      seguepb.Metric
 	inverseNorm float64
+	squaredNorm float64
 	// lowestDistance is that of the query from itself. It is NaN under the inner product, which has no lowest one.
 	lowestDistance float32
 }
 
 func newExactScorer(query []float32, metric seguepb.Metric) exactScorer {
 	scorer := exactScorer{query: query, metric: metric, lowestDistance: float32(math.NaN())}
+	scorer.squaredNorm = simd.DotFloat64(query, query)
 	if metric == seguepb.Metric_METRIC_COSINE {
 		scorer.inverseNorm = simd.ComputeInverseNorm(query)
 	}

@@ -30,6 +30,8 @@ func (h *hitHeap) compareHits(left, right Hit) int {
 		return -1
 	case left.Distance > right.Distance:
 		return 1
+	case left.Residual != right.Residual:
+		return cmp.Compare(left.Residual, right.Residual)
 	case h.compareTies != nil:
 		return h.compareTies(left, right)
 	default:

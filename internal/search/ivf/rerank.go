@@ -112,21 +112,16 @@ func (s *Searcher) isLosingDuplicate(entry hitEntry) bool {
 	worst := &s.hits.entries[0]
 	entry.Distance = worst.Distance
 	return entry.codeBound == worst.codeBound && worst.Distance <= s.scorer.lowestDistance &&
-		s.hits.compareHits(entry.Hit, worst.Hit) > 0
+		worst.Residual == 0 && s.hits.compareHits(entry.Hit, worst.Hit) > 0
 }
 
 func prefetchVector(vector []float32) {
 	simd.Prefetch(column.Cast[byte](vector[:min(len(vector), maxPrefetchElements)]))
 }
 
-func (s *Searcher) computeDistance(hit Hit) float32 {
-	s.statistics.ExactRows++
-	return s.scorer.computeDistance(s.sources[hit.Source].getVector(hit.Row))
-}
-
 // scoreRow offers a matching row with its exact distance.
 func (s *Searcher) scoreRow(entry hitEntry) {
-	switch entry.Distance = s.computeDistance(entry.Hit); {
+	switch s.setDistance(&entry.Hit, s.threshold); {
 	case entry.Distance < s.minDistance:
 		s.belowRangeCount++
 	case s.hasMaxDistance && entry.Distance >= s.maxDistance:
@@ -182,7 +177,7 @@ func (s *Searcher) scoreFinalists() {
 			next := s.finalists[prefetchedCount]
 			prefetchVector(s.sources[next.Source].getVector(next.Row))
 		}
-		entry.Distance = s.computeDistance(entry.Hit)
+		s.setDistance(&entry.Hit, infinity)
 		s.addHit(entry)
 	}
 	s.finalists = s.finalists[:0]

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/segue-db/segue/api/seguepb"
 )
 
 // Searcher holds the scratch memory of a search; the zero value is ready. After a few searches it
@@ -84,6 +86,9 @@ func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 	}
 	s.hitCount, s.isSearching = query.K, true
 	s.scorer = newExactScorer(query.Vector, query.Metric)
+	if query.Metric == seguepb.Metric_METRIC_COSINE && !query.UsesFloat32 {
+		s.scorer.lowestDistance = float32(s.scorer.computeFloat64Distance(query.Vector))
+	}
 	s.listRegions(query, sources)
 	if len(s.visits) > 0 {
 		s.searchWithRegions(query, sources)

@@ -75,6 +75,8 @@ type Hit struct {
 	Source   uint32
 	Row      uint32
 	Distance float32
+	// Residual is the float64 distance minus Distance. It orders hits of equal Distance.
+	Residual float32
 }
 
 // Query is a search for one vector.
@@ -92,6 +94,8 @@ type Query struct {
 	MinProbeCount int
 	// Exact scans every matching row.
 	Exact bool
+	// UsesFloat32 computes distances in float32, as every release does, and leaves each Hit.Residual 0.
+	UsesFloat32 bool
 	// Only rows with MinDistance <= distance < MaxDistance match. Nil means no bound.
 	MinDistance, MaxDistance *float32
 	// HashFraction is the share of a hash-sharded collection that the sources hold; 0 means 1.

@@ -32,6 +32,7 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 	buffer = appendPackedField(buffer, 7, r.HitCounts)
 	buffer = appendVarintField(buffer, 8, r.Count)
 	buffer = appendVarintField(buffer, 9, uint64(r.ExecutionUs))
+	buffer = appendBytesField(buffer, 14, column.Cast[byte](r.DistanceResiduals))
 	if r.Fingerprint != nil {
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 16, protowire.VarintType), uint64(*r.Fingerprint))
 	}
@@ -88,6 +89,8 @@ func (d *ResponseDecoder) DecodeResponse(encoded []byte) error {
 			r.err = decodeColumn(r.payload, appendElement(&response.Columns))
 		case r.tag == 6<<3|bytesType && len(response.Distances) == 0 && len(r.payload)%4 == 0:
 			response.Distances = column.Cast[float32](r.payload)
+		case r.tag == 14<<3|bytesType && len(response.DistanceResiduals) == 0 && len(r.payload)%4 == 0:
+			response.DistanceResiduals = column.Cast[float32](r.payload)
 		case r.tag == 7<<3|bytesType:
 			response.HitCounts = r.appendPackedValues(response.HitCounts)
 		case r.tag == 9<<3|varintType:
