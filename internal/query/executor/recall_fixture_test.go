@@ -241,9 +241,14 @@ type measurement struct {
 func (c *collection) computeDistance(query, row []float32) float64 {
 	switch c.metric {
 	case metricL2:
-		return float64(simd.SquaredL2(query, row))
+		var distance float64
+		for index, element := range query {
+			difference := float64(element) - float64(row[index])
+			distance += difference * difference
+		}
+		return distance
 	case metricInnerProduct:
-		return -float64(simd.Dot(query, row))
+		return -simd.DotFloat64(query, row)
 	default:
 		return -simd.DotFloat64(query, row) / math.Sqrt(simd.DotFloat64(row, row))
 	}
