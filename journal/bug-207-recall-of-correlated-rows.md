@@ -61,10 +61,22 @@ This benchmark has no proxy, so it lacks the repeated searches. By calculation, 
 
 `recall_correlation_test.go` in `internal/query/executor`, and `TestSearchIsRepeatedInFullIfItsBestHitsAreOnFewNodes` in `internal/role/proxy`. Each failed without the fix.
 
+## Float32 rounding
+
+**Symptom.** Almost parallel rows had a recall of 0.66 under the cosine. Under L2, rows with one unscaled feature had 0.885 to 0.945 with filters. `exact` had the same
+recall, against a float64 reference that accepts ties, so rounding was the cause.
+
+**Failed attempt.** A float64 inner product alone raised 0.66 only to 0.72, because the rounded scores tie.
+
+**Fix.** A row is scored in float64 unless its float32 distance and the worst-case error exclude it. The node returns the rounded distance and its residual, and the proxy
+merges by both. Released proxies ignore the residual. Iterators keep float32, so that a cursor means the same on every release.
+
+**Tests.** `TestAlmostParallelRowsAreOrderedByCosine` (recall 1.000), `TestRowsOfEqualFloat32DistanceAreOrderedInFloat64`, `TestMergeOrdersEqualDistancesByResidualBeforeKey`.
+The executor's recall tests now have a float64 reference: the float32 one gave `TestOutliersDoNotRaiseTheCost` 0.9. The cost and a cluster were not measured.
+
 ## What remains
 
-- **Almost parallel rows under the cosine.** In three groups at 1,000 times their radius, recall against float64 cosines is 0.66, and 0.49 in one group. `exact` has the same recall: the
-  scores are float32, and neighbors are within a few steps of each other. A float64 inner product raised it only to 0.72 and 0.59, because the rounded scores tie. A fix needs a finer
-  distance in the responses, the merge and the iterators' cursors. `TestKnownBugAlmostParallelRowsAreNotOrderedByCosine` shows it.
+- A search iterator returns each row once, but in the order of float32 scores. Within a later page by `offset`, rows of equal score are ordered by key.
+- Beside released query nodes, a score's last digits and the order of such rows depend on the replica.
 - The signs are statistical, so recall is measured and not proved. Sparse rows with a correlated filter have 0.97. Loose groups in a million rows had 0.958 with a filter
   before the last sign was added, and were not measured again.

@@ -85,7 +85,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		MinDistance: search.MinDistance, MaxDistance: search.MaxDistance, HashFraction: search.GetHashFraction(), CompareTies: e.compareHits,
 		ReturnsShare: search.GetReturnsShare(), Checkpoint: &e.checkpoint,
 		// The cursor of an iterator can come from a node of another release.
-		UsesFloat32: e.request.GetIteration() != nil,
+		UsesFloat32: mayBeIteratorPage(e.request),
 	}
 	if search.GetIsProbeCountFixed() {
 		e.query.ProbeCount = int(search.GetProbeCount())
@@ -121,6 +121,12 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		e.response.DistanceResiduals = append(e.response.DistanceResiduals, hit.Residual)
 	}
 	return nil
+}
+
+// mayBeIteratorPage also recognizes the pages of a proxy of the first release, which sets neither iteration nor rank.
+func mayBeIteratorPage(request *seguepb.ReadRequest) bool {
+	search := request.GetSearch()
+	return request.GetIteration() != nil || request.GetRank() == 0 && search.GetExact() && search.MinDistance != nil
 }
 
 // verifyScannedVectors fails an exact search if the vector of a matching row is damaged.

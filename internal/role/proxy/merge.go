@@ -72,7 +72,8 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 		reserveRows(&result.Rows[index], index, cursors, capacity, totalRowCount)
 	}
 	if plan.search != nil {
-		result.Distances = make([]float32, 0, capacity)
+		values := make([]float32, 2*capacity)
+		result.Distances, result.Residuals = values[:0:capacity], values[capacity:capacity]
 	}
 	if plan.iteration != nil {
 		result.Fingerprint = sumFingerprints(answers)
@@ -99,6 +100,7 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 				}
 				if plan.search != nil {
 					result.Distances = append(result.Distances, first.distances[first.row])
+					result.Residuals = append(result.Residuals, first.getResidual())
 				}
 				result.HitCounts[queryIndex]++
 			}
