@@ -19,6 +19,7 @@ import (
 	"github.com/segue-db/segue/internal/dev/dataset"
 	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/query/executor"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -72,6 +73,7 @@ func (c *collection) makeRequest(s *searchCase, index int) (*seguepb.ReadRequest
 		FieldId: vectorFieldID, Metric: c.metric, Vectors: column.Cast[byte](vectors), HashFraction: 1 / float32(c.shardCount),
 		ReturnsShare: true,
 	}}
+	request.RequiredFeatures = uint64(feature.Float64Ranking)
 	if s.k > 0 {
 		request.Limit = uint32(s.k)
 	}

@@ -25,6 +25,8 @@ const (
 	ReadCancellation
 	// IterationRestore is the restoration of a search iterator's lost view from its end sequence.
 	IterationRestore
+	// Float64Ranking is the order of hits by float64 distances. A node uses it only for a search that requires it.
+	Float64Ranking
 )
 
 // definitions has a row for each feature that this binary supports.
@@ -41,6 +43,7 @@ var definitions = []struct {
 	{IterationViews, "iteration_views", 0},
 	{ReadCancellation, "read_cancellation", 0},
 	{IterationRestore, "iteration_restore", 0},
+	{Float64Ranking, "float64_ranking", 0},
 }
 
 // GetSupported returns the features of this binary.

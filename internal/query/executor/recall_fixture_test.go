@@ -19,6 +19,7 @@ import (
 	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/query/executor"
 	"github.com/segue-db/segue/internal/query/nodeindex"
@@ -281,7 +282,9 @@ func (c *collection) searchShards(
 	search.Probes = [][]byte{c.codebook.Rank(nil, query, options)}
 	for _, replica := range c.replicas {
 		view, _ := replica.AcquireView()
-		request := &seguepb.ReadRequest{Limit: resultCount, Filter: expression, Search: search}
+		request := &seguepb.ReadRequest{
+			Limit: resultCount, Filter: expression, Search: search, RequiredFeatures: uint64(feature.Float64Ranking),
+		}
 		response := executor.Execute(c.t.Context(), []*shard.View{view}, request)
 		view.Release()
 		require.Empty(c.t, response.GetErrorMessage())

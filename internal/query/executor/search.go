@@ -8,6 +8,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -84,8 +85,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		Metric: search.GetMetric(), K: int(e.request.GetLimit()), Exact: search.GetExact(),
 		MinDistance: search.MinDistance, MaxDistance: search.MaxDistance, HashFraction: search.GetHashFraction(), CompareTies: e.compareHits,
 		ReturnsShare: search.GetReturnsShare(), Checkpoint: &e.checkpoint,
-		// The cursor of an iterator can come from a node of another release.
-		UsesFloat32: mayBeIteratorPage(e.request),
+		UsesFloat32: !feature.Set(e.request.GetRequiredFeatures()).Contains(feature.Float64Ranking),
 	}
 	if search.GetIsProbeCountFixed() {
 		e.query.ProbeCount = int(search.GetProbeCount())
@@ -118,15 +118,11 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	e.response.Distances = slices.Grow(e.response.Distances, len(e.hits))[:len(e.hits)]
 	for index, hit := range e.hits {
 		e.response.Distances[index] = hit.Distance
-		e.response.DistanceResiduals = append(e.response.DistanceResiduals, hit.Residual)
+		if !e.query.UsesFloat32 {
+			e.response.DistanceResiduals = append(e.response.DistanceResiduals, hit.Residual)
+		}
 	}
 	return nil
-}
-
-// mayBeIteratorPage also recognizes the pages of a proxy of the first release, which sets neither iteration nor rank.
-func mayBeIteratorPage(request *seguepb.ReadRequest) bool {
-	search := request.GetSearch()
-	return request.GetIteration() != nil || request.GetRank() == 0 && search.GetExact() && search.MinDistance != nil
 }
 
 // verifyScannedVectors fails an exact search if the vector of a matching row is damaged.

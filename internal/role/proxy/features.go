@@ -14,6 +14,24 @@ func (n *queryNode) canAnswer(required feature.Set) bool {
 	return connection != nil && connection.GetPeerFeatures().Contains(required)
 }
 
+// hasFeatures reports whether each shard has a connected replica, and each of those has the required features.
+func (r *route) hasFeatures(required feature.Set) bool {
+	for index := range r.shards {
+		isConnected := false
+		for _, node := range r.shards[index].nodes {
+			if connection := node.connection.Load(); connection != nil {
+				if isConnected = true; !connection.GetPeerFeatures().Contains(required) {
+					return false
+				}
+			}
+		}
+		if !isConnected {
+			return false
+		}
+	}
+	return true
+}
+
 // describeMissingFeatures returns a suffix for an error message that names a replica of the shard which
 // lacks features of the read, or "".
 func (r *read) describeMissingFeatures(shardIndex int) string {

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/transport/framed"
@@ -57,6 +59,26 @@ func TestReadGoesOnlyToNodesWithItsFeatures(t *testing.T) {
 	require.Zero(t, nodes[0].requestCount.Load())
 	require.Equal(t, requestCount, nodes[1].requestCount.Load())
 	requireExactCount(t, r, collection)
+}
+
+func TestSearchIsRankedInFloat64OnlyIfEveryReplicaHasTheFeature(t *testing.T) {
+	nodes := startNodes(t, 2)
+	collection := makeCollection(nodes)
+	r := newTestReader(t, Config{}, collection)
+	isRankedInFloat64 := func(iteration *seguepb.Iteration) bool {
+		plan := planSearch(collection, &milvusapi.SearchRequest{
+			Field: &seguepb.Field{Dimension: 1}, Vectors: []float32{1}, Iteration: iteration,
+		})
+		operation, err := r.admitRead(collection, &plan, &r.metrics.search, time.Time{})
+		require.NoError(t, err)
+		defer operation.finishRead(context.Canceled, nil)
+		return operation.requiredFeatures.Contains(feature.Float64Ranking)
+	}
+	require.Eventually(t, func() bool { return isRankedInFloat64(nil) }, testTimeout, time.Millisecond)
+	require.False(t, isRankedInFloat64(&seguepb.Iteration{}))
+
+	nodes[0].restartWithFeatures(t, feature.GetSupported()&^feature.Float64Ranking)
+	require.Eventually(t, func() bool { return !isRankedInFloat64(nil) }, testTimeout, time.Millisecond)
 }
 
 func TestCollectionWithAnUnknownFieldTypeIsRefused(t *testing.T) {

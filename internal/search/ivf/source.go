@@ -94,7 +94,7 @@ type Query struct {
 	MinProbeCount int
 	// Exact scans every matching row.
 	Exact bool
-	// UsesFloat32 computes distances in float32, as every release does, and leaves each Hit.Residual 0.
+	// UsesFloat32 computes the float32 distances of the first two releases, and leaves each Hit.Residual 0.
 	UsesFloat32 bool
 	// Only rows with MinDistance <= distance < MaxDistance match. Nil means no bound.
 	MinDistance, MaxDistance *float32
