@@ -69,14 +69,17 @@ recall, against a float64 reference that accepts ties, so rounding was the cause
 **Failed attempt.** A float64 inner product alone raised 0.66 only to 0.72, because the rounded scores tie.
 
 **Fix.** A row is scored in float64 unless its float32 distance and the worst-case error exclude it. The node returns the rounded distance and its residual, and the proxy
-merges by both. Released proxies ignore the residual. Iterators keep float32, so that a cursor means the same on every release.
+merges and pages by both. Iterators keep float32, so that a cursor means the same on every release.
 
-**Tests.** `TestAlmostParallelRowsAreOrderedByCosine` (recall 1.000), `TestRowsOfEqualFloat32DistanceAreOrderedInFloat64`, `TestMergeOrdersEqualDistancesByResidualBeforeKey`.
-The executor's recall tests now have a float64 reference: the float32 one gave `TestOutliersDoNotRaiseTheCost` 0.9. The cost and a cluster were not measured.
+**Rejected option.** At first, a node used float64 for every search without an iteration. Beside a replica of a3fa6a5, five pages of almost parallel rows then had only 35 distinct rows,
+and the first release's proxy does not mark an iterator's pages. The proxy now requires `float64_ranking`, and only if every replica has it.
+
+**Tests.** `TestAlmostParallelRowsAreOrderedByCosine`, `TestRowsOfEqualFloat32DistanceAreOrderedInFloat64`, `TestSearchHasFloat32DistancesUnlessItRequiresFloat64Ranking`,
+`TestSearchIsRankedInFloat64OnlyIfEveryReplicaHasTheFeature`, and the two tests of the order by residual. The executor's recall tests now have a float64 reference: the float32 one gave
+`TestOutliersDoNotRaiseTheCost` 0.9. On a cluster, the recall of 12,000 almost parallel rows went from 0.52 to 1.000 when the last node of a3fa6a5 had restarted.
 
 ## What remains
 
-- A search iterator returns each row once, but in the order of float32 scores. Within a later page by `offset`, rows of equal score are ordered by key.
-- Beside released query nodes, a score's last digits and the order of such rows depend on the replica.
+- A search iterator returns each row once, but in the order of float32 scores.
 - The signs are statistical, so recall is measured and not proved. Sparse rows with a correlated filter have 0.97. Loose groups in a million rows had 0.958 with a filter
   before the last sign was added, and were not measured again.
