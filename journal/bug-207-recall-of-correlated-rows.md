@@ -78,6 +78,9 @@ and the first release's proxy does not mark an iterator's pages. The proxy now r
 `TestSearchIsRankedInFloat64OnlyIfEveryReplicaHasTheFeature`, and the two tests of the order by residual. The executor's recall tests now have a float64 reference: the float32 one gave
 `TestOutliersDoNotRaiseTheCost` 0.9. On a cluster, the recall of 12,000 almost parallel rows went from 0.52 to 1.000 when the last node of a3fa6a5 had restarted.
 
+**Cost.** `BenchmarkCase` of `test/searchbench`, median CPU µs of three alternated runs on an idle host: a default search of 6 shards went from 914 to 919, k = 100 from 1,699 to 1,737, a filter
+of 0.1% from 566 to 605, and 768 dimensions from 1,731 to 1,743. A response has 4 more bytes per hit.
+
 ## What remains
 
 - A search iterator returns each row once, but in the order of float32 scores.
