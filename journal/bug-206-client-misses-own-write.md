@@ -9,9 +9,9 @@
 
 **Rejected option.** Remembering each client's writes in the proxy fails as soon as its next request reaches another proxy.
 
-**Tests:** `TestNodeSearchWithTheLevelOfItsCollectionIsStrong`, `TestReadWithoutALevelIsStrongIfTheCollectionHasAnAlias`.
+**Tests:** `TestNodeSearchIsStrongWithAnyCachedLevel`, `TestReadWithoutALevelIsStrongIfTheCollectionHasAnAlias`.
 
-**Cost.** These reads need a read index, and so the log's owner; not measured. `'Eventually'` in Node and `"Bounded"` in pymilvus avoid that.
+**Cost.** These reads need a read index, and so the log's owner; not measured. `"Bounded"` in pymilvus avoids that. [BUG-752](bug-752-node-cached-level.md) made every Node search Strong.
 
 **Former names.** With the log delayed by 0.2 s, pymilvus still missed its write in 8 of 10 reads after a rename, and in 9 of 10 after the last alias was dropped. Such reads now also run as Strong
 for 5 s after a proxy has seen the collection lose a name, or has first seen it, and none missed (`TestReadWithoutALevelIsStrongAfterItsCollectionLosesAName`).

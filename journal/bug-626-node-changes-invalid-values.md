@@ -4,6 +4,8 @@
 
 **Symptom.** An insert with an `Int32` of 2^32 + 5 and of 1.9, and with vectors of 1, 2 and 3 elements for the dimension 2, was acknowledged. It stored 5, 1 and three other vectors.
 
+A later tester saw the Java SDK 2.6.13 change those two integers in the same way; its request was not captured.
+
 **Cause.** The SDK 2.6.17 truncates each number to the field's type, and concatenates the vectors without checking their lengths.
 
 **No fix is possible in the server.** That insert was captured, and so was a valid one with the stored values. Both have these 109 bytes, apart from `schema_timestamp`,

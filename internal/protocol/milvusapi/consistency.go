@@ -82,9 +82,3 @@ func hasHadOtherName(routing *seguepb.Routing, collectionID uint64) bool {
 	}
 	return time.Since(time.UnixMilli(routing.GetNameLossUnixMs()[collectionID])) < maxStaleness
 }
-
-// hasCollectionLevel reports whether request names the level of collection. The Node SDK sends that in a search
-// whose level is ConsistencyLevelEnum.Strong, since it takes 0 for an absent value.
-func hasCollectionLevel(collection *Collection, request readRequest) bool {
-	return !request.GetUseDefaultConsistency() && request.GetConsistencyLevel() == getConsistencyLevel(collection)
-}

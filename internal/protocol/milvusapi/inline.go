@@ -60,8 +60,7 @@ func (s *inlineServer) startSearch(call *unary.Call, encoded []byte) (isStarted 
 	if mayLackOwnWrite(s.backend, collection, template.request, arguments.guaranteeTimestamp) {
 		return false
 	}
-	if hasCollectionLevel(collection, template.request) &&
-		slices.ContainsFunc(call.ListHeaderValues(userAgentHeader), isNodeSDK) {
+	if slices.ContainsFunc(call.ListHeaderValues(userAgentHeader), isNodeSDK) {
 		return false
 	}
 	return s.backend.StartSearch(collection, &search.request, search)

@@ -14,13 +14,19 @@ const tokenPrefix = "segue"
 // separated by dots: the handle, the output fingerprint, and the hash start and the end sequence of each view.
 type iterationToken struct {
 	handle iterationHandle
+	// hasMultirowPages is set for a Go client whose batch size exceeds 1. Its text is a zero before the handle.
+	hasMultirowPages bool
 	// outputFingerprint is valid unless views is nil.
 	outputFingerprint uint32
 	views             []*seguepb.IterationView
 }
 
 func (t iterationToken) formatToken() string {
-	text := fmt.Appendf(nil, "%s%x", tokenPrefix, uint64(t.handle))
+	text := []byte(tokenPrefix)
+	if t.hasMultirowPages && t.handle != 0 {
+		text = append(text, '0')
+	}
+	text = fmt.Appendf(text, "%x", uint64(t.handle))
 	if t.views != nil {
 		text = fmt.Appendf(text, ".%x", t.outputFingerprint)
 	}
@@ -38,6 +44,7 @@ func parseToken(text string, timestamp uint64) (token iterationToken) {
 		number, _ := strconv.ParseUint(strings.TrimPrefix(digits, tokenPrefix), 16, 64)
 		return number
 	}
+	token.hasMultirowPages = strings.HasPrefix(text, tokenPrefix+"0")
 	if token.handle = iterationHandle(readNumber()); token.handle.isValid() {
 		token.outputFingerprint = uint32(readNumber())
 		for text != "" {

@@ -60,6 +60,17 @@ func (p *iteratorParameters) checkCollection(collection *Collection) error {
 	return nil
 }
 
+// removeEarlierCursor removes what an earlier iterator of the Java SDK has left in the caller's parameter map. A new
+// iterator resets only the timestamp. Its first page replaces the bound and the timestamp, and never the token.
+func (p *iteratorParameters) removeEarlierCursor(timestamp uint64) {
+	if timestamp == 0 {
+		p.lastBound = nil
+	}
+	if timestamp == 0 || uint64(parseToken(p.token, 0).handle) != timestamp {
+		p.token = ""
+	}
+}
+
 // getSessionTimestamp returns the session_ts of a response. The SDKs need one; no guarantee depends on it.
 func (p *iteratorParameters) getSessionTimestamp() uint64 {
 	if !p.isIterator {
@@ -115,7 +126,12 @@ func (i *iteration) searchPage(
 	// Released proxies cannot parse a token with views. They use the timestamp instead, which the Go SDK omits.
 	omitsViews := strings.Contains(getHeader(ctx, userAgentHeader), "grpc-go")
 	if omitsViews {
-		i.candidateIDs = fullFingerprintIDs
+		// The Go SDK stores the cursor in the caller's option, and begins each iterator with a search for one row.
+		if i.hasMultirowPages && search.Limit == 1 {
+			return SearchResult{}, nil, newInvalidError("the search iterator's option has the cursor of an earlier " +
+				"iterator; create a new option for each iterator, and do not lower its batch size to 1")
+		}
+		i.candidateIDs, i.hasMultirowPages = fullFingerprintIDs, search.Limit > 1
 	}
 	page, err := i.searchWholeTies(ctx, search, min(maxRowCount, maxTieRows))
 	if omitsViews {

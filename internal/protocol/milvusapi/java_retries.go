@@ -29,7 +29,7 @@ const (
 )
 
 func isJavaChange(userAgent, method string) bool {
-	return strings.Contains(userAgent, "grpc-java") && method != "Search" && method != "Query"
+	return isJavaSDK(userAgent) && method != "Search" && method != "Query"
 }
 
 // refusalSeries tracks the changes of the Java SDK that get no request memory, and so never reach runHandler.

@@ -19,6 +19,8 @@ const userAgentHeader = "user-agent"
 
 func isNodeSDK(userAgent string) bool { return strings.Contains(userAgent, "grpc-node") }
 
+func isJavaSDK(userAgent string) bool { return strings.Contains(userAgent, "grpc-java") }
+
 // checkEscapedKeys refuses a list of keys if a row has one of them as it is spelled, backslashes included. The SDKs
 // put the keys of a get or a delete between quotes without escaping them, so that row may be the intended one.
 func (s *Server) checkEscapedKeys(

@@ -115,7 +115,7 @@ func TestKnownBugNodeQueryWithATruncatedListIsRefused(t *testing.T) {
 	knownbug.ExpectFailure(t, "BUG-122", violation)
 }
 
-func TestNodeSearchWithTheLevelOfItsCollectionIsStrong(t *testing.T) {
+func TestNodeSearchIsStrongWithAnyCachedLevel(t *testing.T) {
 	backend, request := newKeyBackend(t), makeSearch(t, []float32{1, 0}, "topk", "1", "metric_type", "L2")
 	isStrongSearch := func(ctx context.Context, level commonpb.ConsistencyLevel) bool {
 		request.ConsistencyLevel, request.UseDefaultConsistency = level, false
@@ -124,7 +124,7 @@ func TestNodeSearchWithTheLevelOfItsCollectionIsStrong(t *testing.T) {
 		return backend.lastRead.Strong
 	}
 	require.True(t, isStrongSearch(newNodeContext(t), commonpb.ConsistencyLevel_Bounded))
-	require.False(t, isStrongSearch(newNodeContext(t), commonpb.ConsistencyLevel_Eventually))
+	require.True(t, isStrongSearch(newNodeContext(t), commonpb.ConsistencyLevel_Eventually))
 	require.False(t, isStrongSearch(t.Context(), commonpb.ConsistencyLevel_Bounded))
 }
 

@@ -49,9 +49,10 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 	if err := plan.parseRequest(findReservation(ctx), collection, request); err != nil {
 		return nil, err
 	}
+	// The Node SDK takes ConsistencyLevelEnum.Strong, which is 0, for absent, and sends a level that it has cached.
 	plan.search.Strong = plan.search.Strong ||
 		mayLackOwnWrite(s.backend, collection, request, request.GetGuaranteeTimestamp()) ||
-		hasCollectionLevel(collection, request) && isNodeSDK(getHeader(ctx, userAgentHeader))
+		isNodeSDK(getHeader(ctx, userAgentHeader))
 	// pymilvus drops the other dynamic keys if one is listed, while the Node SDK needs it listed.
 	if plan.output.hasRedundantKeys() && strings.Contains(getHeader(ctx, userAgentHeader), "grpc-python") {
 		plan.outputNames = plan.outputNames[:len(plan.output.fields)]
@@ -70,6 +71,9 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 func (s *Server) searchIteratorPage(
 	ctx context.Context, plan *searchPlan, guaranteeTimestamp uint64,
 ) (*milvuspb.SearchResults, error) {
+	if isJavaSDK(getHeader(ctx, userAgentHeader)) {
+		plan.parameters.iterator.removeEarlierCursor(guaranteeTimestamp)
+	}
 	pages := newIteration(s.backend, plan.collection, parseToken(plan.parameters.iterator.token, guaranteeTimestamp))
 	result, cursor, err := pages.searchPage(ctx, plan.search, &plan.parameters, plan.maxRowCount)
 	if err != nil {
