@@ -34,7 +34,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stop)
-	if err := root.ExecuteContext(ctx); err != nil {
+	if err := flagerror.ExecuteCommand(ctx, root, os.Args[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, "segue-dev:", flagerror.RemoveValue(err.Error(), os.Args))
 		if exit, found := errors.AsType[*localcluster.ExitError](err); found && exit.ExitCode > 0 {
 			os.Exit(exit.ExitCode)

@@ -2,6 +2,7 @@ package flagerror
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,6 +22,11 @@ func TestErrorOmitsASecretThatIsSeparatedFromItsFlag(t *testing.T) {
 		"status --s3-secret-key= s3cr3t":             "[the argument after --s3-secret-key]",
 		"status --s3-secret-key --token s3cr3t":      "[the argument after --token]",
 		"inspect --token= s3cr3t-0123456789":         "stat [the argument after --token]:",
+		"status --endpoint --token=s3cr3t":           "--endpoint lacks its value",
+		"--endpoint --s3-secret-key=s3cr3t status":   "--endpoint lacks its value",
+		"status --token '' s3cr3t":                   "[the argument after --token]",
+		"help --token= s3cr3t":                       "[the argument after --token]",
+		"status --json --token=s3cr3t abc":           `unknown command "abc" for "tool status"`,
 		"status --tokn=s3cr3t":                       "unknown flag: --tokn",
 		"--token= status extra":                      `unknown command "extra" for "tool status"`,
 		"status --token= --s3-secret-key=s3cr3t abc": `unknown command "abc" for "tool status"`,
@@ -28,6 +34,8 @@ func TestErrorOmitsASecretThatIsSeparatedFromItsFlag(t *testing.T) {
 	} {
 		root := &cobra.Command{Use: "tool", SilenceUsage: true, SilenceErrors: true}
 		root.PersistentFlags().String("token", "", "")
+		root.PersistentFlags().String("endpoint", "", "")
+		root.PersistentFlags().Bool("json", false, "")
 		root.PersistentFlags().String("s3-secret-key", "", "")
 		root.AddCommand(&cobra.Command{Use: "status", Args: cobra.NoArgs, Run: func(*cobra.Command, []string) {}})
 		root.AddCommand(&cobra.Command{Use: "inspect", RunE: func(_ *cobra.Command, paths []string) error {
@@ -35,8 +43,10 @@ func TestErrorOmitsASecretThatIsSeparatedFromItsFlag(t *testing.T) {
 			return err
 		}})
 		arguments := strings.Fields(line)
-		root.SetArgs(arguments)
-		err := root.Execute()
+		if index := slices.Index(arguments, "''"); index >= 0 {
+			arguments[index] = ""
+		}
+		err := ExecuteCommand(t.Context(), root, arguments)
 		require.Error(t, err, line)
 		message := RemoveValue(err.Error(), arguments)
 		assert.Contains(t, message, expected, line)
