@@ -78,6 +78,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Only one {{ $labels.role }} node is left.
+      - alert: SegueNodeFaulty
+        expr: max(segue_faulty_nodes) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A node runs and cannot perform its role. `seguectl status` names its fault.
       - alert: SegueRoleMissing
         expr: >-
           (absent(segue_nodes{role="query"}) or absent(segue_nodes{role="data"}) or absent(segue_nodes{role=~"index|stream"}))
@@ -105,7 +111,7 @@ groups:
         annotations:
           summary: Nodes have waited for a drain permit for 30 minutes. `seguectl status` names the reason.
       - alert: SegueMaintenanceBlocked
-        expr: max(segue_maintenance_blockers) > 0 and max(segue_conversion_paused) == 0
+        expr: max(segue_maintenance_blockers) > 0
         for: 30m
         labels: {severity: warning}
         annotations:

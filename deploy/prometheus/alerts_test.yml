@@ -131,3 +131,20 @@ tests:
       - {series: 'segue_nodes{role="standalone", generation="2"}', values: 2x20}
     alert_rule_test:
       - {alertname: SegueRoleMissing, eval_time: 15m, exp_alerts: []}
+  - name: a faulty node and a blocker alert also while conversion is paused
+    interval: 1m
+    input_series:
+      - {series: segue_faulty_nodes, values: 1x40}
+      - {series: segue_maintenance_blockers, values: 1x40}
+      - {series: segue_conversion_paused, values: 1x40}
+    alert_rule_test:
+      - alertname: SegueNodeFaulty
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A node runs and cannot perform its role. `seguectl status` names its fault.}
+      - alertname: SegueMaintenanceBlocked
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A background task keeps failing, has no worker or is far behind. `seguectl status` names it."}

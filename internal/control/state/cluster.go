@@ -175,3 +175,6 @@ func ConvertError(err error) error {
 	}
 	return status.Error(codes.Unavailable, err.Error())
 }
+
+// PausedConversionBlocker is the one blocker of the storage status that an operator has requested.
+const PausedConversionBlocker = "conversion is paused"

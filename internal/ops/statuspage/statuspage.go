@@ -128,6 +128,9 @@ func listBlockers(report admin.Report) (blockers []string) {
 		blockers = append(blockers, fmt.Sprintf("under-replicated shards: %d", report.UnderReplicatedShardCount))
 	}
 	for _, node := range report.Nodes {
+		if node.Fault != "" {
+			blockers = append(blockers, fmt.Sprintf("%s is faulty: %s", node.ID, node.Fault))
+		}
 		if node.DrainBlocker != "" {
 			blockers = append(blockers, fmt.Sprintf("%s cannot drain: %s", node.ID, node.DrainBlocker))
 		}

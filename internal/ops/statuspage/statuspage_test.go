@@ -131,6 +131,13 @@ func TestPageGivesNoTimeLeftWhileConversionIsPaused(t *testing.T) {
 	require.Contains(t, texts["plan"], "blocked: conversion is paused")
 }
 
+func TestPageShowsAFaultyNode(t *testing.T) {
+	cluster := newConvertingStatus()
+	cluster.Nodes[0].Fault = "the leader cannot connect"
+	_, texts := renderPage(t, cluster, nil)
+	require.Contains(t, texts["blockers"], "query-1 is faulty: the leader cannot connect")
+}
+
 func TestPageOfAnEmptyClusterBeforeAnUpgrade(t *testing.T) {
 	_, texts := renderPage(t, &seguepb.ClusterStatus{
 		Gate: "open", WriteGeneration: 1, RollbackAllowed: true, Serving: true, Storage: &seguepb.StorageStatus{Converted: true},

@@ -4,6 +4,9 @@ import (
 	"fmt"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/control/state"
 )
 
 // collectMetrics exports the leader's status. A standby exports only segue_coordinator_leader.
@@ -23,8 +26,9 @@ func (c *coordinator) collectMetrics(metrics chan<- prometheus.Metric) {
 	}
 	cluster := current.getStatus()
 	addGauge("segue_coordinator_epoch", "The epoch of the leading coordinator.", float64(current.mirror.Epoch()), nil)
-	for _, state := range []string{"open", "proposed", "armed", "committed"} {
-		addFlag("segue_gate_state", "Whether the version gate is in this state.", cluster.GetGate() == state, prometheus.Labels{"state": state})
+	addGauge("segue_faulty_nodes", "Nodes that run and cannot perform their role.", countFaultyNodes(cluster), nil)
+	for _, gateState := range []string{"open", "proposed", "armed", "committed"} {
+		addFlag("segue_gate_state", "Whether the version gate is in this state.", cluster.GetGate() == gateState, prometheus.Labels{"state": gateState})
 	}
 	addGauge("segue_write_generation", "The generation whose formats are written.", float64(cluster.GetWriteGeneration()), nil)
 	addFlag("segue_rollback_allowed", "Whether the previous generation's binaries can still start.", cluster.GetRollbackAllowed(), nil)
@@ -74,10 +78,28 @@ func (c *coordinator) collectMetrics(metrics chan<- prometheus.Metric) {
 	if bytesPerSecond > 0 && !cluster.GetConversionPaused() {
 		addGauge("segue_conversion_remaining_seconds", "The remaining bytes divided by the rate.", remainingBytes/bytesPerSecond, nil)
 	}
-	addGauge("segue_maintenance_blockers", "Reasons that prevent progress, such as a failing segment.", float64(len(storage.GetBlockers())), nil)
+	addGauge("segue_maintenance_blockers", "Reasons that prevent progress, such as a failing segment.", countUnrequestedBlockers(storage), nil)
 	addGauge("segue_background_budget_bytes_per_second", "The throttle's current budget.", float64(storage.GetBudgetBytesPerSecond()), nil)
 	addGauge("segue_compaction_pressure", "The highest factor by which a shard exceeds its limit of runs or dead rows.", float64(storage.GetCompactionPressure()), nil)
 	addGauge("segue_unflushed_bytes", "Logged bytes that are in no segment yet.", float64(storage.GetUnflushedBytes()), nil)
 	addGauge("segue_unreferenced_bytes", "Bytes that await garbage collection.", float64(storage.GetUnreferencedBytes()), nil)
 	addGauge("segue_search_p99_seconds", "The recent p99 of searches, over all proxies.", float64(storage.GetSearchP99Ms())/1000, nil)
+}
+
+func countFaultyNodes(cluster *seguepb.ClusterStatus) (nodeCount float64) {
+	for _, node := range cluster.GetNodes() {
+		if node.GetFault() != "" {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+func countUnrequestedBlockers(storage *seguepb.StorageStatus) (blockerCount float64) {
+	for _, blocker := range storage.GetBlockers() {
+		if blocker != state.PausedConversionBlocker {
+			blockerCount++
+		}
+	}
+	return blockerCount
 }
