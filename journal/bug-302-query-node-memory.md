@@ -33,5 +33,4 @@ While no flush is possible, a replica at the limit becomes stale and refuses rea
 | Work | Result | Expected failure |
 | --- | --- | --- |
 | Loaded segments and their indexes have no limit, nor do decoded columns that a full disk cannot hold. | An import of 2 million rows of 8 dimensions ended a query node, which was building a scalar index of a merged index. | None |
-| Only conversions wait for a worker's memory. | A `compact` of one shard of 6 million rows (653 MiB) ended both data nodes, one after the other. | `TestKnownBugMergeStartsOnAWorkerWithoutMemory` |
 | The log records that wait for a replica have only a limit per shard, of about 64 MiB. | Eight concurrent imports of 940 MiB in total, into 32 shards, ended no node. The nodes mapped 538 MiB. | `TestKnownBugPendingRecordsHaveNoLimitPerNode` |

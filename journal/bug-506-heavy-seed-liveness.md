@@ -20,7 +20,7 @@ inputs, and no merge for dead rows was committed. The planned merge for dead row
 
 **Rejected guess.** The training of a codebook pauses compaction, but the log shows none for that collection in that time, and it merged tombstones meanwhile.
 
-**Test.** `TestMergesOfTinyRunsDoNotStarveAShardWithManyDeadRows`. The seed was not run again after the fix.
+**Test.** `TestMergesOfTinyRunsDoNotStarveAShardWithManyDeadRows`. It fails without the fix.
 
 **Cost.** While slots are scarce, other shards' manual compactions and reassignments wait for such a shard. Not measured.
 

@@ -5,19 +5,30 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/rabitq"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
-// The estimates of a conversion. journal/conversion-memory.md derives them.
+// The estimates of a task. journal/conversion-memory.md and journal/bug-302-query-node-memory.md derive them.
 const (
 	// diskFactor covers outputs that exceed their inputs, and the decoded columns beside either.
 	diskFactor = 2
 	// A replica builds a key index, deletes and scalar indexes for each new row, and rebuilds the merged index of
-	// the shard, which has a code and mergedRowBytes for each row. A worker sorts the rows, and merges tombstones.
+	// the shard, which has a code and mergedRowBytes for each row.
 	taskRowBytes, mergedRowBytes = 96, 24
-	// segmentBufferCount is the gathered and the encoded segments of a worker, and their indexes.
-	segmentBufferCount = 4
-	// 1/memoryReserveDivisor of a node's memory limit is left to requests.
+	// A worker has workerRowBytes for each row that it sorts, and for each tombstone in addition to its stored size.
+	workerRowBytes = 32
+	// segmentBufferCount is the gathered and the encoded segments of a worker, and their garbage.
+	segmentBufferCount = 5
+	// A training has a byte per dimension and sampleRowBytes for each sampled row, and reads up to maxSampleReadBytes
+	// at a time.
+	sampleRowBytes, maxSampleReadBytes = 96, 192 << 20
+	// MaxSegmentDivisor bounds the factor by which a worker with little memory writes smaller segments.
+	MaxSegmentDivisor = 8
+	// 1/memoryReserveDivisor of a node's memory limit is left to requests. Writes depend on the tasks other than
+	// conversions, so those leave at most maxMergeReserveBytes.
 	memoryReserveDivisor = 10
+	maxMergeReserveBytes = 128 << 20
 )
 
 // Demand is what tasks take on one node while they run.
@@ -28,39 +39,89 @@ func (d Demand) Add(other Demand) Demand {
 	return Demand{d.MemoryBytes + other.MemoryBytes, d.DiskBytes + other.DiskBytes}
 }
 
-// EstimateDemands returns what task takes on its worker, and on each replica of the shard.
-func (s Shard) EstimateDemands(task *Task) (worker, replica Demand) {
-	var rowCount, shardRowCount uint64
-	for _, file := range task.Inputs.GetTombstoneFiles() {
-		rowCount += file.GetTombstoneCount()
+// countEntries returns the rows and the tombstones that the task reads.
+func (t *Task) countEntries() (rowCount, tombstoneCount uint64) {
+	if !t.MergeTombstones.GetKeepAll() {
+		rowCount = countRows(t.Inputs.GetSegments())
 	}
-	if task.MergeTombstones == nil {
-		for _, segment := range task.Inputs.GetSegments() {
-			rowCount += segment.GetRowCount()
-		}
-		for _, segment := range s.listSegments() {
-			shardRowCount += segment.GetRowCount()
+	return rowCount, countTombstones(t.Inputs.GetTombstoneFiles())
+}
+
+// estimateSegmentBytes returns the size of one output with its indexes, which targetBytes does not count.
+func (t *Task) estimateSegmentBytes(targetBytes uint64) uint64 {
+	var dataBytes uint64
+	for _, segment := range t.Inputs.GetSegments() {
+		for _, file := range segment.GetFiles() {
+			dataBytes += file.GetSizeBytes()
 		}
 	}
-	common := Demand{MemoryBytes: rowCount * taskRowBytes, DiskBytes: task.InputBytes * diskFactor}
-	worker = common.Add(Demand{MemoryBytes: segmentBufferCount * min(task.InputBytes, task.TargetSegmentBytes)})
-	replica = common
+	return uint64(float64(t.InputBytes) * float64(targetBytes) / float64(max(dataBytes, targetBytes, 1)))
+}
+
+// EstimateWorkerDemand returns what the task takes on its worker, if it divides TargetSegmentBytes by segmentDivisor.
+func (t *Task) EstimateWorkerDemand(segmentDivisor uint64) Demand {
+	rowCount, tombstoneCount := t.countEntries()
+	tombstoneBytes := tombstoneCount * workerRowBytes
+	for _, file := range t.Inputs.GetTombstoneFiles() {
+		tombstoneBytes += file.GetFile().GetSizeBytes()
+	}
+	outputBytes := segmentBufferCount * t.estimateSegmentBytes(t.TargetSegmentBytes/segmentDivisor)
+	if t.MergeTombstones != nil {
+		outputBytes = tombstoneBytes
+	}
+	memoryBytes := rowCount*workerRowBytes + tombstoneBytes + outputBytes
+	return Demand{MemoryBytes: memoryBytes, DiskBytes: t.InputBytes * diskFactor}
+}
+
+// EstimateWorkerDemand returns what the training of a field of collection takes on its worker.
+func (t *Training) EstimateWorkerDemand(collection *seguepb.CollectionRecord) Demand {
+	dimension := int(schema.FindField(collection.GetSchema(), t.FieldID).GetDimension())
+	sampleCount := ivf.GetSampleRowCount(int(t.RowCount), dimension)
+	sampleBytes := uint64(sampleCount * (rabitq.GetCodeDimension(dimension) + sampleRowBytes))
+	return Demand{MemoryBytes: sampleBytes*5/4 + min(countRows(t.Segments)*uint64(4*dimension), maxSampleReadBytes)}
+}
+
+// EstimateReplicaDemand returns what task takes on each replica of the shard.
+func (s Shard) EstimateReplicaDemand(task *Task) Demand {
+	rowCount, tombstoneCount := task.countEntries()
+	shardRowCount := countRows(s.listSegments())
+	if task.MergeTombstones != nil {
+		rowCount, shardRowCount = 0, 0
+	}
+	replica := Demand{MemoryBytes: (rowCount + tombstoneCount) * taskRowBytes, DiskBytes: task.InputBytes * diskFactor}
 	for _, field := range s.Collection.GetSchema().GetFields() {
 		if dimension := int(field.GetDimension()); dimension > 0 {
 			replica.MemoryBytes += uint64(rabitq.GetCodesSize(int(shardRowCount), dimension)) + shardRowCount*mergedRowBytes
 		}
 	}
-	return worker, replica
+	return replica
 }
 
-// CheckHeadroom returns an error that says what a node lacks for demand. It accepts a value that the node does
-// not report.
-func CheckHeadroom(report *seguepb.NodeReport, demand Demand) error {
-	const mebibyte = 1 << 20
-	requiredBytes := demand.MemoryBytes + report.GetMemoryLimitBytes()/memoryReserveDivisor
+const mebibyte = 1 << 20
+
+func checkMemory(report *seguepb.NodeReport, requiredBytes uint64) error {
 	if report.GetMemoryLimitBytes() > 0 && report.GetMemoryAvailableBytes() < requiredBytes {
 		return fmt.Errorf("%d MiB of available memory, and needs %d MiB",
 			report.GetMemoryAvailableBytes()/mebibyte, requiredBytes/mebibyte+1)
+	}
+	return nil
+}
+
+// CheckMergeHeadroom is CheckHeadroom for a task other than a conversion. It does not wait for the cache disk: the
+// inputs that the disk cannot hold count as memory.
+func CheckMergeHeadroom(report *seguepb.NodeReport, demand Demand) error {
+	if inputBytes := demand.DiskBytes / diskFactor; report != nil && report.CacheFreeBytes != nil {
+		demand.MemoryBytes += inputBytes - min(report.GetCacheFreeBytes(), inputBytes)
+	}
+	reserveBytes := min(report.GetMemoryLimitBytes()/memoryReserveDivisor, maxMergeReserveBytes)
+	return checkMemory(report, demand.MemoryBytes+reserveBytes)
+}
+
+// CheckHeadroom returns an error that says what a node lacks for the demand of conversions. It accepts a value that
+// the node does not report.
+func CheckHeadroom(report *seguepb.NodeReport, demand Demand) error {
+	if err := checkMemory(report, demand.MemoryBytes+report.GetMemoryLimitBytes()/memoryReserveDivisor); err != nil {
+		return err
 	}
 	if report != nil && report.CacheFreeBytes != nil && report.GetCacheFreeBytes() < demand.DiskBytes {
 		return fmt.Errorf("%d MiB of free cache disk, and needs %d MiB",

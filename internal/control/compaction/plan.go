@@ -71,6 +71,9 @@ type Input struct {
 	// Training is set while a new codebook is trained, which will rewrite every segment.
 	Training         bool
 	ConversionPaused bool
+	// MaxMemoryBytes, unless it is 0, excludes the tasks other than conversions that need more on their worker.
+	// Smaller tasks then get their inputs.
+	MaxMemoryBytes uint64
 }
 
 // Task is a rewrite of segments or a merge of tombstone files.
@@ -113,6 +116,8 @@ type planner struct {
 	// claimed has the input IDs of the running and the planned tasks.
 	claimed map[string]bool
 	tasks   []*Task
+	// hasExcludedTask is set once a task has exceeded MaxMemoryBytes.
+	hasExcludedTask bool
 }
 
 // Plan returns the tasks that a shard needs now, in order of priority. No two tasks, running ones
@@ -126,10 +131,11 @@ func Plan(input Input) []*Task {
 	for _, task := range input.Running {
 		p.claimInputs(task)
 	}
-	switch {
-	case input.Manual || slices.ContainsFunc(input.ListRequestedSegments(), p.isMergeable):
+	isRequested := input.Manual || slices.ContainsFunc(input.ListRequestedSegments(), p.isMergeable)
+	if isRequested {
 		p.planManualMerge()
-	case !input.Training:
+	}
+	if !input.Training && (!isRequested || p.hasExcludedTask) {
 		p.planReassignments()
 		p.planDeadRowMerge()
 		p.planRunMerge()
@@ -166,6 +172,11 @@ func (p *planner) isMergeable(segment *seguepb.Segment) bool {
 func (p *planner) addTask(task *Task) {
 	task.Inputs.FlushSequence = p.Manifest.GetContents().GetFlushSequence()
 	task.TargetSegmentBytes = p.targetBytes
+	memoryBytes := task.EstimateWorkerDemand(MaxSegmentDivisor).MemoryBytes
+	if p.MaxMemoryBytes > 0 && memoryBytes > p.MaxMemoryBytes && task.Trigger != TriggerConversion {
+		p.hasExcludedTask = true
+		return
+	}
 	p.claimInputs(task)
 	p.tasks = append(p.tasks, task)
 }

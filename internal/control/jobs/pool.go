@@ -161,6 +161,12 @@ func canReadFiles(reader *seguepb.NodeRegistration, files []*seguepb.FileReferen
 	})
 }
 
+// ListWorkers returns the nodes with capability that may get tasks.
+func (p *Pool) ListWorkers(capability string) []state.Node {
+	lacksCapability := func(worker state.Node) bool { return !worker.HasCapability(capability) }
+	return slices.DeleteFunc(slices.Clone(p.workers), lacksCapability)
+}
+
 // HasWorker reports whether a node with capability may get tasks.
 func (p *Pool) HasWorker(capability string) bool {
 	return slices.ContainsFunc(p.workers, func(worker state.Node) bool { return worker.HasCapability(capability) })

@@ -72,7 +72,6 @@ func (r runningSizes) admitsTask(task *compaction.Task, bytesPerSecond float64, 
 
 func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 	slotCount, freeCount := m.runner.Pool.CountBackgroundSlots()
-	m.headroom.startStep(m.runner.Pool.Nodes)
 	var candidates []candidate
 	running := runningSizes{}
 	for _, collection := range m.collections {
@@ -118,7 +117,7 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 		if candidate.task.Trigger == compaction.TriggerConversion {
 			worker = m.headroom.selectWorker(&m.runner.Pool, request, candidate)
 		} else {
-			worker = m.runner.Pool.SelectWorker(request)
+			worker = m.headroom.selectMergeWorker(&m.runner.Pool, request, candidate, now)
 		}
 		if worker != nil {
 			m.startCompactionLocked(candidate.shard, worker, candidate.task)

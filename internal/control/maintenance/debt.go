@@ -22,10 +22,9 @@ func (m *Manager) recordFlushLocked(shard *shardState, segments []*seguepb.Segme
 	shard.flush.replicaCount = len(m.cluster.Host.ListReplicas(shard.collection.ID, shard.Description.GetId()))
 }
 
-// isOverloaded reports whether the shard's writes must wait. They never wait for a shard whose tasks all fail,
-// or cannot start.
+// isOverloaded reports whether the shard's writes must wait. They never wait for a shard whose tasks all fail.
 func (s *shardState) isOverloaded() bool {
-	return s.debt.IsOverloaded && s.collection.IsIntact && len(s.planned)+len(s.running) > 0
+	return s.debt.IsOverloaded && s.collection.IsIntact && s.hasTasks()
 }
 
 func (c *collectionState) selectEarlyMerge() {

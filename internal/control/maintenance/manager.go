@@ -106,6 +106,7 @@ func (m *Manager) scheduleLocked() {
 	m.runner.RefreshLocked(now)
 	m.garbage.RefreshLocked()
 	m.refreshPlansLocked(now)
+	m.headroom.startStep(m.runner.Pool.Nodes)
 	m.scheduleConversionLocked(now)
 	m.scheduleFlushesLocked(now)
 	for _, collection := range m.collections {

@@ -54,8 +54,9 @@ type shardState struct {
 	// unindexedRevision is the last manifest revision that had rows without an index, unindexedRowCount of them.
 	unindexedRevision, unindexedRowCount uint64
 
-	running []*compaction.Task
-	manual  bool
+	running  []*compaction.Task
+	manual   bool
+	shortage memoryShortage
 	// failures is indexed by input ID.
 	failures map[string]*jobs.Backoff
 
@@ -66,6 +67,7 @@ type shardState struct {
 type planOptions struct {
 	generation, conversionTarget                  format.Generation
 	paused, loading, training, manual, mergeEarly bool
+	maxMemoryBytes                                uint64
 }
 
 // refreshPlansLocked follows the cluster's state, and recomputes the plans whose inputs have changed.
@@ -105,6 +107,11 @@ func (c *collectionState) syncShards(now time.Time) {
 	}
 }
 
+// hasTasks reports whether a task of the shard is planned, runs or waits for memory.
+func (s *shardState) hasTasks() bool {
+	return len(s.planned)+len(s.running) > 0 || s.shortage.cause != nil
+}
+
 // compareDeadRows invalidates the plan if a new report has other dead rows.
 func (s *shardState) compareDeadRows(now time.Time) {
 	if s.comparedReplica == s.Replica || now.Sub(s.planTime) < deadRowsInterval {
@@ -119,11 +126,14 @@ func (m *Manager) replanLocked(collection *collectionState, now time.Time) {
 	hasChanged := false
 	for _, shard := range collection.shards {
 		shard.compareDeadRows(now)
+		if !now.Before(shard.shortage.retryTime) {
+			shard.shortage = memoryShortage{}
+		}
 		options := planOptions{
 			generation: gate.GetWriteGeneration(m.cluster.Record.GetGate()), paused: m.cluster.Record.GetConversionPaused(),
 			conversionTarget: gate.GetConversionTarget(m.cluster.Record.GetGate()),
 			loading:          collection.training.loading, training: collection.training.running, manual: shard.manual,
-			mergeEarly: shard == collection.earlyMergeShard,
+			mergeEarly: shard == collection.earlyMergeShard, maxMemoryBytes: shard.shortage.maxMemoryBytes,
 		}
 		if !shard.isStale && options == shard.options && (shard.replanTime.IsZero() || now.Before(shard.replanTime)) {
 			continue
@@ -134,10 +144,10 @@ func (m *Manager) replanLocked(collection *collectionState, now time.Time) {
 			Shard: shard.stored, Generation: options.generation, SegmentBytes: m.config.SegmentBytes,
 			Running: shard.running, Failures: shard.refreshFailures(now),
 			Manual: options.manual, Loading: options.loading, Training: options.training, ConversionPaused: options.paused,
-			MergeEarly: options.mergeEarly,
+			MergeEarly: options.mergeEarly, MaxMemoryBytes: options.maxMemoryBytes,
 		}
 		shard.planned, shard.debt, hasChanged = compaction.Plan(input), compaction.MeasureDebt(input), true
-		if shard.manual && len(shard.planned) == 0 && len(shard.running) == 0 {
+		if shard.manual && !shard.hasTasks() {
 			shard.manual = false
 		}
 		shard.summary = compaction.Summarize(shard.stored, options.conversionTarget)

@@ -31,7 +31,7 @@ func (m *Manager) GetCollectionState(ctx context.Context, request *seguepb.Colle
 		result.Compacting = collection.training.running
 		listed := map[string]bool{}
 		for _, shard := range collection.shards {
-			result.Compacting = result.Compacting || shard.manual || shard.isStale || len(shard.planned)+len(shard.running) > 0
+			result.Compacting = result.Compacting || shard.manual || shard.isStale || shard.hasTasks()
 			result.Compacting = result.Compacting || len(shard.stored.ListRequestedSegments()) > 0
 			for _, segment := range shard.Manifest.GetContents().GetSegments() {
 				if !listed[segment.GetId()] {
@@ -112,6 +112,12 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 	for _, collection := range m.collections {
 		required[node.CapabilityIndex] = required[node.CapabilityIndex] || collection.training.planned != nil
 		blockers = collection.training.backoff.AppendBlocker(blockers, "the training of collection %s", collection.Name)
+		if planned := collection.training.planned; planned != nil && !collection.training.running {
+			demand := planned.EstimateWorkerDemand(collection.Record)
+			if cause := findMemoryShortage(&m.runner.Pool, node.CapabilityIndex, demand); cause != nil {
+				blockers = append(blockers, fmt.Sprintf("the training of collection %s waits, because %v", collection.Name, cause))
+			}
+		}
 		blockers = collection.splitBackoff.AppendBlocker(blockers, "the split of collection %s", collection.Name)
 		for _, shard := range collection.shards {
 			shardID := shard.Description.GetId()
@@ -121,6 +127,10 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 			}
 			if shard.isOverloaded() {
 				blockers = append(blockers, fmt.Sprintf("writes are refused until the compaction of shard %d of collection %s catches up", shardID, collection.Name))
+			}
+			if cause := shard.shortage.cause; cause != nil {
+				subject := fmt.Sprintf("the compaction of shard %d of collection %s", shardID, collection.Name)
+				blockers = append(blockers, fmt.Sprintf("%s waits, because %v", subject, cause))
 			}
 			if shard.flush.backoff.FailureCount > 0 {
 				blockers = shard.flush.backoff.AppendBlocker(blockers, "the flush of shard %d of collection %s", shardID, collection.Name)

@@ -91,7 +91,9 @@ func (m *Manager) scheduleTrainingLocked(collection *collectionState, now time.T
 		return
 	}
 	inputs := &seguepb.ShardContents{Segments: training.planned.Segments}
-	if worker := m.runner.Pool.SelectWorker(jobs.WorkerRequest{Capability: node.CapabilityIndex, Inputs: inputs}); worker != nil {
+	request := jobs.WorkerRequest{Capability: node.CapabilityIndex, Inputs: inputs}
+	demand := training.planned.EstimateWorkerDemand(collection.Record)
+	if worker := m.headroom.reserveWorker(&m.runner.Pool, request, training.planned, demand, false); worker != nil {
 		m.startTrainingLocked(collection, worker, inputs)
 	}
 }
@@ -117,6 +119,7 @@ func (m *Manager) startTrainingLocked(collection *collectionState, worker *segue
 		return err
 	}, func(err error) {
 		training.running, training.isStale = false, true
+		m.headroom.releaseTask(planned)
 		training.backoff.RecordUnlessTransient(err)
 		if err == nil {
 			training.provisional, training.trainingTime = wasLoading || training.loading, time.Now()
