@@ -288,8 +288,12 @@ type NodeReport struct {
 	BucketError *string `protobuf:"bytes,34,opt,name=bucket_error,json=bucketError,proto3,oneof" json:"bucket_error,omitempty"`
 	// Until the stream's first directive: the shards of the node's last directive, without node_indexes.
 	AssignedShards []*ShardAssignment `protobuf:"bytes,35,rep,name=assigned_shards,json=assignedShards,proto3" json:"assigned_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// etcd has not answered the node recently.
+	IsEtcdUnreachable bool `protobuf:"varint,50,opt,name=is_etcd_unreachable,json=isEtcdUnreachable,proto3" json:"is_etcd_unreachable,omitempty"`
+	// Proxies: the elements of NodeDirective.log_node_addresses that do not answer.
+	UnreachableAddresses []string `protobuf:"bytes,51,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -462,6 +466,20 @@ func (x *NodeReport) GetAssignedShards() []*ShardAssignment {
 	return nil
 }
 
+func (x *NodeReport) GetIsEtcdUnreachable() bool {
+	if x != nil {
+		return x.IsEtcdUnreachable
+	}
+	return false
+}
+
+func (x *NodeReport) GetUnreachableAddresses() []string {
+	if x != nil {
+		return x.UnreachableAddresses
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -609,8 +627,12 @@ type NodeDirective struct {
 	MayBeSuperseded bool `protobuf:"varint,21,opt,name=may_be_superseded,json=mayBeSuperseded,proto3" json:"may_be_superseded,omitempty"`
 	// Coordinators: the leader cannot use the bucket, so bucket_error must reflect a recent upload.
 	RequestsUploadProbe bool `protobuf:"varint,22,opt,name=requests_upload_probe,json=requestsUploadProbe,proto3" json:"requests_upload_probe,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Proxies: the live nodes that can own a log.
+	LogNodeAddresses []string `protobuf:"bytes,50,rep,name=log_node_addresses,json=logNodeAddresses,proto3" json:"log_node_addresses,omitempty"`
+	// Coordinators: this one has a fault and another standby has none, so it declines its next election.
+	DeclinesElection bool `protobuf:"varint,51,opt,name=declines_election,json=declinesElection,proto3" json:"declines_election,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeDirective) Reset() {
@@ -723,6 +745,20 @@ func (x *NodeDirective) GetMayBeSuperseded() bool {
 func (x *NodeDirective) GetRequestsUploadProbe() bool {
 	if x != nil {
 		return x.RequestsUploadProbe
+	}
+	return false
+}
+
+func (x *NodeDirective) GetLogNodeAddresses() []string {
+	if x != nil {
+		return x.LogNodeAddresses
+	}
+	return nil
+}
+
+func (x *NodeDirective) GetDeclinesElection() bool {
+	if x != nil {
+		return x.DeclinesElection
 	}
 	return false
 }
@@ -1686,8 +1722,10 @@ type Assignment struct {
 	Drains    []*DrainRecord `protobuf:"bytes,4,rep,name=drains,proto3" json:"drains,omitempty"`
 	// The nodes that may still report a permit which an operator has cancelled.
 	WithdrawnPermitIds []string `protobuf:"bytes,5,rep,name=withdrawn_permit_ids,json=withdrawnPermitIds,proto3" json:"withdrawn_permit_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// One of several query nodes was lost without a decommission.
+	HasLostQueryNode bool `protobuf:"varint,6,opt,name=has_lost_query_node,json=hasLostQueryNode,proto3" json:"has_lost_query_node,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -1753,6 +1791,13 @@ func (x *Assignment) GetWithdrawnPermitIds() []string {
 		return x.WithdrawnPermitIds
 	}
 	return nil
+}
+
+func (x *Assignment) GetHasLostQueryNode() bool {
+	if x != nil {
+		return x.HasLostQueryNode
+	}
+	return false
 }
 
 // When the running grace periods of garbage collection began. The leader keeps them in etcd for its successor.
@@ -2023,7 +2068,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\x96\b\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xfb\b\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -2048,7 +2093,9 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x16memory_available_bytes\x18  \x01(\x04R\x14memoryAvailableBytes\x12-\n" +
 	"\x10cache_free_bytes\x18! \x01(\x04H\x00R\x0ecacheFreeBytes\x88\x01\x01\x12&\n" +
 	"\fbucket_error\x18\" \x01(\tH\x01R\vbucketError\x88\x01\x01\x12?\n" +
-	"\x0fassigned_shards\x18# \x03(\v2\x16.segue.ShardAssignmentR\x0eassignedShards\x1aP\n" +
+	"\x0fassigned_shards\x18# \x03(\v2\x16.segue.ShardAssignmentR\x0eassignedShards\x12.\n" +
+	"\x13is_etcd_unreachable\x182 \x01(\bR\x11isEtcdUnreachable\x123\n" +
+	"\x15unreachable_addresses\x183 \x03(\tR\x14unreachableAddresses\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +
@@ -2068,7 +2115,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	" \x01(\bR\alagging\x1a@\n" +
 	"\x12DeadRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x81\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdc\x04\n" +
 	"\rNodeDirective\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -2081,7 +2128,9 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\arouting\x18\b \x01(\v2\x0e.segue.RoutingR\arouting\x12+\n" +
 	"\x11routing_unchanged\x18\t \x01(\bR\x10routingUnchanged\x12*\n" +
 	"\x11may_be_superseded\x18\x15 \x01(\bR\x0fmayBeSuperseded\x122\n" +
-	"\x15requests_upload_probe\x18\x16 \x01(\bR\x13requestsUploadProbe\"\x91\x02\n" +
+	"\x15requests_upload_probe\x18\x16 \x01(\bR\x13requestsUploadProbe\x12,\n" +
+	"\x12log_node_addresses\x182 \x03(\tR\x10logNodeAddresses\x12+\n" +
+	"\x11declines_election\x183 \x01(\bR\x10declinesElection\"\x91\x02\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +
@@ -2180,7 +2229,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x17pending_index_row_count\x18\x02 \x01(\x04R\x14pendingIndexRowCount\x12\x1e\n" +
 	"\n" +
 	"compacting\x18\x03 \x01(\bR\n" +
-	"compacting\"\xd4\x01\n" +
+	"compacting\"\x83\x02\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\tR\anodeIds\x12.\n" +
@@ -2188,7 +2237,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
 	"log_owners\x18\x03 \x03(\tR\tlogOwners\x12*\n" +
 	"\x06drains\x18\x04 \x03(\v2\x12.segue.DrainRecordR\x06drains\x120\n" +
-	"\x14withdrawn_permit_ids\x18\x05 \x03(\tR\x12withdrawnPermitIds\"\xaf\x01\n" +
+	"\x14withdrawn_permit_ids\x18\x05 \x03(\tR\x12withdrawnPermitIds\x12-\n" +
+	"\x13has_lost_query_node\x18\x06 \x01(\bR\x10hasLostQueryNode\"\xaf\x01\n" +
 	"\n" +
 	"GraceTimes\x12D\n" +
 	"\vcollections\x18\x01 \x03(\v2\".segue.GraceTimes.CollectionsEntryR\vcollections\x1a[\n" +

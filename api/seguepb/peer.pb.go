@@ -191,6 +191,103 @@ func (x *FindProbeResponse) GetFound() bool {
 	return false
 }
 
+type GetLeaderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLeaderRequest) Reset() {
+	*x = GetLeaderRequest{}
+	mi := &file_seguepb_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLeaderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLeaderRequest) ProtoMessage() {}
+
+func (x *GetLeaderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLeaderRequest.ProtoReflect.Descriptor instead.
+func (*GetLeaderRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{4}
+}
+
+// Describes the sender of the node's last directive. It is empty before the first.
+type GetLeaderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ClusterId     string                 `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLeaderResponse) Reset() {
+	*x = GetLeaderResponse{}
+	mi := &file_seguepb_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLeaderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLeaderResponse) ProtoMessage() {}
+
+func (x *GetLeaderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLeaderResponse.ProtoReflect.Descriptor instead.
+func (*GetLeaderResponse) Descriptor() ([]byte, []int) {
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetLeaderResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *GetLeaderResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GetLeaderResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 var File_seguepb_peer_proto protoreflect.FileDescriptor
 
 const file_seguepb_peer_proto_rawDesc = "" +
@@ -202,10 +299,17 @@ const file_seguepb_peer_proto_rawDesc = "" +
 	"\x10FindProbeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\")\n" +
 	"\x11FindProbeResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x01(\bR\x05found2\x95\x01\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\"\x12\n" +
+	"\x10GetLeaderRequest\"b\n" +
+	"\x11GetLeaderResponse\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId2\xd5\x01\n" +
 	"\x04Peer\x12M\n" +
 	"\x0eGetIncarnation\x12\x1c.segue.GetIncarnationRequest\x1a\x1d.segue.GetIncarnationResponse\x12>\n" +
-	"\tFindProbe\x12\x17.segue.FindProbeRequest\x1a\x18.segue.FindProbeResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\tFindProbe\x12\x17.segue.FindProbeRequest\x1a\x18.segue.FindProbeResponse\x12>\n" +
+	"\tGetLeader\x12\x17.segue.GetLeaderRequest\x1a\x18.segue.GetLeaderResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_peer_proto_rawDescOnce sync.Once
@@ -219,20 +323,24 @@ func file_seguepb_peer_proto_rawDescGZIP() []byte {
 	return file_seguepb_peer_proto_rawDescData
 }
 
-var file_seguepb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_seguepb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_seguepb_peer_proto_goTypes = []any{
 	(*GetIncarnationRequest)(nil),  // 0: segue.GetIncarnationRequest
 	(*GetIncarnationResponse)(nil), // 1: segue.GetIncarnationResponse
 	(*FindProbeRequest)(nil),       // 2: segue.FindProbeRequest
 	(*FindProbeResponse)(nil),      // 3: segue.FindProbeResponse
+	(*GetLeaderRequest)(nil),       // 4: segue.GetLeaderRequest
+	(*GetLeaderResponse)(nil),      // 5: segue.GetLeaderResponse
 }
 var file_seguepb_peer_proto_depIdxs = []int32{
 	0, // 0: segue.Peer.GetIncarnation:input_type -> segue.GetIncarnationRequest
 	2, // 1: segue.Peer.FindProbe:input_type -> segue.FindProbeRequest
-	1, // 2: segue.Peer.GetIncarnation:output_type -> segue.GetIncarnationResponse
-	3, // 3: segue.Peer.FindProbe:output_type -> segue.FindProbeResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	4, // 2: segue.Peer.GetLeader:input_type -> segue.GetLeaderRequest
+	1, // 3: segue.Peer.GetIncarnation:output_type -> segue.GetIncarnationResponse
+	3, // 4: segue.Peer.FindProbe:output_type -> segue.FindProbeResponse
+	5, // 5: segue.Peer.GetLeader:output_type -> segue.GetLeaderResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -249,7 +357,7 @@ func file_seguepb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_peer_proto_rawDesc), len(file_seguepb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Peer_GetIncarnation_FullMethodName = "/segue.Peer/GetIncarnation"
 	Peer_FindProbe_FullMethodName      = "/segue.Peer/FindProbe"
+	Peer_GetLeader_FullMethodName      = "/segue.Peer/GetLeader"
 )
 
 // PeerClient is the client API for Peer service.
@@ -33,6 +34,8 @@ type PeerClient interface {
 	GetIncarnation(ctx context.Context, in *GetIncarnationRequest, opts ...grpc.CallOption) (*GetIncarnationResponse, error)
 	// Tells a starting node whether this node's bucket has the probe that it has just written.
 	FindProbe(ctx context.Context, in *FindProbeRequest, opts ...grpc.CallOption) (*FindProbeResponse, error)
+	// Tells a node without etcd which coordinator this one follows. Earlier releases answer UNIMPLEMENTED.
+	GetLeader(ctx context.Context, in *GetLeaderRequest, opts ...grpc.CallOption) (*GetLeaderResponse, error)
 }
 
 type peerClient struct {
@@ -63,6 +66,16 @@ func (c *peerClient) FindProbe(ctx context.Context, in *FindProbeRequest, opts .
 	return out, nil
 }
 
+func (c *peerClient) GetLeader(ctx context.Context, in *GetLeaderRequest, opts ...grpc.CallOption) (*GetLeaderResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetLeaderResponse)
+	err := c.cc.Invoke(ctx, Peer_GetLeader_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -73,6 +86,8 @@ type PeerServer interface {
 	GetIncarnation(context.Context, *GetIncarnationRequest) (*GetIncarnationResponse, error)
 	// Tells a starting node whether this node's bucket has the probe that it has just written.
 	FindProbe(context.Context, *FindProbeRequest) (*FindProbeResponse, error)
+	// Tells a node without etcd which coordinator this one follows. Earlier releases answer UNIMPLEMENTED.
+	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -88,6 +103,9 @@ func (UnimplementedPeerServer) GetIncarnation(context.Context, *GetIncarnationRe
 }
 func (UnimplementedPeerServer) FindProbe(context.Context, *FindProbeRequest) (*FindProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindProbe not implemented")
+}
+func (UnimplementedPeerServer) GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLeader not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -146,6 +164,24 @@ func _Peer_FindProbe_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_GetLeader_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLeaderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetLeader(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetLeader_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetLeader(ctx, req.(*GetLeaderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +196,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindProbe",
 			Handler:    _Peer_FindProbe_Handler,
+		},
+		{
+			MethodName: "GetLeader",
+			Handler:    _Peer_GetLeader_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

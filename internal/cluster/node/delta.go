@@ -46,7 +46,8 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 		Epoch: next.GetEpoch(), Revision: next.GetRevision(), Cluster: next.GetCluster(), Logs: next.GetLogs(),
 		DrainPermitted: next.GetDrainPermitted(), DrainBlocker: next.GetDrainBlocker(),
 		ReplicaOrdinals: next.GetReplicaOrdinals(), MayBeSuperseded: next.GetMayBeSuperseded(),
-		RequestsUploadProbe: next.GetRequestsUploadProbe(),
+		RequestsUploadProbe: next.GetRequestsUploadProbe(), LogNodeAddresses: next.GetLogNodeAddresses(),
+		DeclinesElection: next.GetDeclinesElection(),
 	}
 	assignments := indexAssignments(previous)
 	for _, assignment := range next.GetReplicas() {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -90,6 +91,12 @@ type Env struct {
 	directive      atomic.Pointer[seguepb.NodeDirective]
 	leader         atomic.Pointer[leader]
 	drainRequested atomic.Bool
+	// leaderMutex serializes the changes of leader.
+	leaderMutex sync.Mutex
+	// directiveSender describes the coordinator that sent directive.
+	directiveSender atomic.Pointer[seguepb.GetLeaderResponse]
+	// leaderContactTime is when the leader last sent a directive or answered a probe.
+	leaderContactTime atomic.Pointer[time.Time]
 }
 
 // HasCapability reports whether this node has capability.

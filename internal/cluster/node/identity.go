@@ -20,12 +20,14 @@ import (
 // the registrations after the node's own, so the later of two concurrent nodes sees the earlier. See
 // journal/node-identity.md.
 
-// predecessorTimeout is the delay that a predecessor on a dead host adds to a restart. A live one that misses
-// it is asked again when the two replace each other's stream.
+// predecessorTimeout bounds one call to a process with this node's ID. A starting node repeats the call until that
+// process answers or its registration expires.
 const predecessorTimeout = 250 * time.Millisecond
 
 // ErrDuplicateID reports a running process with this node's ID.
 var ErrDuplicateID = errors.New("duplicate node ID")
+
+var errSilentPredecessor = errors.New("a registered process with this node's ID does not answer")
 
 // peerService implements seguepb.PeerServer.
 type peerService struct {
@@ -112,32 +114,40 @@ func removeReplaced(nodes, successors []*seguepb.NodeRegistration) (remaining []
 	return remaining
 }
 
-// checkPredecessors returns ErrDuplicateID if a process of earlier has this node's ID, and answers.
-func (p *process) checkPredecessors(ctx context.Context, earlier []*seguepb.NodeRegistration) error {
+// checkPredecessors returns ErrDuplicateID if a process of earlier has this node's ID, and answers. It returns
+// errSilentPredecessor if the call times out, because that process may be paused.
+func (p *process) checkPredecessors(ctx context.Context, earlier []*seguepb.NodeRegistration) (err error) {
 	for _, node := range earlier {
-		if node.GetId() == p.config.ID && p.isAnswering(ctx, node) {
-			return fmt.Errorf("%w: the running node at %s has the ID %q; give each node its own --id",
-				ErrDuplicateID, node.GetAddress(), node.GetId())
+		if node.GetId() == p.config.ID {
+			err = errors.Join(err, p.checkPredecessor(ctx, node))
 		}
 	}
-	return nil
+	return err
 }
 
-func (p *process) isAnswering(ctx context.Context, node *seguepb.NodeRegistration) bool {
+func (p *process) checkPredecessor(ctx context.Context, node *seguepb.NodeRegistration) error {
 	ctx, cancel := context.WithTimeout(ctx, predecessorTimeout)
 	defer cancel()
 	response, err := p.connectPeer(node).GetIncarnation(ctx, &seguepb.GetIncarnationRequest{})
+	isRunning := err == nil && response.GetIncarnation() == node.GetIncarnation()
 	if !hasPeerService(node) {
-		return status.Code(err) == codes.Unimplemented
+		isRunning = status.Code(err) == codes.Unimplemented
 	}
-	return err == nil && response.GetIncarnation() == node.GetIncarnation()
+	switch {
+	case isRunning:
+		return fmt.Errorf("%w: the running node at %s has the ID %q; give each node its own --id",
+			ErrDuplicateID, node.GetAddress(), node.GetId())
+	case status.Code(err) == codes.DeadlineExceeded:
+		return fmt.Errorf("%w at %s", errSilentPredecessor, node.GetAddress())
+	}
+	return nil
 }
 
 // resolveDuplicate runs when the coordinator has replaced this node's stream with one of the same ID. It ends
 // the process that registered later.
 func (p *process) resolveDuplicate(ctx context.Context) {
 	if earlier, _, err := p.listOtherNodes(ctx); err == nil {
-		if err := p.checkPredecessors(ctx, earlier); err != nil {
+		if err := p.checkPredecessors(ctx, earlier); errors.Is(err, ErrDuplicateID) {
 			p.fail(err)
 		}
 	}

@@ -21,8 +21,10 @@ type leader struct {
 }
 
 // ReplaceLeader reports whether address is a new leader. It keeps the last address while there is none,
-// because a leader outlives its etcd key. Only one goroutine calls it at a time.
+// because a leader outlives its etcd key.
 func (e *Env) ReplaceLeader(address string) bool {
+	e.leaderMutex.Lock()
+	defer e.leaderMutex.Unlock()
 	previous := e.leader.Load()
 	if address == "" || previous != nil && previous.address == address {
 		return false
@@ -39,7 +41,10 @@ func (e *Env) ReplaceLeader(address string) bool {
 // stopped leading. A unary call fails with UNAVAILABLE as soon as a successor is elected. Callers retry
 // UNAVAILABLE with a new call of this method.
 func (e *Env) GetLeaderConnection() (grpc.ClientConnInterface, error) {
-	current := e.leader.Load()
+	return e.connectLeader(e.leader.Load())
+}
+
+func (e *Env) connectLeader(current *leader) (grpc.ClientConnInterface, error) {
 	if current == nil {
 		return nil, ErrNoLeader
 	}

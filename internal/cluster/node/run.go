@@ -86,6 +86,7 @@ type process struct {
 	drainChanges  chan struct{}
 	components    atomic.Pointer[[]Component]
 	bucketHealth  bucketHealth
+	logNodeHealth logNodeHealth
 }
 
 // Run runs a node until it has drained after drainRequested is closed, or until ctx ends. It returns
@@ -226,18 +227,9 @@ func (p *process) hasSubstitutes(ctx context.Context) bool {
 	})
 }
 
-// namesOtherNode reports whether directive has a log owner or a serving replica at another address than ownAddress.
+// namesOtherNode reports whether directive has a log node or a serving replica at another address than ownAddress.
 func namesOtherNode(directive *seguepb.NodeDirective, ownAddress string) bool {
-	var addresses []string
-	for _, log := range directive.GetLogs() {
-		addresses = append(addresses, log.GetOwnerAddress())
-	}
-	for _, collection := range directive.GetRouting().GetCollections() {
-		for _, shard := range collection.GetShards() {
-			addresses = append(addresses, shard.GetAddresses()...)
-		}
-	}
-	return slices.ContainsFunc(addresses, func(address string) bool { return address != "" && address != ownAddress })
+	return len(listOtherAddresses(directive, ownAddress)) > 0
 }
 
 // joinCluster returns when the node is registered and has passed its checks.
@@ -340,9 +332,16 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	coordinatorSession := &session{
 		env: p.env, components: components, gateChecked: &p.gateChecked, leaderChanges: p.leaderChanges,
 		drainChanges: p.drainChanges, getRequestCounts: p.store.GetRequestCounts, resolveDuplicate: p.resolveDuplicate,
-		bucketHealth: &p.bucketHealth,
+		bucketHealth: &p.bucketHealth, logNodeHealth: &p.logNodeHealth,
 	}
 	background.Go(func() { coordinatorSession.run(ctx) })
+	background.Go(func() { p.followPeersWithoutEtcd(ctx) })
+	if p.env.HasCapability(CapabilityLog) {
+		background.Go(func() { p.env.probeLeader(ctx) })
+	}
+	if p.env.HasCapability(CapabilityProxy) {
+		background.Go(func() { p.logNodeHealth.probeLogNodes(ctx, p.env) })
+	}
 	p.env.Logger.Info("node started", "generation", p.config.Generation, "address", p.config.AdvertiseAddress)
 
 	p.waitForPermit(ctx)

@@ -31,6 +31,7 @@ type session struct {
 	components    []Component
 	gateChecked   *atomic.Bool
 	bucketHealth  *bucketHealth
+	logNodeHealth *logNodeHealth
 	leaderChanges <-chan struct{}
 	// drainChanges is notified after the components have applied a directive.
 	drainChanges     chan<- struct{}
@@ -95,7 +96,8 @@ func (s *session) handleStreamError(ctx context.Context, err error) {
 
 // synchronize sends reports and applies directives until the stream fails.
 func (s *session) synchronize(ctx context.Context) error {
-	connection, err := s.env.GetLeaderConnection()
+	current := s.env.leader.Load()
+	connection, err := s.env.connectLeader(current)
 	if err != nil {
 		return err
 	}
@@ -136,6 +138,10 @@ func (s *session) synchronize(ctx context.Context) error {
 			s.env.Gate.Observe(cluster)
 		}
 		s.env.directive.Store(directive)
+		s.env.directiveSender.Store(&seguepb.GetLeaderResponse{
+			Address: current.address, Epoch: directive.GetEpoch(), ClusterId: directive.GetCluster().GetClusterId(),
+		})
+		s.env.leaderContactTime.Store(new(time.Now()))
 		s.env.Log.SetAssignments(directive.GetLogs())
 		for _, component := range s.components {
 			component.ApplyDirective(directive)
@@ -189,6 +195,8 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 	if directiveRevision == 0 {
 		report.AssignedShards = ListAssignedShards(s.env.GetDirective())
 	}
+	report.IsEtcdUnreachable = !s.env.Membership.IsReachable()
+	report.UnreachableAddresses = s.logNodeHealth.listUnreachableAddresses()
 	s.fillHeadroom(report)
 	for _, component := range s.components {
 		component.FillReport(report)

@@ -68,7 +68,7 @@ func (m loadModel) predictUtilizations(stopped *Node) map[*Node]float64 {
 }
 
 // capacityPlanner delays a restart that would overload the remaining replicas, but only while a delay
-// helps. An overload that nothing can reduce delays no permit: every search visits every shard, so
+// helps. An overload that nothing can reduce is no blocker: every search visits every shard, so
 // narrower waves would only prolong it.
 type capacityPlanner struct {
 	// current has the replicas that serve now, and settled those that serve once the running restarts and
@@ -144,6 +144,17 @@ func (p *capacityPlanner) findBlocker(node *Node) string {
 		}
 	}
 	return ""
+}
+
+// findSaturatedNode returns a node that would need more than its cores for the searches of stopped, or nil.
+func (p *capacityPlanner) findSaturatedNode(stopped *Node) *Node {
+	utilizations := p.current.predictUtilizations(stopped)
+	for _, holder := range p.nodes {
+		if utilizations[holder] > max(1, p.current.usedCores[holder]/holder.CoreCount+minUtilizationDecrease) {
+			return holder
+		}
+	}
+	return nil
 }
 
 // addCopies gives shards of node a temporary replica if that ends the overload of its restart. A partial

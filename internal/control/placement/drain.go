@@ -17,6 +17,9 @@ type DrainPlan struct {
 	WaitsForCapacity bool
 	// Copies has the node of each temporary replica that the caller must append to the shard's replicas.
 	Copies map[ShardKey]string
+	// Saturations names, by the ID of a node in Granted, the node that its searches would saturate. Only a lower load
+	// can prevent that, so the caller decides how long to withhold the permit.
+	Saturations map[string]string
 }
 
 // shardMargin counts the serving replicas of a shard on available nodes.
@@ -41,7 +44,7 @@ type drainPlanner struct {
 // Invariant: a leaving node gets no permit while it holds a replica.
 // Invariant: no grant overloads a query node if a restart, a load or a temporary copy can prevent that.
 func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []string) DrainPlan {
-	plan := DrainPlan{Blockers: map[string]string{}}
+	plan := DrainPlan{Blockers: map[string]string{}, Saturations: map[string]string{}}
 	var waiting []*Node
 	for index := range nodes {
 		if nodes[index].isWaitingForPermit() {
@@ -71,6 +74,9 @@ func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []str
 		if blocker != "" {
 			plan.Blockers[node.ID] = blocker
 			continue
+		}
+		if saturated := capacity.findSaturatedNode(node); saturated != nil {
+			plan.Saturations[node.ID] = saturated.ID
 		}
 		capacity.stopNode(node)
 		plan.Granted = append(plan.Granted, node.ID)

@@ -46,7 +46,7 @@ type persistence struct {
 
 // updateAssignmentLocked encodes the state of this pass if it differs from that of the previous one.
 func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
-	next := &seguepb.Assignment{LogOwners: s.listLogOwnersLocked()}
+	next := &seguepb.Assignment{LogOwners: s.listLogOwnersLocked(), HasLostQueryNode: s.hasLostQueryNode}
 	for _, id := range s.nodeIDs {
 		if node := s.nodes[id]; node.drain.granted || node.drain.operatorRequested || node.isLeaving {
 			next.Drains = append(next.Drains, &seguepb.DrainRecord{
@@ -59,6 +59,7 @@ func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 	if s.assignment != nil && slices.Equal(next.GetLogOwners(), s.assignment.GetLogOwners()) &&
 		slices.EqualFunc(next.GetDrains(), s.assignment.GetDrains(), func(left, right *seguepb.DrainRecord) bool { return proto.Equal(left, right) }) &&
 		slices.Equal(next.GetWithdrawnPermitIds(), s.assignment.GetWithdrawnPermitIds()) &&
+		next.GetHasLostQueryNode() == s.assignment.GetHasLostQueryNode() &&
 		maps.EqualFunc(s.replicas, s.savedReplicas, slices.Equal) {
 		if s.storedRevision >= s.assignmentRevision {
 			s.storedRevision = s.revision
@@ -108,9 +109,7 @@ func (s *scheduler) restoreAssignment(stored *seguepb.Assignment) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.restored = true
-	if nodeIDs := stored.GetNodeIds(); len(nodeIDs) == 1 {
-		s.soleQueryNodeID = nodeIDs[0]
-	}
+	s.hadSoleQueryNode, s.hasLostQueryNode = len(stored.GetNodeIds()) <= 1, stored.GetHasLostQueryNode()
 	for _, id := range stored.GetWithdrawnPermitIds() {
 		s.withdrawnPermits[id] = true
 	}

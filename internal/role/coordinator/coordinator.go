@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -109,6 +110,8 @@ type coordinator struct {
 	runLogBarrier  logBarrierFunc
 	repairLog      logRepairFunc
 	clusterChanges chan struct{}
+	// declinesElection is the value in the last directive, until an election has been declined.
+	declinesElection atomic.Bool
 
 	mutex sync.Mutex
 	// term is nil on a standby. loading is not nil from an election until its term has started or failed.
@@ -124,7 +127,9 @@ func New(env *node.Env, config Config) (node.Component, error) {
 	c := newCoordinator(env, config, env.Membership)
 	c.runLogBarrier = env.Log.RunBarrier
 	c.repairLog = env.Log.RepairLog
-	c.canReachPort = func(ctx context.Context, address string) bool { return canReachPort(ctx, env.Peers, address) }
+	c.canReachPort = func(ctx context.Context, address string) bool {
+		return node.ProbePort(ctx, env.Peers.GetTransientConnection(address))
+	}
 	c.newMaintainer = func(mirror *catalog.Mirror, host state.Host) (maintainer, error) {
 		return maintenance.New(env, mirror, host, config.Maintenance)
 	}
@@ -158,7 +163,9 @@ func (c *coordinator) Register(server grpc.ServiceRegistrar) {
 }
 
 // ApplyDirective implements node.Component.
-func (c *coordinator) ApplyDirective(*seguepb.NodeDirective) {}
+func (c *coordinator) ApplyDirective(directive *seguepb.NodeDirective) {
+	c.declinesElection.Store(directive.GetDeclinesElection())
+}
 
 // FillReport implements node.Component.
 func (c *coordinator) FillReport(*seguepb.NodeReport) {}
@@ -188,6 +195,10 @@ func (c *coordinator) Run(ctx context.Context) error {
 // runTerm runs one term, and returns why it ended.
 func (c *coordinator) runTerm(ctx context.Context, resign func()) error {
 	defer resign()
+	// Only one election is declined, because the other standby may have failed too.
+	if c.declinesElection.Swap(false) {
+		return errors.New("this coordinator has a fault, and another standby has none")
+	}
 	loading := make(chan struct{})
 	c.setTerm(nil, loading)
 	current, err := c.startTerm(ctx)

@@ -123,6 +123,7 @@ func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 		logsByOwner[ownerID][log] = s.logs[log].ownerAssignment
 	}
 	mayBeSuperseded := s.mayBeSupersededLocked()
+	logNodeAddresses := s.listLogNodeAddressesLocked()
 	for id, node := range s.nodes {
 		// A silent node that keeps its stream still gets directives: the fault may be one-way.
 		if node.session == nil || !node.adopted {
@@ -148,10 +149,11 @@ func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 			}
 		}
 		if node.hasCapability(placement.CapabilityProxy) {
-			directive.Routing = s.routing
+			directive.Routing, directive.LogNodeAddresses = s.routing, logNodeAddresses
 		}
 		if node.hasCapability(placement.CapabilityCoordinate) {
 			directive.RequestsUploadProbe = s.getLeaderBucketErrorLocked() != ""
+			directive.DeclinesElection = s.hasBetterStandbyLocked(node)
 		}
 		if !hasSameContent(directive, node.session.lastDirective) {
 			node.session.queueDirective(directive)
@@ -173,5 +175,7 @@ func hasSameContent(next, last *seguepb.NodeDirective) bool {
 		slices.Equal(next.GetLogs(), last.GetLogs()) && slices.Equal(next.GetReplicas(), last.GetReplicas()) &&
 		slices.Equal(next.GetReplicaOrdinals(), last.GetReplicaOrdinals()) &&
 		next.GetMayBeSuperseded() == last.GetMayBeSuperseded() &&
+		next.GetDeclinesElection() == last.GetDeclinesElection() &&
+		slices.Equal(next.GetLogNodeAddresses(), last.GetLogNodeAddresses()) &&
 		next.GetRequestsUploadProbe() == last.GetRequestsUploadProbe()
 }

@@ -92,7 +92,7 @@ func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placemen
 		return
 	}
 	plan := placement.PlanDrains(nodes, shards, s.replicas, s.listLogOwnersLocked())
-	if !plan.WaitsForCapacity {
+	if !plan.WaitsForCapacity && len(plan.Saturations) == 0 {
 		s.capacityWaitTime = time.Time{}
 	} else if s.capacityWaitTime.IsZero() {
 		s.capacityWaitTime = now
@@ -109,13 +109,17 @@ func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placemen
 		s.logger.Info("adding a temporary replica for the searches of a restarting node", "shard", key.String(), "node_id", id)
 		s.replicas[key] = append(slices.Clone(s.replicas[key]), id)
 	}
+	arePortsConfirmed := len(plan.Granted) > 0 && s.confirmPortsLocked(plan.Granted, now)
 	for _, id := range plan.Granted {
 		node := s.nodes[id]
 		switch outage := s.describeOutageLocked(); {
 		// A node that stops now cannot start again, since it needs both etcd and the bucket for that.
 		case outage != "":
 			node.drain.blocker = outage
-		case s.confirmWritesLocked(s.firstDrainRequestTime):
+		case plan.Saturations[id] != "":
+			node.drain.blocker = fmt.Sprintf("%s lacks the cores for its searches: add a query node or lower the "+
+				"load, or wait for the restart timeout of %s", plan.Saturations[id], s.config.RestartTimeout)
+		case arePortsConfirmed && s.confirmWritesLocked(s.firstDrainRequestTime):
 			s.logger.Info("granting drain permit", "node_id", id)
 			node.drain = drainState{operatorRequested: node.drain.operatorRequested, granted: true, grantTime: now, grantRevision: s.revision}
 			delete(s.withdrawnPermits, id)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
@@ -10,8 +11,9 @@ import (
 )
 
 const (
-	// maxPortFailureCount consecutive failed probes make a node faulty.
-	maxPortFailureCount = 2
+	// inheritedFaultTimeout replaces logActivationTimeout for an owner that has lacked the bucket since before this
+	// term, such as a leader that has resigned for that reason. It lets a node notice that an outage has ended.
+	inheritedFaultTimeout = 5 * time.Second
 	// leaderFaultTimeout is how long a leader keeps a role that a standby could perform better. It exceeds the time
 	// after which a standby reports that it has lost the bucket too.
 	leaderFaultTimeout = 20 * time.Second
@@ -30,8 +32,22 @@ func (n *nodeState) describeFault() string {
 
 // canLead reports whether the node is a coordinator that may be given the leadership.
 func (n *nodeState) canLead() bool {
-	return n.live && !n.drain.granted && n.port.isConfirmed &&
+	return n.live && !n.drain.granted && n.port.isConfirmed && !n.report.GetIsEtcdUnreachable() &&
 		n.hasCapability(placement.CapabilityCoordinate) && n.describeFault() == ""
+}
+
+// hasBetterStandbyLocked reports whether standby has a fault, and another one could succeed the leader.
+func (s *scheduler) hasBetterStandbyLocked(standby *nodeState) bool {
+	return standby.describeFault() != "" &&
+		slices.ContainsFunc(s.nodeIDs, func(id string) bool { return id != s.leaderID && s.nodes[id].canLead() })
+}
+
+// getLogTimeout returns how long the node keeps a log that accepts no write.
+func (n *nodeState) getLogTimeout() time.Duration {
+	if n.hasUsedBucket {
+		return logActivationTimeout
+	}
+	return inheritedFaultTimeout
 }
 
 // describeOutageLocked names the service without which no node can start or take over a log, or returns "".

@@ -39,59 +39,6 @@ func TestKnownBugStoredCollectionExceedsTheDirectiveLimit(t *testing.T) {
 	knownbug.ExpectFailure(t, "BUG-301", violation)
 }
 
-func TestKnownBugPermitOverloadsTheRemainingReplica(t *testing.T) {
-	violation := simulateViolation(t, func(c *testCluster) error {
-		c.startNodes(1, 2)
-		c.createCollection("items", 1)
-		c.runLocked(func() { c.nodes["query-0"].usedCores, c.nodes["query-1"].usedCores = 7, 7 })
-		time.Sleep(time.Second)
-		c.requestDrain("query-0")
-		time.Sleep(10 * time.Second)
-		if c.getDirective("query-0").GetDrainPermitted() {
-			return errors.New("the permit leaves a node of 10 cores with searches that need 14")
-		}
-		return nil
-	})
-	knownbug.ExpectFailure(t, "BUG-320", violation)
-}
-
-func TestKnownBugPermitCountsANodeThatHasBecomeUnreachable(t *testing.T) {
-	violation := simulateViolation(t, func(c *testCluster) error {
-		c.startNodes(1, 2)
-		c.createCollection("items", 1)
-		c.runLocked(func() { c.unreachableAddress = "query-1" })
-		time.Sleep(time.Minute)
-		c.requestDrain("query-0")
-		time.Sleep(time.Minute)
-		if c.getDirective("query-0").GetDrainPermitted() {
-			return errors.New("the only reachable replica has a permit")
-		}
-		return nil
-	})
-	knownbug.ExpectFailure(t, "BUG-619", violation)
-}
-
-func TestKnownBugRestartedStandaloneNodeFinalizesWithoutItsPeer(t *testing.T) {
-	capabilities := []string{node.CapabilityCoordinate, node.CapabilityQuery, node.CapabilityLog, node.CapabilityProxy}
-	violation := simulateViolation(t, func(c *testCluster) error {
-		c.startNode("standalone-0", 2, capabilities...)
-		c.startNode("standalone-1", 2, capabilities...)
-		c.createCollection("items", 1)
-		c.stopNode("standalone-1")
-		time.Sleep(time.Minute)
-		requireRefusal(c, c.finalizeUpgrade(false), "has 1 of 2 serving replicas")
-		c.stopNode("standalone-0")
-		time.Sleep(time.Second)
-		c.startNode("standalone-0", 2, capabilities...)
-		time.Sleep(time.Minute)
-		if c.finalizeUpgrade(false) == nil {
-			return errors.New("the gate is armed with 1 of 2 replicas")
-		}
-		return nil
-	})
-	knownbug.ExpectFailure(t, "BUG-621", violation)
-}
-
 func TestKnownBugEarlyReplacementOfAStandbyStopsReadsInABucketOutage(t *testing.T) {
 	violation := simulateViolation(t, func(c *testCluster) error {
 		c.startNodes(1, 1)

@@ -65,6 +65,9 @@ type nodeState struct {
 	// lastReadyTime is when the node last reported that it is ready, or has just stopped being so.
 	lastReadyTime time.Time
 	port          portState
+	routes        logRoutes
+	// hasUsedBucket is set once the process has reported no bucket error in this term.
+	hasUsedBucket bool
 	// adopted is false until the first report of the session has been merged into the assignment.
 	adopted  bool
 	replicas map[placement.ShardKey]*seguepb.ReplicaReport
@@ -205,6 +208,7 @@ func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
 	}
 	now, previous := time.Now(), node.report
 	node.report, node.reportTime = report, now
+	node.hasUsedBucket = node.hasUsedBucket || report.GetBucketError() == ""
 	if report.GetRegistration() != nil {
 		node.registration = report.GetRegistration()
 	}
@@ -369,7 +373,7 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 	for _, id := range s.nodeIDs {
 		node := s.nodes[id]
 		if s.isExpired(node, now) {
-			isReplaced := node.isLeaving || id == s.soleQueryNodeID && node.report == nil
+			isReplaced := node.isLeaving || s.hadSoleQueryNode && node.report == nil
 			s.hasLostQueryNode = s.hasLostQueryNode || node.hasCapability(placement.CapabilityQuery) && !isReplaced
 			if node.session == nil && s.registrations[id] == nil {
 				goneIDs = append(goneIDs, id)
@@ -383,7 +387,7 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 			Live:           node.live,
 			Reconnecting:   s.isReconnecting(node, now),
 			Ready:          node.report.GetReady() || len(node.serving) > 0,
-			WarmingUp:      node.acceptsCalls() && !node.port.isConfirmed,
+			WarmingUp:      node.acceptsCalls() && !node.port.isAnswering() || node.lacksRouteForRole(),
 			Leader:         id == s.leaderID,
 			DrainRequested: node.isDrainRequested(),
 			Leaving:        node.isLeaving,

@@ -3,14 +3,11 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/placement"
@@ -20,7 +17,7 @@ import (
 const (
 	writeProbeValueName = "write-probe"
 	// The leader calls each log node and coordinator at this interval, which is also the timeout of a call.
-	portProbeInterval = 3 * time.Second
+	portProbeInterval = node.PortProbeInterval
 )
 
 // writeProbe is the outcome of a write to etcd and then to the bucket. A node's start and a log's takeover need both.
@@ -77,24 +74,24 @@ func (t *term) probeWrites() {
 	}
 }
 
-// canReachPort reports whether a node answers on its internal port. The first release has no Peer service.
-func canReachPort(ctx context.Context, peers *node.Peers, address string) bool {
-	client := seguepb.NewPeerClient(peers.GetTransientConnection(address))
-	_, err := client.GetIncarnation(ctx, &seguepb.GetIncarnationRequest{})
-	return err == nil || status.Code(err) == codes.Unimplemented
-}
-
 // portState is what the leader knows of a process's internal port.
 type portState struct {
 	// isConfirmed is set once a probe has succeeded.
 	isConfirmed bool
 	isProbing   bool
 	probeTime   time.Time
+	// successTime is the start of the last successful probe.
+	successTime time.Time
+	// isProbeRequested is set while a permit waits for the next probe.
+	isProbeRequested bool
 	// failureCount counts the consecutive failed probes.
 	failureCount int
 }
 
-func (p portState) isUnreachable() bool { return p.failureCount >= maxPortFailureCount }
+func (p portState) isUnreachable() bool { return p.failureCount >= node.MaxPortFailureCount }
+
+// isAnswering reports whether the last probe has succeeded.
+func (p portState) isAnswering() bool { return p.isConfirmed && p.failureCount == 0 }
 
 // acceptsCalls reports whether other nodes depend on this one's internal port.
 func (n *nodeState) acceptsCalls() bool {
@@ -105,6 +102,29 @@ func (n *nodeState) acceptsCalls() bool {
 // canOwnRole reports whether the node can be the only one that a request can use.
 func (n *nodeState) canOwnRole() bool {
 	return n.hasCapability(placement.CapabilityLog) || n.hasCapability(placement.CapabilityCoordinate)
+}
+
+// confirmPortsLocked reports whether each node that can replace one of grantedIDs has answered a recent probe, which
+// began after the drain request. Otherwise it requests those probes, after which another pass runs.
+func (s *scheduler) confirmPortsLocked(grantedIDs []string, now time.Time) bool {
+	capabilities := map[string]bool{}
+	for _, id := range grantedIDs {
+		for _, capability := range s.nodes[id].registration.GetCapabilities() {
+			capabilities[capability] = true
+		}
+	}
+	isNeeded := func(capability string) bool { return capabilities[capability] }
+	isConfirmed := true
+	for _, node := range s.nodes {
+		isCounted := node.live && !node.drain.granted && node.port.isAnswering()
+		successTime := node.port.successTime
+		isRecent := !successTime.Before(s.firstDrainRequestTime) && now.Sub(successTime) < 2*portProbeInterval
+		if isCounted && !isRecent && slices.ContainsFunc(node.registration.GetCapabilities(), isNeeded) {
+			node.port.isProbeRequested, isConfirmed = !node.port.isProbing, false
+			syncutil.Notify(s.portProbeRequested)
+		}
+	}
+	return isConfirmed
 }
 
 // probePorts finds the nodes that report, and accept no connection.
@@ -123,15 +143,16 @@ func (t *term) probePorts() {
 }
 
 // beginPortProbes returns the address of each node whose probe is due. Query nodes, of which there can be a
-// thousand, and workers are probed only until they answer.
+// thousand, and workers are probed only until they answer, and before a permit.
 func (s *scheduler) beginPortProbes() map[*nodeState]string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	addresses := map[*nodeState]string{}
 	for _, node := range s.nodes {
-		needsProbe := node.canOwnRole() || node.acceptsCalls() && !node.port.isConfirmed
-		if needsProbe && node.live && !node.port.isProbing && time.Since(node.port.probeTime) >= portProbeInterval {
-			node.port.isProbing, node.port.probeTime = true, time.Now()
+		needsProbe := node.canOwnRole() || node.acceptsCalls() && !node.port.isAnswering()
+		isDue := node.port.isProbeRequested || needsProbe && time.Since(node.port.probeTime) >= portProbeInterval
+		if isDue && node.live && !node.port.isProbing {
+			node.port.isProbing, node.port.isProbeRequested, node.port.probeTime = true, false, time.Now()
 			addresses[node] = node.registration.GetAddress()
 		}
 	}
@@ -143,6 +164,9 @@ func (s *scheduler) recordPortProbe(node *nodeState, isReachable bool) {
 	defer s.mutex.Unlock()
 	node.port.isProbing = false
 	node.port.isConfirmed = node.port.isConfirmed || isReachable
+	if isReachable {
+		node.port.successTime = node.port.probeTime
+	}
 	if isReachable || !node.live {
 		node.port.failureCount = 0
 	} else {

@@ -81,6 +81,8 @@ type scheduler struct {
 
 	cluster         *seguepb.ClusterRecord
 	bucketReachable bool
+	// bucketReadTime is when the leader last read the cluster record.
+	bucketReadTime time.Time
 	// listingFailed is set while the nodes cannot be listed in etcd.
 	listingFailed bool
 	writeProbe    writeProbe
@@ -118,8 +120,8 @@ type scheduler struct {
 	queryAbsenceTime time.Time
 	// hasLostQueryNode is set once placement has stopped waiting for a query node that was not decommissioned.
 	hasLostQueryNode bool
-	// soleQueryNodeID is set if the predecessor had assigned every replica to that node.
-	soleQueryNodeID string
+	// hadSoleQueryNode is set if the predecessor had assigned replicas to at most one node.
+	hadSoleQueryNode bool
 	// hasAdoptedWork is set if a node served before this term, so that the cluster is not starting.
 	hasAdoptedWork bool
 	// capacityWaitTime is since when a drain has waited for capacity without a permit for any query node, or zero.
@@ -142,6 +144,7 @@ func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *c
 		passFinished:      make(chan struct{}),
 		cluster:           cluster,
 		bucketReachable:   true,
+		bucketReadTime:    now,
 		nodes:             map[string]*nodeState{},
 		reporters:         map[placement.ShardKey][]string{},
 		replicas:          placement.Replicas{},
@@ -178,6 +181,9 @@ func (s *scheduler) setBucketReachable(reachable bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.bucketReachable = reachable
+	if reachable {
+		s.bucketReadTime = time.Now()
+	}
 }
 
 // recordListing records the result of the latest listing of etcd.
@@ -233,6 +239,7 @@ func (s *scheduler) runPass() bool {
 	shards, states := s.listPlacementShardsLocked()
 	s.adoptReportsLocked(shards, now)
 
+	s.updateLogRoutesLocked()
 	nodes := s.listPlacementNodesLocked(now)
 	s.grantPermitsLocked(nodes, shards, now)
 	previous := s.replicas
@@ -350,18 +357,21 @@ func (s *scheduler) excludeFailedOwnersLocked(
 	for log := range s.logs {
 		state := &s.logs[log]
 		owner := s.nodes[state.ownerID]
-		isWritable := s.isLogActiveLocked(log) && !owner.findLogReport(log).GetStalled() && owner.describeFault() == ""
+		isWritable := s.isLogActiveLocked(log) && !owner.findLogReport(log).GetStalled() &&
+			owner.describeFault() == "" && !owner.routes.hasBetterNode
 		if isWritable || !canTakeOver || state.activeTime.IsZero() {
 			state.activeTime = now
-		} else if owner != nil && owner.live && now.Sub(state.activeTime) > logActivationTimeout {
+		} else if owner != nil && owner.live && now.Sub(state.activeTime) > owner.getLogTimeout() {
 			owner.logFailureTime = now
 			nodes = slices.DeleteFunc(nodes, func(node placement.Node) bool { return node.ID == state.ownerID })
 		}
 	}
 	for index := range nodes {
-		if now.Sub(s.nodes[nodes[index].ID].logFailureTime) < logFailureBackoff {
+		node := s.nodes[nodes[index].ID]
+		if now.Sub(node.logFailureTime) < logFailureBackoff {
 			nodes[index].Ready = false
 		}
+		nodes[index].Faulty = nodes[index].Faulty || node.lacksRouteForRole()
 	}
 	return nodes
 }

@@ -50,6 +50,8 @@ type testCluster struct {
 	etcdDown    bool
 	etcdFull    bool
 	barrierLogs []uint32
+	// nextWinnerID, if set, wins the next election.
+	nextWinnerID string
 	// unreachableAddress accepts no connection.
 	unreachableAddress string
 	// extraRegistrations are in etcd and have no stream.
@@ -83,8 +85,9 @@ func (c *testCluster) runLocked(action func()) {
 func (c *testCluster) Campaign(ctx context.Context, address string) (context.Context, func(), error) {
 	for elected := false; ; {
 		c.runLocked(func() {
-			if elected = c.leaderID == "" && !c.etcdDown; elected {
-				c.leaderID = address
+			canWin := c.nextWinnerID == "" || c.nextWinnerID == address
+			if elected = c.leaderID == "" && !c.etcdDown && canWin; elected {
+				c.leaderID, c.nextWinnerID = address, ""
 			}
 		})
 		if elected {
@@ -167,10 +170,12 @@ type testNode struct {
 	// neverLoads keeps new replicas from serving.
 	neverLoads bool
 	// isStale reports the node as not ready, and its replicas as loaded and not serving.
-	isStale     bool
-	bucketError string
-	usedCores   float32
-	filterUses  map[uint64]*seguepb.FilterUses
+	isStale              bool
+	bucketError          string
+	isEtcdUnreachable    bool
+	unreachableAddresses []string
+	usedCores            float32
+	filterUses           map[uint64]*seguepb.FilterUses
 }
 
 func newRegistration(id string, generation format.Generation, capabilities ...string) *seguepb.NodeRegistration {
@@ -394,6 +399,9 @@ func (s *testStream) Send(directive *seguepb.NodeDirective) error {
 	if err := s.waitWhilePaused(); err != nil {
 		return err
 	}
+	if s.node.coordinator != nil {
+		s.node.coordinator.ApplyDirective(directive)
+	}
 	s.cluster.runLocked(func() {
 		loadTimes := map[placement.ShardKey]time.Time{}
 		for _, replica := range directive.GetReplicas() {
@@ -433,7 +441,8 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 		Registration: s.node.registration, DirectiveRevision: s.revision,
 		Ready: s.node.directive != nil && !s.node.isStale, BucketError: new(s.node.bucketError),
 		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(), UsedCores: s.node.usedCores,
-		FilterUses: s.node.filterUses,
+		FilterUses: s.node.filterUses, IsEtcdUnreachable: s.node.isEtcdUnreachable,
+		UnreachableAddresses: s.node.unreachableAddresses,
 	}
 	if s.revision == 0 {
 		report.AssignedShards = node.ListAssignedShards(s.node.directive)

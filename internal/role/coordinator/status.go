@@ -47,7 +47,7 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 		id := node.registration.GetId()
 		// The gate of the previous upgrade is still committed while the nodes of the next one start.
 		result.RollbackAllowed = result.RollbackAllowed || node.registration.GetGeneration() > result.WriteGeneration
-		fault := node.describeFault()
+		fault := cmp.Or(node.describeFault(), s.describeMissingRouteLocked(node))
 		if id == s.leaderID {
 			fault = cmp.Or(fault, s.describeOutageLocked())
 		}

@@ -11,6 +11,9 @@ import (
 // lostCoordinatorRetention is how long a leader that reads the bucket remembers a coordinator that it has lost.
 const lostCoordinatorRetention = time.Minute
 
+// bucketSilenceTimeout is less than the 4 s for which the bucket shows the claim of another etcd before it succeeds.
+const bucketSilenceTimeout = 3500 * time.Millisecond
+
 // recordCoordinatorLivenessLocked follows each change of node.live.
 func (s *scheduler) recordCoordinatorLivenessLocked(node *nodeState, now time.Time) {
 	id := node.registration.GetId()
@@ -31,7 +34,7 @@ func (s *scheduler) recordCoordinatorLivenessLocked(node *nodeState, now time.Ti
 // mayBeSupersededLocked reports whether another coordinator can lead unnoticed. It needs another etcd for that, which
 // only the bucket would show.
 func (s *scheduler) mayBeSupersededLocked() bool {
-	if !s.bucketReachable {
+	if !s.bucketReachable || time.Since(s.bucketReadTime) > bucketSilenceTimeout {
 		return len(s.coordinatorLossTimes) > 0
 	}
 	maps.DeleteFunc(s.coordinatorLossTimes, func(_ string, lossTime time.Time) bool {

@@ -14,11 +14,12 @@ var errEtcdUnconfirmed = errors.New("no current leader confirms that this etcd i
 // lease without the bucket, but a successor changes the key only in its own etcd, which may have replaced this one.
 type guardedKeys struct {
 	wal.KeyValueStore
-	directives *node.Freshness
+	directives     *node.Freshness
+	isLeaderSilent func() bool
 }
 
 func (k guardedKeys) GetValue(ctx context.Context, name string) ([]byte, error) {
-	if !k.directives.IsFresh() {
+	if !k.directives.IsFresh() || k.isLeaderSilent() {
 		return nil, errEtcdUnconfirmed
 	}
 	return k.KeyValueStore.GetValue(ctx, name)

@@ -20,8 +20,10 @@ func (constantKeys) GetValue(context.Context, string) ([]byte, error) { return [
 func TestOwnershipKeyIsReadOnlyUnderACurrentLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var directives node.Freshness
+		isLeaderSilent := false
+		keys := guardedKeys{constantKeys{}, &directives, func() bool { return isLeaderSilent }}
 		readKey := func() error {
-			_, err := guardedKeys{constantKeys{}, &directives}.GetValue(t.Context(), "logs/0")
+			_, err := keys.GetValue(t.Context(), "logs/0")
 			return err
 		}
 		directives.ObserveDirective(&seguepb.NodeDirective{})
@@ -30,6 +32,9 @@ func TestOwnershipKeyIsReadOnlyUnderACurrentLeader(t *testing.T) {
 		require.ErrorIs(t, readKey(), errEtcdUnconfirmed)
 		directives.ObserveReport(&seguepb.NodeReport{DirectiveRevision: 1})
 		require.NoError(t, readKey())
+		isLeaderSilent = true
+		require.ErrorIs(t, readKey(), errEtcdUnconfirmed)
+		isLeaderSilent = false
 		directives.ObserveDirective(&seguepb.NodeDirective{MayBeSuperseded: true})
 		require.ErrorIs(t, readKey(), errEtcdUnconfirmed)
 	})

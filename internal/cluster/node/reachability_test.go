@@ -1,0 +1,100 @@
+package node
+
+import (
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/feature"
+)
+
+func TestTheDuplicateOfAPausedNodeDoesNotStart(t *testing.T) {
+	for name, resumes := range map[string]bool{"it resumes": true, "it exits": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			listener := f.registerPeer(f.config.ID, feature.Set(0))
+			f.startNode()
+			require.Eventually(t, func() bool {
+				nodes, _ := f.registry.ListNodes(t.Context())
+				return len(nodes) == 2
+			}, waitTimeout, 10*time.Millisecond)
+			time.Sleep(4 * predecessorTimeout)
+			f.requireNotStarted()
+			if resumes {
+				servePeer(t, listener, nil)
+				require.ErrorIs(t, f.waitForExit(), ErrDuplicateID)
+			} else {
+				require.NoError(t, listener.Close())
+				f.waitForStart()
+			}
+		})
+	}
+}
+
+// startPeer serves the Peer service of env.
+func startPeer(t *testing.T, env *Env) (address string, stop func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := NewServer()
+	seguepb.RegisterPeerServer(server, peerService{env: env})
+	t.Cleanup(server.Stop)
+	go func() { _ = server.Serve(listener) }()
+	return listener.Addr().String(), server.Stop
+}
+
+func newCallerEnv(t *testing.T) *Env {
+	env := &Env{Peers: NewPeers()}
+	t.Cleanup(env.Peers.Close)
+	return env
+}
+
+func TestANodeWithoutEtcdFollowsOnlyALaterLeaderOfItsCluster(t *testing.T) {
+	for sender, expectedAddress := range map[*seguepb.GetLeaderResponse]string{
+		{Address: "other", Epoch: 3, ClusterId: "own"}:   "other",
+		{Address: "other", Epoch: 1, ClusterId: "own"}:   "known",
+		{Address: "other", Epoch: 3, ClusterId: "other"}: "known",
+		nil: "known",
+	} {
+		peer, p := &Env{}, &process{env: newCallerEnv(t)}
+		peer.directiveSender.Store(sender)
+		address, _ := startPeer(t, peer)
+		p.setLeader("known")
+		p.env.directiveSender.Store(&seguepb.GetLeaderResponse{Address: "known", Epoch: 2, ClusterId: "own"})
+		p.env.directive.Store(&seguepb.NodeDirective{Logs: []*seguepb.LogAssignment{{OwnerAddress: address}}})
+		require.Eventually(t, func() bool {
+			p.discoverLeader(t.Context())
+			return p.env.leader.Load().address == expectedAddress
+		}, waitTimeout, 10*time.Millisecond)
+	}
+}
+
+func TestALeaderThatAnswersNoProbeIsSilent(t *testing.T) {
+	env := newCallerEnv(t)
+	address, stopLeader := startPeer(t, &Env{})
+	env.ReplaceLeader(address)
+	env.leaderContactTime.Store(new(time.Now().Add(-time.Minute)))
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { env.probeLeader(t.Context()) })
+	require.Eventually(t, func() bool { return !env.IsLeaderSilent() }, waitTimeout, 10*time.Millisecond)
+	stopLeader()
+	require.Eventually(t, env.IsLeaderSilent, waitTimeout, 10*time.Millisecond)
+}
+
+func TestAProxyReportsALogNodeAfterTwoFailedProbes(t *testing.T) {
+	env := newCallerEnv(t)
+	runningAddress, _ := startPeer(t, &Env{})
+	stoppedAddress, stop := startPeer(t, &Env{})
+	stop()
+	var health logNodeHealth
+	for _, expected := range [][]string{nil, {stoppedAddress}} {
+		health.probeAddresses(t.Context(), env.Peers, []string{runningAddress, stoppedAddress})
+		require.Equal(t, expected, health.listUnreachableAddresses())
+	}
+	health.probeAddresses(t.Context(), env.Peers, []string{runningAddress})
+	require.Empty(t, health.listUnreachableAddresses())
+}

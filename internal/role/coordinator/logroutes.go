@@ -1,0 +1,74 @@
+package coordinator
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/segue-db/segue/internal/control/placement"
+)
+
+// logRoutes is what the proxies report of a live log node.
+type logRoutes struct {
+	// failedProxyIDs are the live proxies that cannot connect to the node.
+	failedProxyIDs []string
+	// hasBetterNode is set if another node could own the logs, and a proper subset of those proxies fails to reach it.
+	hasBetterNode bool
+}
+
+func (s *scheduler) listLiveNodesLocked(capability string) (nodes []*nodeState) {
+	for _, id := range s.nodeIDs {
+		if node := s.nodes[id]; node.live && node.hasCapability(capability) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (s *scheduler) listLogNodeAddressesLocked() (addresses []string) {
+	for _, node := range s.listLiveNodesLocked(placement.CapabilityLog) {
+		addresses = append(addresses, node.registration.GetAddress())
+	}
+	return addresses
+}
+
+// updateLogRoutesLocked derives each node's logRoutes from the latest reports.
+func (s *scheduler) updateLogRoutesLocked() {
+	for _, node := range s.nodes {
+		node.routes = logRoutes{}
+	}
+	logNodes := s.listLiveNodesLocked(placement.CapabilityLog)
+	for _, proxy := range s.listLiveNodesLocked(placement.CapabilityProxy) {
+		for _, node := range logNodes {
+			if slices.Contains(proxy.report.GetUnreachableAddresses(), node.registration.GetAddress()) {
+				node.routes.failedProxyIDs = append(node.routes.failedProxyIDs, proxy.registration.GetId())
+			}
+		}
+	}
+	for _, node := range logNodes {
+		node.routes.hasBetterNode = slices.ContainsFunc(logNodes, func(other *nodeState) bool {
+			return isProperSubset(other.routes.failedProxyIDs, node.routes.failedProxyIDs) &&
+				!other.drain.granted && other.describeFault() == "" && !other.report.GetIsEtcdUnreachable()
+		})
+	}
+}
+
+func isProperSubset(subset, superset []string) bool {
+	return len(subset) < len(superset) &&
+		!slices.ContainsFunc(subset, func(id string) bool { return !slices.Contains(superset, id) })
+}
+
+// lacksRouteForRole reports whether a missing network route keeps the node from taking over a log or the leadership.
+func (n *nodeState) lacksRouteForRole() bool {
+	return n.routes.hasBetterNode || n.canOwnRole() && n.report.GetIsEtcdUnreachable()
+}
+
+// describeMissingRouteLocked names a connection that fails although the node has no fault, or returns "".
+func (s *scheduler) describeMissingRouteLocked(node *nodeState) string {
+	if proxyIDs := node.routes.failedProxyIDs; len(proxyIDs) > 0 {
+		return strings.Join(proxyIDs, ", ") + " cannot connect to " + node.registration.GetAddress()
+	}
+	if node.live && node.report.GetIsEtcdUnreachable() && !s.isEtcdDownLocked() {
+		return "cannot reach etcd"
+	}
+	return ""
+}
