@@ -15,13 +15,26 @@ owner that has read the new cluster record also [ignores the old etcd](bug-304-r
 
 **Cost.** Reads now fail while the bucket and a coordinator are down together. Before, they continued.
 
-**What remains.** If every coordinator is in the isolated zone, and the operator starts new ones on a new etcd, the zone's nodes receive
-exactly what they receive in an outage of the bucket. Reads must continue in that outage, so no rule can stop them here.
-`TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd` shows it. Also, an owner notices a silent loss of its leader only at the keepalive
-timeout of 15 s, so a replacement within that time can overlap. Stopping the old etcd first excludes both.
+**A quick replacement.** An owner noticed a silent loss of its leader only after 15 s, and a leader that of the bucket after 6 s. An owner now probes its leader twice a second, and reads no key
+after 2.5 s without an answer. The leader's limit is 3.5 s. Both precede the end of a claim, which takes 4 s (`TestALeaderThatAnswersNoProbeIsSilent`, `TestLeaderMayBeSupersededBeforeAClaimCanSucceed`).
+The overlap was not reproduced on a cluster.
+
+**What remains has no fix** while reads must continue in a bucket outage of any length, and etcd may be replaced at any time. Let a zone hold etcd and every running coordinator.
+
+| Execution | Events | Required |
+| --- | --- | --- |
+| A | The bucket is down. | The zone answers Strong reads. |
+| B | The zone is destroyed, and the operator starts new nodes on a new etcd. | The new nodes acknowledge writes. |
+| C | The zone is cut off, and the operator acts as in B. | One side refuses. |
+
+In C, the zone receives exactly the messages of A, and the new nodes those of B. So both answer, and a read is stale. A time limit on A would break its promise.
+Only the operator can exclude C, by stopping the old etcd first. `TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd` shows C.
 
 ## Follow-up: BUG-655
 
 An independent tester (a model) of failover found that reads failed in a bucket outage within a minute after a standby was replaced under another ID. Only the same ID cleared a loss.
 A new ID now clears one while the leader reads the bucket (`TestCoordinatorWithANewIDReplacesALostOne`). A zone that starts a replacement, and loses the bucket only afterwards, thereby
 belongs to the remainder above at once instead of after a minute. A replacement that connects before the leader has noticed the loss does not clear it (`TestKnownBugEarlyReplacementOfAStandbyStopsReadsInABucketOutage`).
+
+That refusal cannot be removed safely. In one execution, one of three coordinators crashes, and then the bucket fails. In another, that coordinator is cut off, the leader's zone then loses the bucket, and the
+coordinator leads on a new etcd. The zone receives the same messages in both, and must refuse in the second.

@@ -11,5 +11,11 @@ among them missed the election, kept its old routing, and failed every write.
 
 **Test.** `TestANodeLeavesAMemberThatAnswersOnlyPings`.
 
-**Limit.** The node reconnects only after its lease has expired and a new one has timed out, which takes about 10 s. A node that reaches
-no member at all learns of no new leader (the case `proxy_without_etcd_misses_new_leader`).
+**Limit.** The node reconnects only after its lease has expired and a new one has timed out, which takes about 10 s.
+
+## A node that reaches no member
+
+It learned of no new leader. It now asks three nodes of its last directive each second, and follows a leader of its cluster with a later epoch. It also reports that it lacks etcd, so that
+`status` names it and it gets no new log. If all of those nodes are gone, or of an earlier release, it has nobody to ask.
+
+**Tests.** `TestANodeWithoutEtcdFollowsOnlyALaterLeaderOfItsCluster`, `TestNodeWithoutEtcdGetsNoLog`, and the case `proxy_without_etcd_misses_new_leader`.

@@ -14,4 +14,9 @@ Skipping an unreachable witness would admit a node on a copy of the bucket.
 
 **Cost.** Those calls, and one read of etcd per second on each coordinator.
 
-**Not covered.** An owner that the leader reaches and the proxies do not keeps its logs (the case `owner_unreachable_for_proxies_keeps_log`).
+## An owner that only the proxies cannot reach
+
+It kept its logs. Each proxy now calls each log node every 3 s, and reports two consecutive failures, which `status` shows. The logs move 30 s later, but only if the proxies that miss another log node
+are a proper subset of those that miss the owner. So a move takes the writes from no proxy. Proxies of earlier releases report nothing.
+
+**Tests.** `TestLogsMoveOnlyToANodeThatMoreProxiesReach`, `TestAProxyReportsALogNodeAfterTwoFailedProbes`, and the case `owner_unreachable_for_proxies_keeps_log`.

@@ -12,7 +12,8 @@ fault, and its replicas do not count as serving.
 
 **Test.** `TestUnreachableReplacementDoesNotCountTowardsAPermit`.
 
-**Limit.** The leader calls a query node only until its first answer in a term (`TestKnownBugPermitCountsANodeThatHasBecomeUnreachable`).
+**A node that becomes unreachable later.** The leader called a query node only until its first answer. Before each grant, it now calls every node that shares a capability with the draining one, and
+counts none whose last call failed (`TestPermitDoesNotCountANodeThatHasBecomeUnreachable`). A silent node delays such permits once, by up to 3 s.
 
 ## Follow-ups
 

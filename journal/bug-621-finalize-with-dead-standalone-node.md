@@ -10,7 +10,8 @@
 
 **Test.** `TestFinalizeRefusesAStandaloneNodeWhosePeerIsLost`.
 
-**Limit.** After its own restart, the survivor counts as a single standalone node (`TestKnownBugRestartedStandaloneNodeFinalizesWithoutItsPeer`).
+**After a restart.** The survivor forgot the loss when it restarted. The assignment in etcd now records it (`TestRestartedStandaloneNodeDoesNotFinalizeWithoutItsPeer`).
+The record is lost if etcd is emptied while the survivor is stopped, or if an earlier release leads meanwhile. Storing it in the bucket was not tried.
 
 ## Follow-up: BUG-657
 

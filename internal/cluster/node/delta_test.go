@@ -24,6 +24,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 	for step := range uint64(500) {
 		next := &seguepb.NodeDirective{Epoch: 1, Revision: step, DrainBlocker: "blocker", Routing: &seguepb.Routing{DirectoryRevision: step}}
 		next.MayBeSuperseded, next.RequestsUploadProbe = step%2 == 1, step%3 == 1
+		next.DeclinesElection, next.LogNodeAddresses = step%4 == 1, []string{"log-0", "log-1"}[:step%3]
 		for collection, route := range routes {
 			if route == nil || random.IntN(20) == 0 {
 				record := &seguepb.CollectionRecord{Id: uint64(collection + 1), CreatedUnixMs: int64(step), Attributes: map[string][]byte{"padding": make([]byte, 200)}}
@@ -69,7 +70,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 // A field that EncodeDirective does not copy would reach a node only in a stream's first directive.
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
-		&seguepb.NodeDirective{}: 12, &seguepb.ReplicaAssignment{}: 6,
+		&seguepb.NodeDirective{}: 14, &seguepb.ReplicaAssignment{}: 6,
 		&seguepb.Routing{}: 3, &seguepb.CollectionRoute{}: 7,
 	} {
 		fields := message.ProtoReflect().Descriptor().Fields()

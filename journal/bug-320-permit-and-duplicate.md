@@ -1,0 +1,28 @@
+# BUG-320: a permit overloaded a replica, and the duplicate of a paused node started
+
+**Finders.** Independent testers (models) of the journal and of storage, by reading. The [other items](bug-320-overloads.md) have their own file.
+
+## The permit
+
+**Cause.** A permit waited only if a copy or another restart could end the overload.
+
+**Fix.** A permit also waits while a remaining replica would need more than its cores, and `status` names that node. The wait ends after `--restart-timeout`.
+
+**Test.** `TestPermitThatSaturatesAReplicaWaitsForALowerLoadOrTheRestartTimeout`. It was not run on a cluster, because the rule exempts nodes on one host.
+
+**Cost.** Under such a load, each wave of a restart waits for 2 minutes.
+
+**What remains.** If searches need 14 cores for ever and two nodes have 10 each, every grant overloads one, and without a grant no restart ends. No rule achieves both.
+
+## The duplicate
+
+**Cause.** A registered process with the same ID counted as dead if it did not answer within 250 ms.
+
+**Fix.** The starting node repeats a call that times out, until the process answers, its port closes or its registration expires.
+
+**Test.** `TestTheDuplicateOfAPausedNodeDoesNotStart`. It replaces the silent predecessor in `TestARestartedNodeDoesNotWaitForTheRegistrationsOfDeadProcesses`, which asserted the bug.
+
+**Cost.** A successor at another address starts up to 6 s after its predecessor's host has died.
+
+**What remains.** A process that is paused until its registration expires sends and answers nothing, exactly like one on a dead host, whose successor must start. No rule separates the two.
+A running process behind a firewall that resets connections also counts as dead. Waiting for its registration was not tried.
