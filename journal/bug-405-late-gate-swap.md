@@ -15,3 +15,9 @@ succeeded, and the delayed swap reversed it.
 and the bucket has no transaction over two objects, so the write can fail afterwards. Reopening the gate would need proof that no other
 writer has seen the commit. For the same reason, an armed gate that is recovered from its shadow counts as committed.
 `TestKnownBugRefusedFirstWriteEndsRollback` shows the first.
+
+**Why rollback cannot end exactly at the acknowledgement.** In one execution, a proxy acknowledges the first new-format write, and every node crashes. In another, every node crashes just before that
+acknowledgement is sent. The bucket and etcd are equal in both, and an old binary must be refused in the first. So it is refused in the second.
+Likewise, a cluster record that is lost between its commit and the update of its shadow leaves the same shadow as one that is lost while armed.
+
+That proof does not cover a first write that the log refuses for certain, such as under backpressure. The log's owner could commit the gate after it has admitted the write. That was not tried.

@@ -201,7 +201,7 @@ func (c *Client) DrainNodes(ctx context.Context, nodeIDs []string, onChange func
 	for {
 		var forgotten []string
 		for id, previous := range waiting {
-			node := FindNode(current, id)
+			node := findDrainingNode(current, id)
 			if node == nil || node.GetRegistration().GetIncarnation() != previous.GetRegistration().GetIncarnation() {
 				delete(waiting, id)
 				lostErrors = append(lostErrors, fmt.Errorf("no drain permit for %s was seen before its process "+

@@ -5,9 +5,21 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 )
+
+// findDrainingNode is FindNode, but replaces the permit of a node that has taken logs again with a blocker.
+func findDrainingNode(current *seguepb.ClusterStatus, id string) *seguepb.NodeStatus {
+	node := FindNode(current, id)
+	if node.GetDrainPermitted() && len(node.GetLogs()) > 0 {
+		node = proto.CloneOf(node)
+		node.DrainPermitted, node.DrainBlocker = false, "it owns logs, because no other node can take them"
+	}
+	return node
+}
 
 // DecommissionNodes returns when every node has a drain permit or has left the cluster, and other nodes serve all
 // of their replicas and logs. onBlocker receives each new reason for which a node waits.
@@ -19,7 +31,7 @@ func (c *Client) DecommissionNodes(ctx context.Context, nodeIDs []string, onBloc
 		var forgottenIDs []string
 		isFinished := current.GetServing() && current.GetUnderReplicatedShardCount() == 0
 		for _, id := range nodeIDs {
-			node := FindNode(current, id)
+			node := findDrainingNode(current, id)
 			blocker := node.GetDrainBlocker()
 			switch {
 			case node == nil && (movedIDs[id] || current.GetIncompleteShardCount() == 0):
