@@ -91,11 +91,11 @@ type Env struct {
 	directive      atomic.Pointer[seguepb.NodeDirective]
 	leader         atomic.Pointer[leader]
 	drainRequested atomic.Bool
-	// leaderMutex serializes the changes of leader.
+	// leaderMutex serializes the changes of leader and of leaderContactTime.
 	leaderMutex sync.Mutex
 	// directiveSender describes the coordinator that sent directive.
 	directiveSender atomic.Pointer[seguepb.GetLeaderResponse]
-	// leaderContactTime is when the leader last sent a directive or answered a probe.
+	// leaderContactTime is the start of the last probe or stream that a leader has answered.
 	leaderContactTime atomic.Pointer[time.Time]
 }
 

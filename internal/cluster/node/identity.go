@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -21,8 +20,8 @@ import (
 // journal/node-identity.md.
 
 // predecessorTimeout bounds one call to a process with this node's ID. A starting node repeats the call until that
-// process answers or its registration expires.
-const predecessorTimeout = 250 * time.Millisecond
+// process answers or its registration expires. After connectTimeout, gRPC reports a silent port like a closed one.
+const predecessorTimeout = connectTimeout / 2
 
 // ErrDuplicateID reports a running process with this node's ID.
 var ErrDuplicateID = errors.New("duplicate node ID")
@@ -128,7 +127,13 @@ func (p *process) checkPredecessors(ctx context.Context, earlier []*seguepb.Node
 func (p *process) checkPredecessor(ctx context.Context, node *seguepb.NodeRegistration) error {
 	ctx, cancel := context.WithTimeout(ctx, predecessorTimeout)
 	defer cancel()
-	response, err := p.connectPeer(node).GetIncarnation(ctx, &seguepb.GetIncarnationRequest{})
+	// A shared connection would reach connectTimeout during a later call.
+	connection, err := p.env.Peers.createConnection(node.GetAddress())
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	response, err := seguepb.NewPeerClient(connection).GetIncarnation(ctx, &seguepb.GetIncarnationRequest{})
 	isRunning := err == nil && response.GetIncarnation() == node.GetIncarnation()
 	if !hasPeerService(node) {
 		isRunning = status.Code(err) == codes.Unimplemented

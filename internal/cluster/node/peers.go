@@ -20,6 +20,7 @@ const (
 	// transferBytes lets one system call move a typical batch or push of a log. Idle connections hold no buffer.
 	transferBytes    = 128 << 10
 	keepaliveTimeout = 5 * time.Second
+	connectTimeout   = 2 * time.Second
 )
 
 // Peers keeps one connection to each node that this process calls.
@@ -45,7 +46,7 @@ func NewPeers(options ...grpc.DialOption) *Peers {
 		grpc.WithIdleTimeout(time.Minute),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 50 * time.Millisecond},
-			MinConnectTimeout: 2 * time.Second,
+			MinConnectTimeout: connectTimeout,
 		}),
 	}, options...)}
 }

@@ -34,11 +34,21 @@ func ProbePort(ctx context.Context, connection grpc.ClientConnInterface) bool {
 // probeLeader tests the connection of the Sync stream, which accepts reports until its keepalive timeout.
 func (e *Env) probeLeader(ctx context.Context) {
 	for syncutil.Sleep(ctx, syncutil.GetTickDelay(leaderProbeInterval)) {
+		startTime := time.Now()
 		probeContext, cancel := context.WithTimeout(ctx, leaderSilenceTimeout)
 		if connection, err := e.GetLeaderConnection(); err == nil && ProbePort(probeContext, connection) {
-			e.leaderContactTime.Store(new(time.Now()))
+			e.recordLeaderContact(startTime)
 		}
 		cancel()
+	}
+}
+
+// recordLeaderContact takes the start of a request, because its response may have waited for a paused process.
+func (e *Env) recordLeaderContact(startTime time.Time) {
+	e.leaderMutex.Lock()
+	defer e.leaderMutex.Unlock()
+	if previous := e.leaderContactTime.Load(); previous == nil || startTime.After(*previous) {
+		e.leaderContactTime.Store(&startTime)
 	}
 }
 

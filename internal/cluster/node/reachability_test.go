@@ -22,7 +22,8 @@ func TestTheDuplicateOfAPausedNodeDoesNotStart(t *testing.T) {
 				nodes, _ := f.registry.ListNodes(t.Context())
 				return len(nodes) == 2
 			}, waitTimeout, 10*time.Millisecond)
-			time.Sleep(4 * predecessorTimeout)
+			// gRPC stops waiting for a silent connection after connectTimeout.
+			time.Sleep(2 * connectTimeout)
 			f.requireNotStarted()
 			if resumes {
 				servePeer(t, listener, nil)
@@ -83,6 +84,17 @@ func TestALeaderThatAnswersNoProbeIsSilent(t *testing.T) {
 	require.Eventually(t, func() bool { return !env.IsLeaderSilent() }, waitTimeout, 10*time.Millisecond)
 	stopLeader()
 	require.Eventually(t, env.IsLeaderSilent, waitTimeout, 10*time.Millisecond)
+}
+
+// A process that was paused reads the response to an old request when it resumes.
+func TestALateResponseOfTheLeaderIsNoContact(t *testing.T) {
+	var env Env
+	oldStartTime := time.Now().Add(-2 * leaderSilenceTimeout)
+	env.recordLeaderContact(oldStartTime)
+	require.True(t, env.IsLeaderSilent())
+	env.recordLeaderContact(time.Now().Add(time.Minute))
+	env.recordLeaderContact(oldStartTime)
+	require.False(t, env.IsLeaderSilent())
 }
 
 func TestAProxyReportsALogNodeAfterTwoFailedProbes(t *testing.T) {

@@ -107,6 +107,8 @@ func (s *session) synchronize(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The leader answers the first report, which is sent after startTime.
+	startTime := time.Now()
 	var appliedRevision atomic.Uint64
 	senderFinished := make(chan struct{})
 	go func() {
@@ -141,7 +143,7 @@ func (s *session) synchronize(ctx context.Context) error {
 		s.env.directiveSender.Store(&seguepb.GetLeaderResponse{
 			Address: current.address, Epoch: directive.GetEpoch(), ClusterId: directive.GetCluster().GetClusterId(),
 		})
-		s.env.leaderContactTime.Store(new(time.Now()))
+		s.env.recordLeaderContact(startTime)
 		s.env.Log.SetAssignments(directive.GetLogs())
 		for _, component := range s.components {
 			component.ApplyDirective(directive)

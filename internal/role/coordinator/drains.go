@@ -227,7 +227,8 @@ func (s *scheduler) includeDrainedOwnersLocked(nodes []placement.Node, now time.
 		hasSuccessor := slices.ContainsFunc(nodes, func(node placement.Node) bool {
 			failureTime := s.nodes[node.ID].logFailureTime
 			hasFailed := failureTime.After(drained.drain.grantTime) && now.Sub(failureTime) < logFailureBackoff
-			return node.IsAvailable() && node.HasCapability(placement.CapabilityLog) && !node.Faulty && !hasFailed
+			isFaulty := node.Faulty || s.nodes[node.ID].lacksRouteForRole()
+			return node.IsAvailable() && node.HasCapability(placement.CapabilityLog) && !isFaulty && !hasFailed
 		})
 		if !hasSuccessor {
 			candidates = append(candidates, placement.Node{

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -77,6 +78,21 @@ func TestNodeWithoutEtcdGetsNoLog(t *testing.T) {
 		require.Equal(c, "cannot reach etcd", c.getFault("log-2"))
 		c.runLocked(func() { added.isEtcdUnreachable = false })
 		c.waitUntil("log-2 owns a log", func() bool { return slices.Contains(c.listLogOwners(), "log-2") })
+	})
+}
+
+func TestDrainedNodeTakesTheLogsIfTheOnlyOtherOneLacksEtcd(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		_, err := c.getLeader().DrainNodes(c.ctx, &seguepb.DrainNodesRequest{NodeIds: []string{"log-0"}})
+		require.NoError(c, err)
+		c.waitForPermit("log-0")
+		added := c.startNode("log-2", 1, node.CapabilityLog)
+		c.runLocked(func() { added.isEtcdUnreachable = true })
+		time.Sleep(time.Second)
+		c.stopNode("log-1")
+		time.Sleep(5 * time.Second)
+		require.Equal(c, slices.Repeat([]string{"log-0"}, testLogCount), c.listLogOwners())
 	})
 }
 
