@@ -51,6 +51,11 @@ func (f *fixture) requireNotStarted() {
 // registerPeer keeps a registration in etcd whose address accepts connections, and answers nothing unless
 // the caller serves the returned listener.
 func (f *fixture) registerPeer(id string, features feature.Set) net.Listener {
+	return f.registerPeerUntil(f.t.Context(), id, features)
+}
+
+// registerPeerUntil is registerPeer with a registration that ends with ctx.
+func (f *fixture) registerPeerUntil(ctx context.Context, id string, features feature.Set) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = listener.Close() })
@@ -64,7 +69,7 @@ func (f *fixture) registerPeer(id string, features feature.Set) net.Listener {
 	f.t.Cleanup(running.Wait)
 	running.Go(func() {
 		defer client.Close()
-		_ = client.KeepRegistered(f.t.Context(), registration, membership.RegistrationHooks{
+		_ = client.KeepRegistered(ctx, registration, membership.RegistrationHooks{
 			Check:     func(context.Context) error { return nil },
 			OnChecked: sync.OnceFunc(func() { close(checked) }),
 			SetLeader: func(string) {},
@@ -115,7 +120,6 @@ func TestARestartedNodeDoesNotWaitForTheRegistrationsOfDeadProcesses(t *testing.
 	f := newFixture(t)
 	closed := f.registerPeer(f.config.ID, feature.PeerService)
 	require.NoError(t, closed.Close())
-	f.registerPeer(f.config.ID, feature.PeerService)
 	servePeer(t, f.registerPeer(f.config.ID, feature.PeerService), objstore.NewMemory())
 	f.config.AdvertiseAddress = f.registerPeer("previous-user-of-the-address", feature.PeerService).Addr().String()
 	f.startNode()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"net"
 	"sync"
 	"testing"
@@ -12,11 +13,14 @@ import (
 	"github.com/segue-db/segue/internal/model/feature"
 )
 
+// A paused process and a dead host are both silent, so only a later event decides whether the node starts.
 func TestTheDuplicateOfAPausedNodeDoesNotStart(t *testing.T) {
-	for name, resumes := range map[string]bool{"it resumes": true, "it exits": false} {
-		t.Run(name, func(t *testing.T) {
+	for _, event := range []string{"it resumes", "it exits", "its registration expires"} {
+		t.Run(event, func(t *testing.T) {
 			f := newFixture(t)
-			listener := f.registerPeer(f.config.ID, feature.Set(0))
+			registrationContext, endRegistration := context.WithCancel(t.Context())
+			defer endRegistration()
+			listener := f.registerPeerUntil(registrationContext, f.config.ID, feature.Set(0))
 			f.startNode()
 			require.Eventually(t, func() bool {
 				nodes, _ := f.registry.ListNodes(t.Context())
@@ -25,11 +29,16 @@ func TestTheDuplicateOfAPausedNodeDoesNotStart(t *testing.T) {
 			// gRPC stops waiting for a silent connection after connectTimeout.
 			time.Sleep(2 * connectTimeout)
 			f.requireNotStarted()
-			if resumes {
+			switch event {
+			case "it resumes":
 				servePeer(t, listener, nil)
 				require.ErrorIs(t, f.waitForExit(), ErrDuplicateID)
-			} else {
+				f.requireNotStarted()
+			case "it exits":
 				require.NoError(t, listener.Close())
+				f.waitForStart()
+			default:
+				endRegistration()
 				f.waitForStart()
 			}
 		})
