@@ -292,6 +292,8 @@ type NodeReport struct {
 	IsEtcdUnreachable bool `protobuf:"varint,50,opt,name=is_etcd_unreachable,json=isEtcdUnreachable,proto3" json:"is_etcd_unreachable,omitempty"`
 	// Proxies: the elements of NodeDirective.log_node_addresses that do not answer.
 	UnreachableAddresses []string `protobuf:"bytes,51,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
+	// The node decodes ReplicaAssignment.collection_source_index.
+	AcceptsSharedRecords bool `protobuf:"varint,52,opt,name=accepts_shared_records,json=acceptsSharedRecords,proto3" json:"accepts_shared_records,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -478,6 +480,13 @@ func (x *NodeReport) GetUnreachableAddresses() []string {
 		return x.UnreachableAddresses
 	}
 	return nil
+}
+
+func (x *NodeReport) GetAcceptsSharedRecords() bool {
+	if x != nil {
+		return x.AcceptsSharedRecords
+	}
+	return false
 }
 
 type ReplicaReport struct {
@@ -774,9 +783,11 @@ type ReplicaAssignment struct {
 	// What the recent reads of the collection have needed on any node. It is omitted like the manifest.
 	FilterUses *FilterUses `protobuf:"bytes,5,opt,name=filter_uses,json=filterUses,proto3" json:"filter_uses,omitempty"`
 	// Equal for the shards that have the same nodes, which a proxy reads in one call; 0 if unknown.
-	GroupId       uint64 `protobuf:"fixed64,6,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GroupId uint64 `protobuf:"fixed64,6,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// If set, collection is that of the earlier element of NodeDirective.replicas at this index.
+	CollectionSourceIndex *uint32 `protobuf:"varint,7,opt,name=collection_source_index,json=collectionSourceIndex,proto3,oneof" json:"collection_source_index,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReplicaAssignment) Reset() {
@@ -847,6 +858,13 @@ func (x *ReplicaAssignment) GetFilterUses() *FilterUses {
 func (x *ReplicaAssignment) GetGroupId() uint64 {
 	if x != nil {
 		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ReplicaAssignment) GetCollectionSourceIndex() uint32 {
+	if x != nil && x.CollectionSourceIndex != nil {
+		return *x.CollectionSourceIndex
 	}
 	return 0
 }
@@ -2068,7 +2086,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xfb\b\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xb1\t\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -2095,7 +2113,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\fbucket_error\x18\" \x01(\tH\x01R\vbucketError\x88\x01\x01\x12?\n" +
 	"\x0fassigned_shards\x18# \x03(\v2\x16.segue.ShardAssignmentR\x0eassignedShards\x12.\n" +
 	"\x13is_etcd_unreachable\x182 \x01(\bR\x11isEtcdUnreachable\x123\n" +
-	"\x15unreachable_addresses\x183 \x03(\tR\x14unreachableAddresses\x1aP\n" +
+	"\x15unreachable_addresses\x183 \x03(\tR\x14unreachableAddresses\x124\n" +
+	"\x16accepts_shared_records\x184 \x01(\bR\x14acceptsSharedRecords\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +
@@ -2130,7 +2149,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x11may_be_superseded\x18\x15 \x01(\bR\x0fmayBeSuperseded\x122\n" +
 	"\x15requests_upload_probe\x18\x16 \x01(\bR\x13requestsUploadProbe\x12,\n" +
 	"\x12log_node_addresses\x182 \x03(\tR\x10logNodeAddresses\x12+\n" +
-	"\x11declines_election\x183 \x01(\bR\x10declinesElection\"\x91\x02\n" +
+	"\x11declines_election\x183 \x01(\bR\x10declinesElection\"\xea\x02\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +
@@ -2140,7 +2159,9 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x12base_collection_id\x18\x04 \x01(\x04R\x10baseCollectionId\x122\n" +
 	"\vfilter_uses\x18\x05 \x01(\v2\x11.segue.FilterUsesR\n" +
 	"filterUses\x12\x19\n" +
-	"\bgroup_id\x18\x06 \x01(\x06R\agroupId\"2\n" +
+	"\bgroup_id\x18\x06 \x01(\x06R\agroupId\x12;\n" +
+	"\x17collection_source_index\x18\a \x01(\rH\x00R\x15collectionSourceIndex\x88\x01\x01B\x1a\n" +
+	"\x18_collection_source_index\"2\n" +
 	"\n" +
 	"FilterUses\x12$\n" +
 	"\x04uses\x18\x01 \x03(\v2\x10.segue.FilterUseR\x04uses\"\xd2\x01\n" +
@@ -2414,6 +2435,7 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_filter_proto_init()
 	file_seguepb_log_proto_init()
 	file_seguepb_control_proto_msgTypes[2].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -5,6 +5,10 @@ import (
 	"maps"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/segue-db/segue/api/seguepb"
 )
 
@@ -39,9 +43,6 @@ func indexRoutes(routing *seguepb.Routing) map[uint64]*seguepb.CollectionRoute {
 // EncodeDirective returns next without the parts that it shares, by pointer, with previous, which is the
 // stream's last directive or nil. It modifies neither.
 func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirective {
-	if previous == nil {
-		return next
-	}
 	delta := &seguepb.NodeDirective{
 		Epoch: next.GetEpoch(), Revision: next.GetRevision(), Cluster: next.GetCluster(), Logs: next.GetLogs(),
 		DrainPermitted: next.GetDrainPermitted(), DrainBlocker: next.GetDrainBlocker(),
@@ -81,6 +82,16 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 	return delta
 }
 
+// CheckDirectiveSize returns RESOURCE_EXHAUSTED for a message that its receiver would refuse, and whose serialization
+// could exhaust the sender's memory.
+func CheckDirectiveSize(encoded *seguepb.NodeDirective) error {
+	if sizeBytes := proto.Size(encoded); sizeBytes > maxMessageBytes {
+		return status.Errorf(codes.ResourceExhausted, "the directive has %d bytes, expected at most %d; "+
+			"restart this node with the leader's release, or drop a collection with a large schema", sizeBytes, maxMessageBytes)
+	}
+	return nil
+}
+
 func encodeRoute(sent, route *seguepb.CollectionRoute) *seguepb.CollectionRoute {
 	if sent == nil || sent.GetCollection() != route.GetCollection() || sent.GetName() != route.GetName() ||
 		sent.GetDamage() != route.GetDamage() || sent.GetOverloaded() != route.GetOverloaded() {
@@ -95,8 +106,12 @@ func encodeRoute(sent, route *seguepb.CollectionRoute) *seguepb.CollectionRoute 
 	return delta
 }
 
-// DecodeDirective reverses EncodeDirective in place. Unchanged parts keep the pointers of previous.
+// DecodeDirective reverses EncodeDirective and ShareCollectionRecords in place. Unchanged parts keep the pointers of
+// previous.
 func DecodeDirective(previous, delta *seguepb.NodeDirective) error {
+	if err := restoreCollectionRecords(delta.GetReplicas()); err != nil {
+		return err
+	}
 	assignments := indexAssignments(previous)
 	for _, assignment := range delta.GetReplicas() {
 		if assignment.GetBaseCollectionId() == 0 {

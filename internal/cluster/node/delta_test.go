@@ -58,7 +58,11 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 		if random.IntN(5) == 0 {
 			next.Routing = sent.GetRouting()
 		}
-		delta := proto.CloneOf(EncodeDirective(sent, next))
+		encoded := EncodeDirective(sent, next)
+		if step%2 == 0 {
+			ShareCollectionRecords(encoded)
+		}
+		delta := proto.CloneOf(encoded)
 		wholeBytes, deltaBytes = wholeBytes+proto.Size(next), deltaBytes+proto.Size(delta)
 		require.NoError(t, DecodeDirective(received, delta))
 		require.True(t, proto.Equal(next, delta), "step %d", step)
@@ -70,7 +74,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 // A field that EncodeDirective does not copy would reach a node only in a stream's first directive.
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
-		&seguepb.NodeDirective{}: 14, &seguepb.ReplicaAssignment{}: 6,
+		&seguepb.NodeDirective{}: 14, &seguepb.ReplicaAssignment{}: 7,
 		&seguepb.Routing{}: 3, &seguepb.CollectionRoute{}: 7,
 	} {
 		fields := message.ProtoReflect().Descriptor().Fields()

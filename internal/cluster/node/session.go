@@ -197,6 +197,7 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 	if directiveRevision == 0 {
 		report.AssignedShards = ListAssignedShards(s.env.GetDirective())
 	}
+	report.AcceptsSharedRecords = true
 	report.IsEtcdUnreachable = !s.env.Membership.IsReachable()
 	report.UnreachableAddresses = s.logNodeHealth.listUnreachableAddresses()
 	s.fillHeadroom(report)

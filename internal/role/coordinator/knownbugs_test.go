@@ -2,14 +2,9 @@ package coordinator
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/dev/knownbug"
 )
@@ -17,26 +12,6 @@ import (
 func simulateViolation(t *testing.T, findViolation func(*testCluster) error) (violation error) {
 	runSimulation(t, Config{}, func(c *testCluster) { violation = findViolation(c) })
 	return violation
-}
-
-func TestKnownBugStoredCollectionExceedsTheDirectiveLimit(t *testing.T) {
-	const maxMessageBytes = 1 << 30
-	violation := simulateViolation(t, func(c *testCluster) error {
-		c.startNodes(1, 1)
-		// An earlier release stores this record without a check.
-		enlargeRecord := func(record *seguepb.CollectionRecord) error {
-			record.Attributes = map[string][]byte{"large": make([]byte, 5<<20)}
-			return nil
-		}
-		_, err := c.getTerm().mirror.UpdateCollection(c.ctx, c.createCollection("items", 256), enlargeRecord)
-		require.NoError(c, err)
-		time.Sleep(time.Second)
-		if sizeBytes := proto.Size(c.getDirective("query-0")); sizeBytes > maxMessageBytes {
-			return fmt.Errorf("a directive has %d bytes, and a node accepts %d", sizeBytes, maxMessageBytes)
-		}
-		return nil
-	})
-	knownbug.ExpectFailure(t, "BUG-301", violation)
 }
 
 func TestKnownBugPermitOverloadsTheRemainingReplica(t *testing.T) {

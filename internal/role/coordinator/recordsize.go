@@ -7,8 +7,9 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
-// A directive repeats a collection's record for each shard, and a node refuses a message above 1 GiB. These limits
-// bound that product, summed over the live collections. The remainder is for splits, manifests and filter uses.
+// A directive for a node of an earlier release repeats a collection's record for each shard, and that node refuses a
+// message above 1 GiB. These limits bound that product, summed over the live collections, so that a rollback works.
+// The remainder is for splits, manifests and filter uses.
 const (
 	maxAssignedRecordBytes = 128 << 20
 	// maxAlteredRecordBytes is higher, so that collections at the first limit can still be indexed and loaded.

@@ -36,7 +36,14 @@ func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
 	for {
 		select {
 		case directive := <-session.directives:
-			if err := stream.Send(node.EncodeDirective(previous, directive)); err != nil {
+			encoded := node.EncodeDirective(previous, directive)
+			if first.GetAcceptsSharedRecords() {
+				node.ShareCollectionRecords(encoded)
+			}
+			if err := node.CheckDirectiveSize(encoded); err != nil {
+				return err
+			}
+			if err := stream.Send(encoded); err != nil {
 				return err
 			}
 			if first.GetAcceptsDeltas() {

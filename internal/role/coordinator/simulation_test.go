@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
@@ -50,6 +51,8 @@ type testCluster struct {
 	etcdDown    bool
 	etcdFull    bool
 	barrierLogs []uint32
+	// needsRepeatedRecords makes the next streams those of an earlier release.
+	needsRepeatedRecords bool
 	// nextWinnerID, if set, wins the next election.
 	nextWinnerID string
 	// unreachableAddress accepts no connection.
@@ -176,6 +179,7 @@ type testNode struct {
 	unreachableAddresses []string
 	usedCores            float32
 	filterUses           map[uint64]*seguepb.FilterUses
+	maxDirectiveBytes    int
 }
 
 func newRegistration(id string, generation format.Generation, capabilities ...string) *seguepb.NodeRegistration {
@@ -399,10 +403,15 @@ func (s *testStream) Send(directive *seguepb.NodeDirective) error {
 	if err := s.waitWhilePaused(); err != nil {
 		return err
 	}
+	sizeBytes := proto.Size(directive)
+	if err := node.DecodeDirective(nil, directive); err != nil {
+		return err
+	}
 	if s.node.coordinator != nil {
 		s.node.coordinator.ApplyDirective(directive)
 	}
 	s.cluster.runLocked(func() {
+		s.node.maxDirectiveBytes = max(s.node.maxDirectiveBytes, sizeBytes)
 		loadTimes := map[placement.ShardKey]time.Time{}
 		for _, replica := range directive.GetReplicas() {
 			key := placement.ShardKey{CollectionID: replica.GetCollection().GetId(), ShardID: replica.GetShardId()}
@@ -442,7 +451,7 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 		Ready: s.node.directive != nil && !s.node.isStale, BucketError: new(s.node.bucketError),
 		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(), UsedCores: s.node.usedCores,
 		FilterUses: s.node.filterUses, IsEtcdUnreachable: s.node.isEtcdUnreachable,
-		UnreachableAddresses: s.node.unreachableAddresses,
+		UnreachableAddresses: s.node.unreachableAddresses, AcceptsSharedRecords: !s.cluster.needsRepeatedRecords,
 	}
 	if s.revision == 0 {
 		report.AssignedShards = node.ListAssignedShards(s.node.directive)
