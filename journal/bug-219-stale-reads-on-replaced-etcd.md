@@ -17,9 +17,10 @@ owner that has read the new cluster record also [ignores the old etcd](bug-304-r
 
 **A quick replacement.** An owner noticed a silent loss of its leader only after 15 s, and a leader that of the bucket after 6 s. An owner now probes its leader twice a second, and reads no key
 after 2.5 s without an answer. The leader's limit is 3.5 s. Both precede the end of a claim, which takes 4 s (`TestALeaderThatAnswersNoProbeIsSilent`, `TestLeaderMayBeSupersededBeforeAClaimCanSucceed`).
-The overlap was not reproduced on a cluster.
+The 2.5 s count from the start of the probe, because a paused owner reads an old response when it resumes (`TestALateResponseOfTheLeaderIsNoContact`). The overlap was not reproduced on a cluster.
 
-**What remains has no fix** while reads must continue in a bucket outage of any length, and etcd may be replaced at any time. Let a zone hold etcd and every running coordinator.
+**What remains has no fix** while reads must continue in a bucket outage of any length, and etcd may be replaced at any time. Let a zone hold etcd and every coordinator that
+its leader has seen in the minute before it lost the bucket.
 
 | Execution | Events | Required |
 | --- | --- | --- |
@@ -30,6 +31,13 @@ The overlap was not reproduced on a cluster.
 In C, the zone receives exactly the messages of A, and the new nodes those of B. So both answer, and a read is stale. A time limit on A would break its promise.
 Only the operator can exclude C, by stopping the old etcd first. `TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd` shows C.
 
+Two designs exclude C by giving up A or B. Neither was built, because each breaks a released promise under a single ordinary fault.
+
+| Design | What breaks |
+| --- | --- |
+| The key renews a lease for at most T after the last bucket request, and a successor on a new etcd waits for T. | Every bucket outage above T stops all reads. With T above the tested 60 s, a start on an empty etcd after a crash refuses writes for that long. |
+| A successor on a new etcd waits until the previous owner or an operator confirms. | After the loss of a zone, or on a copy of the bucket, writes never resume without an operator. |
+
 ## Follow-up: BUG-655
 
 An independent tester (a model) of failover found that reads failed in a bucket outage within a minute after a standby was replaced under another ID. Only the same ID cleared a loss.
@@ -38,3 +46,4 @@ belongs to the remainder above at once instead of after a minute. A replacement 
 
 That refusal cannot be removed safely. In one execution, one of three coordinators crashes, and then the bucket fails. In another, that coordinator is cut off, the leader's zone then loses the bucket, and the
 coordinator leads on a new etcd. The zone receives the same messages in both, and must refuse in the second.
+The same holds for a standby that crashes during the outage, or in the minute before it, without a replacement. A closed port is no proof of a crash, since a firewall can reset connections.

@@ -26,5 +26,4 @@ corrupts files still commits no compaction. The check of each row's size was not
 | Reloads after a lost machine fail searches. | [BUG-602](bug-602-group-without-a-serving-node.md) was one cause. Concurrent loads still have no limit. The fault run was not repeated. |
 | A new codebook fails searches. | Not run. Until a shard is reassigned, each search probes two codebooks, which needs spare cores. |
 | `shop` collapses. | Reproduced: see [BUG-319](bug-319-saturated-host.md). |
-| A permit overloads the remaining replica. | `TestKnownBugPermitOverloadsTheRemainingReplica` shows it where no node has room for a copy. Withholding the permit would block a restart for as long as the load lasts; that was not tried. |
-| The duplicate of a paused node starts. | `TestKnownBugDuplicateOfAPausedNodeStarts`. A paused process cannot be told from one on a dead host, whose successor must start. |
+| A permit overloads the remaining replica. The duplicate of a paused node starts. | See [their own file](bug-320-permit-and-duplicate.md). |

@@ -13,6 +13,8 @@
 **Cost.** Under such a load, each wave of a restart waits for 2 minutes.
 
 **What remains.** If searches need 14 cores for ever and two nodes have 10 each, every grant overloads one, and without a grant no restart ends. No rule achieves both.
+A wait without a timeout was rejected: the estimate counts all CPU use as searches, and clients with a fixed concurrency saturate any number of nodes.
+`TestKnownBugPermitOverloadsTheRemainingReplica` shows the grant after the timeout.
 
 ## The duplicate
 
@@ -20,7 +22,11 @@
 
 **Fix.** The starting node repeats a call that times out, until the process answers, its port closes or its registration expires.
 
+**A failed attempt.** The calls first shared one connection. gRPC gives up on a silent one after 2 s, and then fails each call like one to a closed port, so the duplicate started 2 s later.
+The test had waited for only 1 s. Each call now has its own connection.
+
 **Test.** `TestTheDuplicateOfAPausedNodeDoesNotStart`. It replaces the silent predecessor in `TestARestartedNodeDoesNotWaitForTheRegistrationsOfDeadProcesses`, which asserted the bug.
+On real processes, the duplicate of a node that was paused for 3.3 s exited without starting. After a pause of 12 s it had started, and the resumed node exited.
 
 **Cost.** A successor at another address starts up to 6 s after its predecessor's host has died.
 

@@ -20,4 +20,5 @@ writer has seen the commit. For the same reason, an armed gate that is recovered
 acknowledgement is sent. The bucket and etcd are equal in both, and an old binary must be refused in the first. So it is refused in the second.
 Likewise, a cluster record that is lost between its commit and the update of its shadow leaves the same shadow as one that is lost while armed.
 
-That proof does not cover a first write that the log refuses for certain, such as under backpressure. The log's owner could commit the gate after it has admitted the write. That was not tried.
+A proxy asks each log for backpressure, damage and an owner before it commits the gate, so those refusals keep the rollback. A write that a log refuses after that check, or that fails, does not.
+The owner could commit the gate later, after its admission. That would narrow the interval without closing it, and was not tried.

@@ -8,4 +8,4 @@
 
 **Fix.** Both commands wait while the node owns a log, and name that blocker.
 
-**Test.** `TestDrainAndDecommissionWaitWhileAPermittedNodeOwnsLogs`. The tester's script was not run again.
+**Test.** `TestDrainAndDecommissionWaitWhileAPermittedNodeOwnsLogs`. On real processes, both commands waited after the crash of the other log node, and `decommission` succeeded after its restart.

@@ -40,9 +40,9 @@ continue. So a call carries the last four etcd IDs of its process, and needs one
 | --- | --- |
 | An exclusive key in etcd | A killed node would wait 6 s for its own lease. |
 | Watch whether the predecessor's lease is renewed | An election in etcd renews every lease, also that of a dead process. |
-| Ask the predecessor's address for its incarnation | Chosen. Only an answer counts, so a dead host costs 250 ms and a closed port nothing. |
+| Ask the predecessor's address for its incarnation | Chosen. A closed port costs nothing, and a silent one [waits for its registration](bug-320-permit-and-duplicate.md). |
 
-A paused predecessor looks dead. When it resumes, the coordinator aborts one stream for the other, and both processes repeat
+A predecessor that is paused until its registration expires looks dead. When it resumes, the coordinator aborts one stream for the other, and both processes repeat
 the check; the later registration exits. The status is 1, so that a supervisor starts a replacement as soon as its
 predecessor has gone.
 
