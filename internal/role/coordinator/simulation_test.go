@@ -57,6 +57,8 @@ type testCluster struct {
 	nextWinnerID string
 	// unreachableAddress accepts no connection.
 	unreachableAddress string
+	// silentAddress lets each probe time out.
+	silentAddress string
 	// extraRegistrations are in etcd and have no stream.
 	extraRegistrations []*seguepb.NodeRegistration
 	incarnation        uint64
@@ -244,10 +246,16 @@ func (c *testCluster) startNodes(generation format.Generation, queryCount int) {
 	})
 }
 
-func (c *testCluster) canReachPort(_ context.Context, address string) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.nodes[address] != nil && address != c.unreachableAddress
+func (c *testCluster) canReachPort(ctx context.Context, address string) (isReachable bool) {
+	var isSilent bool
+	c.runLocked(func() {
+		isSilent = address == c.silentAddress
+		isReachable = c.nodes[address] != nil && address != c.unreachableAddress && !isSilent
+	})
+	if isSilent {
+		<-ctx.Done()
+	}
+	return isReachable
 }
 
 func (c *testCluster) stopNode(id string) {
