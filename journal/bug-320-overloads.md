@@ -7,7 +7,7 @@
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | One lagging shard refused every collection of its log. | The leader marked the log. | It marks the collection's route. | `TestLaggingShardRefusesOnlyTheWritesOfItsCollection` |
-| A write overload refused small writes. | A proxy shed writes of any size. | Small ones are exempt. | `TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite` |
+| A write overload refused small writes. | A proxy shed writes of any size. | Small ones are exempt, and a [window](bug-320-write-window.md) keeps them from waiting for a burst. | `TestWriteOverloadUsesTheLogAndStallsNoSmallWrite` |
 | An assignment above 1.5 MiB blocked every permit. | etcd refused the value, which counts as an outage. | The value omits the shards that do not fit. A successor takes them from the reports. | `TestEtcdAcceptsTheAssignmentOf100000Shards` |
 | One replica's corrupting disk failed every compaction. | Its checksum error counted as damage of the output in the bucket. | Another replica's verification overrules it. | `TestOutputIsCommittedAlthoughTheDiskOfOneReplicaCorruptsIt` |
 | A merge could exceed Parquet's 2 GiB page. | Segments were cut by the average row, and sorting by list can put the large rows together. | A segment also ends at 1 GiB of variable-width values. | `TestSegmentIsCutBeforeItsValuesExceedThePageLimit`, with a limit of 1,000 bytes |
@@ -22,7 +22,6 @@ corrupts files still commits no compaction. The check of each row's size was not
 
 | Item | State |
 | --- | --- |
-| A small write waits for an admitted burst. | `TestKnownBugSmallWriteWaitsForAnAdmittedBurst`: 8.3 s behind 256 MiB at 30 MiB/s. A window that held the burst in the proxy caused [BUG-663](bug-663-write-window-refuses-bursts.md), and was removed. |
 | Reloads after a lost machine fail searches. | [BUG-602](bug-602-group-without-a-serving-node.md) was one cause. Concurrent loads still have no limit. The fault run was not repeated. |
 | A new codebook fails searches. | Not run. Until a shard is reassigned, each search probes two codebooks, which needs spare cores. |
 | `shop` collapses. | Reproduced: see [BUG-319](bug-319-saturated-host.md). |
