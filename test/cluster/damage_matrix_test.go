@@ -305,7 +305,10 @@ func (image *bucketImage) restoreCluster(t *testing.T) *testCluster {
 	}
 	require.NoError(t, c.LaunchNode(c.ctx, localcluster.ServiceBalancer, localcluster.NodeOptions{}))
 	for key, data := range image.objects {
-		require.NoError(t, objstore.Create(c.ctx, c.store, key, data, nil))
+		// A restore to another store omits these objects.
+		if !strings.HasPrefix(key, catalog.BucketNamesPrefix) {
+			require.NoError(t, objstore.Create(c.ctx, c.store, key, data, nil))
+		}
 	}
 	return c
 }
