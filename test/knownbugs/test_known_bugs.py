@@ -22,6 +22,7 @@ CASES = [
     ("BUG-221", "node_query_iterator_repeats_and_omits_rows"),
     ("BUG-624", "node_string_keys_are_not_escaped"),
     ("BUG-626", "node_changes_invalid_values"),
+    ("BUG-756", "orm_query_iterator_omits_extreme_keys"),
     ("BUG-308", "proxy_without_etcd_misses_new_leader"),
     ("BUG-309", "owner_unreachable_for_proxies_keeps_log"),
     ("BUG-313", "interrupted_upload_on_minio_stops_log"),
