@@ -294,8 +294,10 @@ type NodeReport struct {
 	UnreachableAddresses []string `protobuf:"bytes,51,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
 	// The node decodes ReplicaAssignment.collection_source_index.
 	AcceptsSharedRecords bool `protobuf:"varint,52,opt,name=accepts_shared_records,json=acceptsSharedRecords,proto3" json:"accepts_shared_records,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Proxies: the query nodes in the routing to which the proxy has no connection, sorted.
+	DisconnectedQueryAddresses []string `protobuf:"bytes,53,rep,name=disconnected_query_addresses,json=disconnectedQueryAddresses,proto3" json:"disconnected_query_addresses,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -487,6 +489,13 @@ func (x *NodeReport) GetAcceptsSharedRecords() bool {
 		return x.AcceptsSharedRecords
 	}
 	return false
+}
+
+func (x *NodeReport) GetDisconnectedQueryAddresses() []string {
+	if x != nil {
+		return x.DisconnectedQueryAddresses
+	}
+	return nil
 }
 
 type ReplicaReport struct {
@@ -2086,7 +2095,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xb1\t\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xf3\t\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -2114,7 +2123,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0fassigned_shards\x18# \x03(\v2\x16.segue.ShardAssignmentR\x0eassignedShards\x12.\n" +
 	"\x13is_etcd_unreachable\x182 \x01(\bR\x11isEtcdUnreachable\x123\n" +
 	"\x15unreachable_addresses\x183 \x03(\tR\x14unreachableAddresses\x124\n" +
-	"\x16accepts_shared_records\x184 \x01(\bR\x14acceptsSharedRecords\x1aP\n" +
+	"\x16accepts_shared_records\x184 \x01(\bR\x14acceptsSharedRecords\x12@\n" +
+	"\x1cdisconnected_query_addresses\x185 \x03(\tR\x1adisconnectedQueryAddresses\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +

@@ -26,6 +26,23 @@ type DrainPlan struct {
 type shardMargin struct {
 	key                         ShardKey
 	servingCount, requiredCount int
+	// servingNodes are those whose replica serves, also if it is not counted.
+	servingNodes []*Node
+}
+
+// findDependentProxy returns a proxy whose only connection to a serving replica is that to node, or "".
+func (m *shardMargin) findDependentProxy(node *Node) string {
+	others := slices.DeleteFunc(slices.Clone(m.servingNodes), func(other *Node) bool { return other == node })
+	if len(others) == 0 {
+		return ""
+	}
+	for _, proxyID := range others[0].DisconnectedProxyIDs {
+		isConnected := func(holder *Node) bool { return !slices.Contains(holder.DisconnectedProxyIDs, proxyID) }
+		if isConnected(node) && !slices.ContainsFunc(others, isConnected) {
+			return proxyID
+		}
+	}
+	return ""
 }
 
 type drainPlanner struct {
@@ -41,6 +58,7 @@ type drainPlanner struct {
 // one, not serving. The others take their searches.
 // Invariant: no grant leaves a capability without a ready node, or more than a quarter of the proxies
 // (at least one) not ready.
+// Invariant: no grant takes from a proxy its only connection to the serving replicas of a shard.
 // Invariant: a leaving node gets no permit while it holds a replica.
 // Invariant: no grant overloads a query node if a restart, a load or a temporary copy can prevent that.
 func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []string) DrainPlan {
@@ -84,6 +102,7 @@ func PlanDrains(nodes []Node, shards []Shard, replicas Replicas, logOwners []str
 			if node.isCountedReplica(margin.key) {
 				margin.servingCount--
 			}
+			margin.servingNodes = slices.DeleteFunc(margin.servingNodes, func(other *Node) bool { return other == node })
 		}
 		planner.addReadyCounts(node, -1)
 	}
@@ -141,6 +160,9 @@ func newDrainPlanner(nodes []Node, shards []Shard, replicas Replicas) *drainPlan
 			if node.isCountedReplica(shard.Key) {
 				margin.servingCount++
 			}
+			if node.Serving[shard.Key] {
+				margin.servingNodes = append(margin.servingNodes, node)
+			}
 		}
 	}
 	return planner
@@ -167,6 +189,9 @@ func (p *drainPlanner) findBlocker(node *Node) string {
 		}
 		if node.isCountedReplica(margin.key) && margin.servingCount <= margin.requiredCount {
 			return fmt.Sprintf("%s has %d other serving replicas and needs %d", margin.key, margin.servingCount-1, margin.requiredCount)
+		}
+		if proxyID := margin.findDependentProxy(node); proxyID != "" {
+			return fmt.Sprintf("%s has no connection to another serving replica of %s", proxyID, margin.key)
 		}
 	}
 	if !node.Ready {

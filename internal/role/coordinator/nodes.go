@@ -72,6 +72,8 @@ type nodeState struct {
 	adopted  bool
 	replicas map[placement.ShardKey]*seguepb.ReplicaReport
 	serving  map[placement.ShardKey]bool
+	// servingStart is set until every proxy has reported on its connection to the node.
+	servingStart servingStart
 	// stale has the loaded replicas that neither serve nor report an error.
 	stale map[placement.ShardKey]bool
 	// failedSince holds the time of the first error of each replica that reports one.
@@ -240,6 +242,7 @@ func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
 	usesChanged := s.mergeFilterUsesLocked(report, now)
 	if servingChanged || usesChanged || awaited || !node.adopted || report.GetReady() != previous.GetReady() ||
 		report.GetDrainRequested() != previous.GetDrainRequested() ||
+		!slices.Equal(report.GetDisconnectedQueryAddresses(), previous.GetDisconnectedQueryAddresses()) ||
 		!slices.EqualFunc(report.GetLogs(), previous.GetLogs(), func(left, right *seguepb.LogReport) bool {
 			return left.GetLog() == right.GetLog() && left.GetActive() == right.GetActive()
 		}) {
@@ -283,6 +286,9 @@ func (s *scheduler) indexReplicasLocked(node *nodeState, reports []*seguepb.Repl
 		if s.reporters[key] = slices.DeleteFunc(s.reporters[key], func(other string) bool { return other == id }); len(s.reporters[key]) == 0 {
 			delete(s.reporters, key)
 		}
+	}
+	if len(node.serving) == 0 && len(serving) > 0 {
+		node.servingStart = servingStart{revision: s.revision + 1, time: node.reportTime}
 	}
 	changed := lagChanged || !maps.Equal(serving, node.serving)
 	node.replicas, node.serving, node.stale, node.failedSince = replicas, serving, stale, failedSince
@@ -370,6 +376,7 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 	}
 	// During an outage, no fault distinguishes one node from another.
 	hasOutage := s.describeOutageLocked() != ""
+	disconnectedProxyIDs := s.listDisconnectedProxiesLocked()
 	for _, id := range s.nodeIDs {
 		node := s.nodes[id]
 		if s.isExpired(node, now) {
@@ -399,6 +406,8 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 			CoreCount:      float64(node.registration.GetCoreCount()),
 		}
 		planned.IsLastResort = planned.Faulty && node.report.GetBucketError() == ""
+		planned.DisconnectedProxyIDs = disconnectedProxyIDs[node.registration.GetAddress()]
+		planned.WarmingUp = s.awaitsProxyReportsLocked(node, now) || planned.WarmingUp
 		planned.Host, _, _ = net.SplitHostPort(node.registration.GetAddress())
 		if node.hasCapability(placement.CapabilityProxy) && now.Sub(node.readySince) < proxyWarmupPeriod {
 			planned.WarmingUp, s.timerPending = true, true

@@ -181,7 +181,9 @@ type testNode struct {
 	unreachableAddresses []string
 	usedCores            float32
 	filterUses           map[uint64]*seguepb.FilterUses
-	maxDirectiveBytes    int
+	// disconnectedQueryAddresses are reported once the node's routing has them.
+	disconnectedQueryAddresses []string
+	maxDirectiveBytes          int
 }
 
 func newRegistration(id string, generation format.Generation, capabilities ...string) *seguepb.NodeRegistration {
@@ -460,6 +462,15 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(), UsedCores: s.node.usedCores,
 		FilterUses: s.node.filterUses, IsEtcdUnreachable: s.node.isEtcdUnreachable,
 		UnreachableAddresses: s.node.unreachableAddresses, AcceptsSharedRecords: !s.cluster.needsRepeatedRecords,
+	}
+	for _, address := range s.node.disconnectedQueryAddresses {
+		for _, route := range s.node.directive.GetRouting().GetCollections() {
+			if slices.ContainsFunc(route.GetShards(), func(shard *seguepb.ShardRoute) bool {
+				return slices.Contains(shard.GetAddresses(), address)
+			}) {
+				report.DisconnectedQueryAddresses = append(report.DisconnectedQueryAddresses, address)
+			}
+		}
 	}
 	if s.revision == 0 {
 		report.AssignedShards = node.ListAssignedShards(s.node.directive)

@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,6 +73,19 @@ func (p *nodePool) retainNodes(listed map[*queryNode]bool) {
 			entry.unlistedSince = time.Now()
 		}
 	}
+}
+
+// listDisconnectedAddresses returns the value of NodeReport.disconnected_query_addresses.
+func (p *nodePool) listDisconnectedAddresses() (addresses []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for address, entry := range p.entries {
+		if entry.unlistedSince.IsZero() && entry.node.connection.Load() == nil {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
 }
 
 func (p *nodePool) sweepNodes() {
