@@ -132,18 +132,21 @@ func (c *coordinator) RestoreSnapshot(ctx context.Context, request *seguepb.Snap
 	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.SnapshotList, error) {
 		target := callTarget{name: request.GetCollectionName()}
 		var list *seguepb.SnapshotList
+		removeRestore := func() {}
 		err := t.editor.runCall(ctx, target, func(ctx context.Context) error {
 			directory := t.mirror.GetDirectory()
 			record := directory.GetSnapshots()[request.GetName()].GetCollection()
-			err := cmp.Or(catalog.CheckNameIsFree(directory, target.name, 0), checkAddedRecordSize(t.mirror, record))
-			if err != nil {
+			sizeError := t.editor.checkAddedRecordSize(target.name, record)
+			if err := cmp.Or(catalog.CheckNameIsFree(directory, target.name, 0), sizeError); err != nil {
 				return err
 			}
+			removeRestore = t.editor.restores.addRestore(target.name, record)
 			return t.editor.prepareCreation(ctx, target.name)
 		})
 		if err == nil {
 			list, err = t.maintainer.RestoreSnapshot(ctx, request)
 		}
+		removeRestore()
 		// ALREADY_EXISTS tells a repetition that the first call has succeeded, so it needs the same confirmation.
 		if err != nil && status.Code(err) != codes.AlreadyExists {
 			return nil, err

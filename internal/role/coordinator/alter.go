@@ -79,7 +79,7 @@ func (e *catalogEditor) applyAlteration(
 		if err := alterRecord(record, request); err != nil {
 			return err
 		}
-		return checkAlteredRecordSize(e.mirror, record)
+		return e.checkAlteredRecordSize(record)
 	})
 	if err != nil || newName == name {
 		return err

@@ -43,6 +43,8 @@ type testCluster struct {
 	running sync.WaitGroup
 	store   *objstore.Memory
 	config  Config
+	// newMaintainer, if set before the first node starts, replaces idleMaintainer.
+	newMaintainer func() maintainer
 
 	mutex       sync.Mutex
 	nodes       map[string]*testNode
@@ -206,7 +208,12 @@ func (c *testCluster) startNode(id string, generation format.Generation, capabil
 		env.Store = member.bucket
 		member.coordinator = newCoordinator(env, c.config, c)
 		member.coordinator.canReachPort = c.canReachPort
-		member.coordinator.newMaintainer = func(*catalog.Mirror, state.Host) (maintainer, error) { return idleMaintainer{}, nil }
+		member.coordinator.newMaintainer = func(*catalog.Mirror, state.Host) (maintainer, error) {
+			if c.newMaintainer != nil {
+				return c.newMaintainer(), nil
+			}
+			return idleMaintainer{}, nil
+		}
 		member.coordinator.runLogBarrier = func(_ context.Context, log uint32) (wal.BarrierResult, error) {
 			c.runLocked(func() { c.barrierLogs = append(c.barrierLogs, log) })
 			return wal.BarrierResult{}, nil
