@@ -23,10 +23,12 @@ CASES = [
     ("BUG-624", "node_string_keys_are_not_escaped"),
     ("BUG-626", "node_changes_invalid_values"),
     ("BUG-756", "orm_query_iterator_omits_extreme_keys"),
-    ("BUG-308", "proxy_without_etcd_misses_new_leader"),
-    ("BUG-309", "owner_unreachable_for_proxies_keeps_log"),
     ("BUG-313", "interrupted_upload_on_minio_stops_log"),
     ("BUG-628", "iterators_refuse_filter_params"),
+]
+FIXED_CASES = [
+    "proxy_without_etcd_misses_new_leader",
+    "owner_unreachable_for_proxies_keeps_log",
 ]
 
 
@@ -38,6 +40,15 @@ class BrokenPromiseError(Exception):
 @pytest.mark.xfail(raises=BrokenPromiseError, reason="open bug", strict=False)
 @pytest.mark.parametrize(("bug_id", "script_name"), CASES)
 def test_promise_holds(bug_id: str, script_name: str) -> None:
+    run_case(bug_id, script_name)
+
+
+@pytest.mark.parametrize("script_name", FIXED_CASES)
+def test_fixed_bug_does_not_recur(script_name: str) -> None:
+    run_case("regression", script_name)
+
+
+def run_case(bug_id: str, script_name: str) -> None:
     worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     command = [
         "timeout",
