@@ -6,7 +6,7 @@
 
 **Cause.** The Arrow library formats a time of day modulo 24 hours, and map keys were formatted separately from values.
 
-**Fix.** One function formats values and map keys. It keeps `24:00:00`, and refuses a time outside the day.
+**Fix.** One function formats values and map keys. A key that is a list, a struct or a float16 becomes the JSON text of its value. It keeps `24:00:00`, and refuses a time outside the day.
 
 **Test.** `TestParquetTimeKeepsItsValueOrIsRefused`.
 

@@ -165,7 +165,7 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 		return formatArrowMembers(output, "{}", int(end-start), func(output []byte, index int) ([]byte, error) {
 			key, isText := findArrowText(values.Keys(), int(start)+index)
 			if !isText {
-				if key, err = formatArrowScalar(values.Keys(), int(start)+index); err != nil {
+				if key, err = formatArrowKey(values.Keys(), int(start)+index); err != nil {
 					return nil, err
 				}
 			}
@@ -191,6 +191,15 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 	}
 	text, err := formatArrowScalar(values, row)
 	return jsonvalue.AppendString(output, text), err
+}
+
+// formatArrowKey returns the text of a map key that is no string.
+func formatArrowKey(keys arrow.Array, row int) (string, error) {
+	if id := keys.DataType().ID(); !arrow.IsNested(id) && id != arrow.FLOAT16 {
+		return formatArrowScalar(keys, row)
+	}
+	text, err := formatArrowValue(nil, keys, row)
+	return string(text), err
 }
 
 // formatArrowScalar returns the text of a value or of a map key, or an error if no text has its meaning.

@@ -23,6 +23,10 @@ func TestParquetTimeKeepsItsValueOrIsRefused(t *testing.T) {
 			dataType: arrow.MapOf(types.Time64us, integer), value: `[{"key": 86400000000, "value": 1}]`,
 			expected: `{"24:00:00.000000":1}`,
 		},
+		{
+			dataType: arrow.MapOf(arrow.ListOf(types.Time64us), integer), value: `[{"key": [86400000000], "value": 1}]`,
+			expected: `{"[\"24:00:00.000000\"]":1}`,
+		},
 		{dataType: types.Time64us, value: "86400000001", expectedError: "outside 00:00:00 to 24:00:00"},
 		{dataType: types.Time32ms, value: "-1", expectedError: "outside 00:00:00 to 24:00:00"},
 		{
