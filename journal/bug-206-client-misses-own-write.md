@@ -19,3 +19,6 @@ for 5 s after a proxy has seen the collection lose a name, or has first seen it,
 **New aliases.** A client could create an alias, write through it, and read by name on a proxy that did not know the alias yet. A proxy now concludes that a collection has no alias only from
 names under 0.5 s old, which it polls every 0.25 s. `create_alias` and `alter_alias` return 0.56 s after their barrier, which is their added cost. A write that is concurrent with that call is not covered.
 The tests are `TestReadWithoutALevelIsStrongBeforeItsProxyKnowsOfAnAlias` and `TestAliasCreationReturnsAfterEarlierNamesHaveExpired`.
+
+**Unseen aliases.** An independent tester (a model) of histories paused a proxy while an alias was created, used and dropped, and the next read there missed the write. A proxy whose names were
+0.5 s old at a change now assumes that every collection has just lost a name (`TestReadWithoutALevelIsStrongAfterItsProxyMayHaveMissedAnAlias`).

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"testing"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,18 @@ func TestReadWithoutALevelIsStrongBeforeItsProxyKnowsOfAnAlias(t *testing.T) {
 	f.switchAlias()
 	f.source.nameAge = milvusapi.MaxAliasAge
 	require.True(t, f.isDefaultReadStrong("second"))
+}
+
+// The client has created an alias, written through it and dropped it, while this proxy was paused.
+func TestReadWithoutALevelIsStrongAfterItsProxyMayHaveMissedAnAlias(t *testing.T) {
+	f := newNameFixture(t)
+	f.source.router.getNameAge = f.source.GetNameAge
+	for index, nameAge := range []time.Duration{0, milvusapi.MaxAliasAge} {
+		f.backdateNameLosses()
+		f.source.nameAge = nameAge
+		f.storeDirectory(uint64(3+2*index), map[string]uint64{"first": 1, "second": 2}, 1)
+		require.NoError(t, f.source.ReadNames(t.Context()))
+		f.source.nameAge = 0
+		require.Equal(t, nameAge > 0, f.isDefaultReadStrong("second"))
+	}
 }
