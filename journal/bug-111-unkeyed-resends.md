@@ -18,7 +18,19 @@ reports an unknown outcome, which is true of a resend and of a new call.
 
 **Cost.** A SHA-256 of each write of pymilvus. After a reconnect, which follows every `UNAVAILABLE`, each write makes four more calls to each log for 10 s. [BUG-638](bug-638-false-resends.md) has the new calls that can still get the error.
 
-**Remaining.** Go, Java, pymilvus versions that do not reconnect, and Node's inserts with automatic keys: their resend has the bytes of a new, equal call after the routine
-renewal of a connection, so no server can tell them apart, and a refusal would fail correct programs every minute. For pymilvus 3: a delete by filter, an interrupted attempt that
-itself opened a connection, and a resend that another thread's `DescribeCollection` precedes or that a balancer separates from its `Connect`.
-`TestKnownBugResendOfGoOrJavaAppliesTwice` shows the first.
+## Go, and deletes by filter
+
+The first fix left Go out, because its resend seemed to have the bytes of a new call. That was wrong: the retry interceptor of the Go SDK 2.6.2 sets `x-retry-attempty` on each resend.
+
+**Fix.** That SDK's unkeyed writes log a hash and a delivery notice too, and a marked call looks for an equal write. Deletes by filter of Go and pymilvus do the same.
+The lookup waits up to 1 s for a notice, since an equal call's response may be in transit.
+
+**Tests.** `TestUnkeyedResendOfGoOrPymilvusChangesNoRow` and `TestLookupWaitsForTheNoticeOfAConcurrentEqualWrite` fail without the fix. `test_unkeyed_resend_with_automatic_keys_writes_nothing` uses the SDK.
+
+**Cost.** A SHA-256, a PING, and one call to each log, for each such write; not measured. A real resend takes 1 s longer.
+
+**Withdrawn.** For Java and Node, a version suspected each write within 4 s of the first on a connection without a `Connect`. It stopped their resends in a package test. But busy connections are renewed every 10 s,
+so without any fault it would refuse a write beside an equal one that takes over 1 s. That follows from the code, and was not reproduced. Waiting for the end of the equal write's connection was not tried.
+
+**Remains.** Java, and Node's inserts with automatic keys and deletes by filter (`TestKnownBugResendOfJavaAppliesTwice`). pymilvus, if the version does not reconnect, if the interrupted attempt had itself opened
+its connection, if another thread's `DescribeCollection` precedes the resend, or if a balancer separates it from its `Connect`.

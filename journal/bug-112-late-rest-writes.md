@@ -18,3 +18,7 @@ written meanwhile, and every first write after a change of owner.
 
 **Remaining.** If the FIN is late too: a whole request that is delayed on a reused connection, or together with its connection, has the bytes and the timing of a new one, so no fix
 exists without the client. Stalls under 400 ms and stalled catalog calls are not checked. `TestKnownBugWholeRESTRequestDelayedOnAReusedConnectionUndoesALaterWrite` shows the first.
+
+**Proof for the whole request.** In execution 1, a client sends A on an idle connection, times out, and writes B on another. The network delivers A after B, and the FIN after the response to A. In execution 2,
+the client writes B, then sends A on the idle connection, and waits. The servers receive the same bytes at the same times. The row must end as B in 1, and as A in 2. A refusal in 2 would refuse every write on a
+reused connection, and the same pair exists for a new connection that is delayed with its request. An exchange with the client would tell them apart, but HTTP/1 obliges a client to none. This proof does not cover stalls that the proxy can observe.

@@ -6,11 +6,21 @@
 
 **Cause.** The only second record of a log's end was in the leader's memory.
 
-**Fix.** The owner stores the end in `shadows/log-ends/<log>` every 2 s while it advances, and when it gives up the log. A second tester (a model) showed that the first fix lacked that last write. Each search for the end in the bucket starts there, so a takeover, a reader and
-`check` all meet the gap. Earlier releases ignore the object, and an outdated one is still a lower bound.
+**Fix.** The owner acknowledges a chunk only after it has stored an end above it. A successor stores one above its fence before it acknowledges a resend of an earlier chunk. Each search for the end in the bucket
+starts at the stored end, so a takeover, a reader and `check` all meet the gap. Earlier releases ignore the counters, and an outdated one is still a lower bound. A PUT of the end that takes 3 s causes backpressure, like that of a chunk.
 
-**Tests.** `TestStoredEndRevealsLostLastChunks`, `TestOwnerStoresTheEndWhenItStops`.
+**Failed attempts.** The first fix stored the end every 2 s. A second tester (a model) showed that it lacked a last write when the owner gave up the log. With that write,
+the last 2 s of a crashed owner were still uncovered.
 
-**Cost.** One GET and one PUT every 2 s for each log that is written.
+The next version overwrote one key for each chunk. In a versioned MinIO bucket, a key with 13,500 versions had 7 MB of metadata, and its median PUT took 40 ms against 11 ms for a new key. A busy log writes that many in
+5 minutes. So `shadows/log-ends/<log>` now gets only the first end of each term and of each 1,024 sequences, and names the counter under `trim/ends/` that gets the others.
 
-**Remains.** The chunks of a crashed owner's last 2 s are covered only by the leader's memory. Without a second write before each acknowledgement, their loss leaves the same bucket as if they had never been written.
+**Rejected.** If the two PUTs ran in parallel, a crash could store only the end, and an intact log would count as damaged.
+
+**Tests.** These fail with the periodic write: `TestStoredEndRevealsLostLastChunks`, which now kills the owner directly after the acknowledgement, `TestWriteIsNotAcknowledgedUntilTheEndIsStored`,
+`TestSuccessorAcknowledgesNoChunkOfItsPredecessorUntilTheEndIsStored`, `TestStoredEndsOfALongLogOverwriteNoKeyWithoutBound` and `TestOwnerReplacesADamagedStoredEnd`.
+Four tests of latency on simulated time, in `batch_test.go` and `reservations_test.go`, expect one more PUT. `TestRetriedPutSendsIdenticalBytesAndReadsBack` and `pauseAfterPut` inject their faults only into a chunk's PUT.
+
+**Cost.** Two PUTs for each chunk instead of one, and one more LIST per trim. With simulated PUTs of 25 ms, a write to an idle log takes 50 ms instead of 25.
+
+**Limit.** The loss is silent if the bucket loses the counter too, or if an owner of an earlier release wrote the chunks.

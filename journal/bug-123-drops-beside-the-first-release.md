@@ -15,3 +15,6 @@ with a partial barrier, the leader answers the reuse of the name with `UNAVAILAB
 
 **Remains.** A proxy of the first release still sends a drop to such a leader, and keeps its faults with names. No new node takes part in those calls.
 `TestKnownBugDropIsFinalThroughAProxyAndALeaderOfAPreviousRelease` shows the drop, with the binaries of fe14de3.
+
+**Proof for that drop.** It is applied and acknowledged by those two processes, with their own access to the bucket. The same steps run in a cluster without any new node, so no change of new nodes prevents them.
+The proof does not cover a new proxy beside an old leader or log owner, which could refuse more calls. That has not been attempted.

@@ -23,7 +23,23 @@ This file covers the bug's items about writes.
 A delete by filter, or a write of the same key, can wait for a slow client's PING. For 5 minutes after an alias change, each keyed write through it is decoded again
 and makes at least one more call, for each former target; that was not measured.
 
-**Remaining.** A resent delete by filter without a key reads again, as in [BUG-111](bug-111-unkeyed-resends.md). Owners of earlier releases revoke no token.
-A resend still goes to an alias's new target if its proxy started after the change, or if its first attempt is not wholly logged at the lookup. It also follows a rename
-that gives the name to another collection. `TestKnownBugProxyThatStartsAfterAnAliasChangeSendsAResendToTheNewTarget` shows the cause of the first. It replaces
-`TestKnownBugResendAfterAnAliasChangeAppliesToTheOtherCollection`, whose backend had no alias.
+## Resends after a name has moved
+
+The first fix still sent a resend to the new target in five cases.
+
+| Case | Fix | Test |
+| --- | --- | --- |
+| The proxy started after the change. | The leader stores the last 8 former targets in the record of the new one. A proxy uses them for 5 minutes after its start or an observed change, so no clocks are compared. | `TestProxyThatStartsAfterAnAliasChangeFindsTheFormerTargetInTheRecord`, which replaces the expected failure |
+| A rename gave the name to another collection. | Names have a history like aliases. | `TestRenamedCollectionIsAFormerTargetOfItsPreviousName` |
+| Only some logs had the first attempt. | The resend writes nothing, and its outcome is unknown. | `TestFindWriteRequiresEveryPartAndWritesNothing`, which expected "not found" |
+| The first attempt was still in transit. | The lookup has the former name. An owner that would still accept that name first reads the directory. | `TestLookupUnderAFormerNameMakesTheOwnerReadTheDirectory` |
+| Node's resend had the ID of an equal call to the former target's own name, so the fix of BUG-664 exempted it. | That ID also depends on the alias. | `TestNodeCallThroughAnAliasIsNoResendOfOneToItsFormerTarget` |
+
+`TestKeyedResendFollowsNeitherARenameNorAnAliasChangeBeforeTheProxyStarted` checks the rows on a cluster. Each of these tests fails without its fix.
+
+**Cost.** Node's resend through an alias is not recognized if only one of its two proxies runs an earlier release. Each alias change also writes the new target's record. The lookups also run for 5 minutes after a proxy's start.
+
+**Remains.** Leaders of earlier releases store no former targets, and their owners revoke no token. [BUG-702](bug-702-resend-after-release-or-drop.md) has the case of a dropped target.
+
+Node's resend without a key still follows a rename (`TestKnownBugUnkeyedResendOfNodeFollowsARename`). Its ID equals that of a call to the target's new name in the same millisecond, which
+[BUG-664](bug-664-node-write-through-a-changed-alias.md) shows to be frequent. An ID that depends on every name would fix it, but then no resend of Node would be recognized between a released proxy and a new one.

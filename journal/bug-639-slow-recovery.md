@@ -14,5 +14,12 @@ The fix of [BUG-104](bug-104-forgotten-request-ids.md) caused it; no release had
 
 **Cost.** One PUT and one DELETE per 256 chunks, and one LIST per trim.
 
-**Remaining.** Released owners write no checkpoints, so the first takeover from one still reads every untrimmed chunk, now 256 at a time.
-`TestKnownBugKeyedWriteFailsAfterTheTakeoverOfALongLogWithoutCheckpoints` shows a failure at 40,000 chunks and a simulated store latency of 100 ms.
+## A log without checkpoints
+
+Released owners write no checkpoints, so the first takeover from one still reads every untrimmed chunk, 256 at a time. A keyed write failed at 40,000 chunks and a simulated store latency of 100 ms.
+
+**Fix.** The owner's refusal states how many chunks it has loaded, and each increase restarts the proxy's timeout of 15 s.
+
+**Tests.** `TestKeyedWriteOutlastsTheTakeoverOfALongLogWithoutCheckpoints` replaces the expected failure. `TestKeyedWriteFailsIfATakeoverMakesNoProgress` guards the timeout.
+
+**Cost.** Such a write waits for the reads, once per log and upgrade. It cannot be admitted sooner, because any of those chunks may have its first attempt. Released proxies still give up after 15 s.

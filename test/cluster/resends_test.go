@@ -45,6 +45,13 @@ func (c *testCluster) requireRESTData(path, idempotencyKey, body string) string 
 	return string(answer.Data)
 }
 
+func (c *testCluster) requireFormerTargetError(path, idempotencyKey, body string) {
+	c.t.Helper()
+	answer := c.startRESTCall(path, idempotencyKey, body)()
+	require.NotZero(c.t, answer.Code)
+	require.Contains(c.t, answer.Message, "send it with a new key to write to the current collection")
+}
+
 func (c *testCluster) requireRESTCount(expected int, name, filter string) {
 	c.t.Helper()
 	query := `{"collectionName":%q,"filter":%q,"outputFields":["count(*)"],"consistencyLevel":"Strong"}`
@@ -61,22 +68,23 @@ func TestKeyedResendAfterAnAliasChangeIsNotAppliedToTheNewTarget(t *testing.T) {
 	}
 	c.requireRESTData("entities/insert", "", `{"collectionName":"second",`+rows)
 	c.requireRESTData("aliases/create", "", `{"collectionName":"first","aliasName":"live"}`)
-	sendWrites := func(key string) (insertResult string) {
-		insertResult = c.requireRESTData("entities/insert", key, `{"collectionName":"live",`+rows)
-		c.requireRESTData("entities/upsert", key, `{"collectionName":"live","data":[{"id":1,"vector":[1,2],"label":3}]}`)
-		c.requireRESTData("entities/delete", key, `{"collectionName":"live","filter":"label == 2"}`)
-		return insertResult
+	sendWrites := func(sendCall func(path, body string)) {
+		sendCall("entities/insert", `{"collectionName":"live",`+rows)
+		sendCall("entities/upsert", `{"collectionName":"live","data":[{"id":1,"vector":[1,2],"label":3}]}`)
+		sendCall("entities/delete", `{"collectionName":"live","filter":"label == 2"}`)
 	}
 	requireCounts := func(name string, counts ...int) {
 		for index, count := range counts {
 			c.requireRESTCount(count, name, fmt.Sprint("label == ", index+1))
 		}
 	}
-	firstResult := sendWrites("a")
+	sendWrites(func(path, body string) { c.requireRESTData(path, "a", body) })
 	c.requireRESTData("aliases/alter", "", `{"collectionName":"second","aliasName":"live"}`)
-	require.Equal(t, firstResult, sendWrites("a"))
+	// A proxy that has not learnt the change would answer for the former target.
+	requireCounts("live", 1, 1, 0)
+	sendWrites(func(path, body string) { c.requireFormerTargetError(path, "a", body) })
 	requireCounts("second", 1, 1, 0)
-	require.NotEqual(t, firstResult, sendWrites("b"))
+	sendWrites(func(path, body string) { c.requireRESTData(path, "b", body) })
 	requireCounts("second", 2, 0, 1)
 	requireCounts("first", 1, 0, 1)
 }
@@ -98,4 +106,51 @@ func TestStalledRESTWriteIsRefusedOnlyAfterADeleteThatMatchesItsRows(t *testing.
 	require.Empty(t, finishInsert().Message)
 	c.requireRESTCount(0, "items", "label == 'expired'")
 	c.requireRESTCount(2, "items", "label == 'current'")
+}
+
+func TestKeyedDeleteThatMatchedNoRowIsNotAppliedAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, makeMinimalConfig())
+	c.requireRESTData("collections/create", "", `{"collectionName":"items","dimension":2}`)
+	const deletion = `{"collectionName":"items","filter":"label == 1"}`
+	c.requireRESTData("entities/delete", "a", deletion)
+	c.requireRESTData("entities/delete", "a", deletion)
+	c.requireRESTData("entities/insert", "", `{"collectionName":"items","data":[{"id":1,"vector":[1,2],"label":1}]}`)
+	require.NotZero(t, c.startRESTCall("entities/delete", "a", deletion)().Code)
+	c.requireRESTCount(1, "items", "label == 1")
+	c.requireRESTData("entities/delete", "b", deletion)
+	c.requireRESTCount(0, "items", "label == 1")
+}
+
+func TestKeyedResendKeepsTheRowsOfTheNewTargetAfterAReleaseOrDropOfTheFormerOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, makeMinimalConfig())
+	for _, action := range []string{"release", "drop"} {
+		former, current, alias := action+"_former", action+"_current", action+"_live"
+		makeBody := func(name, fields string) string { return fmt.Sprintf(`{"collectionName":%q%s}`, name, fields) }
+		const rows = `,"data":[{"id":1,"vector":[1,2],"label":1}]`
+		for _, name := range []string{former, current} {
+			c.requireRESTData("collections/create", "", makeBody(name, `,"dimension":2`))
+			c.requireRESTData("entities/insert", "", makeBody(name, rows))
+		}
+		aliasField := fmt.Sprintf(`,"aliasName":%q`, alias)
+		c.requireRESTData("aliases/create", "", makeBody(former, aliasField))
+		calls := [][2]string{
+			{"entities/delete", `,"filter":"label == 1"`},
+			{"entities/delete", `,"filter":"id in [1]"`},
+			{"entities/upsert", `,"data":[{"id":1,"vector":[1,2],"label":2}]`},
+		}
+		for _, call := range calls {
+			c.requireRESTData(call[0], "a", makeBody(alias, call[1]))
+		}
+		c.requireRESTData("aliases/alter", "", makeBody(current, aliasField))
+		c.requireRESTData("collections/"+action, "", makeBody(former, ""))
+		c.requireRESTCount(1, alias, "label == 1")
+		for _, call := range calls {
+			c.requireFormerTargetError(call[0], "a", makeBody(alias, call[1]))
+			c.requireRESTCount(1, current, "label == 1")
+		}
+		c.requireRESTData(calls[0][0], "b", makeBody(alias, calls[0][1]))
+		c.requireRESTCount(0, current, "label == 1")
+	}
 }

@@ -9,23 +9,25 @@ import (
 	"github.com/segue-db/segue/internal/format/record"
 )
 
-// ErrWriteNotFound is the result of ResendBackend.FindWrite for a write that is not logged as a whole.
+// ErrWriteNotFound is the result of ResendBackend.FindWrite for a write of which no log has a part.
 var ErrWriteNotFound = errors.New("no earlier attempt of the write is logged")
 
-// ResendBackend is a Backend that can find the first attempt of a write whose alias has changed since.
+// ResendBackend is a Backend that can find the first attempt of a write whose name has moved to another collection.
 type ResendBackend interface {
 	Backend
-	// ListFormerTargets returns, under their own names, the other collections that the alias of collection has had
-	// within the time for which logs remember a request.
+	// ListFormerTargets returns, under their own names, the other collections that the requested name of collection
+	// has had within the time for which logs remember a request.
 	ListFormerTargets(collection *Collection) []*Collection
-	// FindWrite writes nothing. It returns what Write returns for a logged resend, or else ErrWriteNotFound.
-	FindWrite(ctx context.Context, request *WriteRequest) (WriteResult, error)
+	// FindWrite writes nothing. It returns what Write returns for a logged resend, or else ErrWriteNotFound. No
+	// attempt under formerName is logged afterwards.
+	FindWrite(ctx context.Context, request *WriteRequest, formerName string) (WriteResult, error)
 }
 
 // lookupBackend resolves every name to target, and only looks for a write.
 type lookupBackend struct {
 	ResendBackend
-	target *Collection
+	target     *Collection
+	formerName string
 	// isConclusive is set if the write was found, or the lookup has failed.
 	isConclusive bool
 }
@@ -34,32 +36,60 @@ func (b *lookupBackend) FindCachedCollection(context.Context, string) (*Collecti
 	return b.target, nil
 }
 
+func (*lookupBackend) ListFormerTargets(*Collection) []*Collection { return nil }
+
+// Write never succeeds: the call may be a replay that is meant for the current target, as after a restore.
 func (b *lookupBackend) Write(ctx context.Context, request *WriteRequest) (WriteResult, error) {
-	result, err := b.FindWrite(ctx, request)
+	_, err := b.FindWrite(ctx, request, b.formerName)
 	b.isConclusive = !errors.Is(err, ErrWriteNotFound)
-	return result, err
+	if err == nil || errors.Is(err, ErrEqualWrite) {
+		err = NewError(ErrOutcomeUnknown, "this call wrote nothing, because an equal one with its key was applied to "+
+			"collection %q, which had the name %q; send it with a new key to write to the current collection",
+			b.target.GetName(), b.formerName)
+	}
+	return WriteResult{}, err
 }
 
-// findEarlierResult answers a resend whose first attempt went to a former target of the alias of collection. For any
-// other call it returns nil twice. A request ID depends on the collection and its schema, so call runs for each target.
-func (s *Server) findEarlierResult(
+// isLookup reports whether s only looks for an earlier attempt. That attempt has passed the checks that depend on the
+// target's state, so they do not apply again.
+func (s *Server) isLookup() bool {
+	_, isLookup := s.backend.(*lookupBackend)
+	return isLookup
+}
+
+// getRequestedAlias returns the alias that the client has used, or "". Node's calls within a millisecond share their
+// key, so only the alias distinguishes a call through it from an equal one to its former target.
+func (s *Server) getRequestedAlias(collection *Collection) string {
+	if lookup, isLookup := s.backend.(*lookupBackend); isLookup {
+		return lookup.formerName
+	}
+	return collection.GetAlias()
+}
+
+// checkFormerTargets fails for a resend whose first attempt went to a former target of the name of collection.
+// A request ID depends on the collection and its schema, so call runs for each target.
+func (s *Server) checkFormerTargets(
 	ctx context.Context, collection *Collection, call func(*Server) (*milvuspb.MutationResult, error),
-) (*milvuspb.MutationResult, error) {
+) error {
 	backend, canFindWrites := s.backend.(ResendBackend)
-	if !canFindWrites || collection.GetAlias() == "" {
-		return nil, nil
+	if !canFindWrites {
+		return nil
 	}
 	for _, target := range backend.ListFormerTargets(collection) {
-		// The Node SDK's key cannot tell a resend from an equal write to the former target's own name.
-		if findIdempotencyKey(ctx, target) == "" {
+		// Without an alias, Node's ID is also that of a concurrent call to the target's current name.
+		hasNodeID := findNodeCallKey(ctx) != "" && collection.GetAlias() != ""
+		if findIdempotencyKey(ctx, target) == "" && !hasNodeID {
 			continue
 		}
-		lookup := &lookupBackend{ResendBackend: backend, target: target}
-		if result, err := call(NewServer(lookup)); lookup.isConclusive {
-			return result, err
+		lookup := &lookupBackend{ResendBackend: backend, target: target, formerName: GetRequestedName(collection)}
+		_, err := call(NewServer(lookup))
+		// Only a request that does not fit the target's schema needs no lookup.
+		isAbsent := err == nil || errors.Is(err, ErrWriteNotFound) || isNameDependent(err) || errors.Is(err, ErrUnsupported)
+		if lookup.isConclusive || !isAbsent {
+			return err
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // retargetedPut has the schema timestamp of target. REST, or an SDK after a refusal, builds a resend for the current one.
@@ -72,16 +102,16 @@ func (r retargetedPut) GetSchemaTimestamp() uint64 { return getSchemaTimestamp(r
 
 func (s *Server) findEarlierPut(
 	ctx context.Context, collection *Collection, request putRequest, operation record.Operation,
-) (*milvuspb.MutationResult, error) {
-	return s.findEarlierResult(ctx, collection, func(lookup *Server) (*milvuspb.MutationResult, error) {
+) error {
+	return s.checkFormerTargets(ctx, collection, func(lookup *Server) (*milvuspb.MutationResult, error) {
 		return lookup.putRows(ctx, retargetedPut{request, lookup.backend.(*lookupBackend).target}, operation)
 	})
 }
 
 func (s *Server) findEarlierDelete(
 	ctx context.Context, collection *Collection, request *milvuspb.DeleteRequest,
-) (*milvuspb.MutationResult, error) {
-	return s.findEarlierResult(ctx, collection, func(lookup *Server) (*milvuspb.MutationResult, error) {
+) error {
+	return s.checkFormerTargets(ctx, collection, func(lookup *Server) (*milvuspb.MutationResult, error) {
 		return lookup.runDelete(ctx, request)
 	})
 }

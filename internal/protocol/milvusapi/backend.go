@@ -79,6 +79,8 @@ type WriteRequest struct {
 	ContentHash uint64
 	// Write fails without an effect if a log of the collection has a write with one of ExcludedContentHashes.
 	ExcludedContentHashes []uint64
+	// NeedsDeliveryNotice makes ContentHash count only until the response has reached the client.
+	NeedsDeliveryNotice bool
 }
 
 // WriteResult describes a successful write.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -34,17 +33,22 @@ func hashContent(callKey string, collection *Collection, mutation record.Mutatio
 	return binary.LittleEndian.Uint64(id[:])
 }
 
-// writeUnlessEqual is Backend.Write, but returns ErrEqualWrite for what may be an unkeyed resend of pymilvus.
+// writeUnlessEqual is Backend.Write, but returns ErrEqualWrite for what may be an SDK's unkeyed resend.
 // content is the mutation as the client has sent it.
 func (s *Server) writeUnlessEqual(
 	ctx context.Context, request WriteRequest, content record.Mutation,
 ) (WriteResult, error) {
-	if request.ResendID != (chunk.RequestID{}) || !strings.Contains(getHeader(ctx, "user-agent"), "grpc-python") {
+	sdk := identifyResendingSDK(ctx)
+	if request.ResendID != (chunk.RequestID{}) || sdk == otherClient {
 		return s.backend.Write(ctx, &request)
 	}
-	history, hash := getConnectionHistory(ctx), hashContent("", request.Collection, content)
-	mayBeResend, logsHash := history.recordPythonWrite(hash, content.Operation != record.Delete)
+	history, hash := getConnectionHistory(ctx), hashContent(findNodeCallKey(ctx), request.Collection, content)
+	mayBeResend, logsHash := IsMarkedAsResend(ctx), true
+	if sdk == pythonSDK {
+		mayBeResend, logsHash = history.recordPythonWrite(hash, content.Operation != record.Delete)
+	}
 	periodHash := hash + uint64(time.Now().UnixNano()/int64(contentHashPeriod))
+	request.NeedsDeliveryNotice = true
 	if logsHash {
 		request.ContentHash = periodHash
 	}
@@ -54,7 +58,7 @@ func (s *Server) writeUnlessEqual(
 	// The clock of the first attempt's proxy can be ahead.
 	request.ExcludedContentHashes = []uint64{periodHash, periodHash - 1, periodHash + 1}
 	result, err := s.backend.Write(ctx, &request)
-	if err == nil || errors.Is(err, ErrEqualWrite) {
+	if sdk == pythonSDK && (err == nil || errors.Is(err, ErrEqualWrite)) {
 		history.recordPythonAnswer(hash)
 	}
 	return result, err
@@ -94,26 +98,33 @@ func makeKeyLookup(collection *Collection, keys *column.Column) ReadOptions {
 	return ReadOptions{Strong: true, Filter: filter.MatchValues(keyField, keys), Limit: keys.Len()}
 }
 
-// writeDeletePage writes one page of a delete by filter. With an idempotency key, the first page of a resend is an
-// equal write, so that it removes no row that has come to match since the first attempt.
+// writeDeletePage writes one page of a delete by filter. The first page of a resend is an equal write, so that it
+// removes no row that has come to match since the first attempt.
 func (s *Server) writeDeletePage(
 	ctx context.Context, request *WriteRequest, pageFilter *seguepb.Expression,
-) (WriteResult, error) {
+) (result WriteResult, err error) {
 	request.Filter = pageFilter
-	if callKey := findIdempotencyKey(ctx, request.Collection); callKey != "" {
-		encodedFilter, err := proto.MarshalOptions{Deterministic: true}.Marshal(pageFilter)
-		if err != nil {
-			return WriteResult{}, err
-		}
+	encodedFilter, err := proto.MarshalOptions{Deterministic: true}.Marshal(pageFilter)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	callKey := findIdempotencyKey(ctx, request.Collection)
+	if callKey != "" {
 		request.ContentHash = hashContent(callKey+":"+string(encodedFilter), request.Collection, request.Mutation)
 		request.ExcludedContentHashes = []uint64{request.ContentHash}
+		result, err = s.backend.Write(ctx, request)
+	} else {
+		content := record.Mutation{Operation: record.Delete, Rows: column.Batch{{}, {Data: encodedFilter}}}
+		result, err = s.writeUnlessEqual(ctx, *request, content)
 	}
-	result, err := s.backend.Write(ctx, request)
 	if !errors.Is(err, ErrEqualWrite) {
 		return result, err
 	}
 	if matches, err := request.ReadRows(ctx); err == nil && matches.Len() == 0 {
 		return WriteResult{}, nil
+	}
+	if callKey == "" {
+		return WriteResult{}, ErrEqualWrite
 	}
 	return WriteResult{}, NewError(ErrOutcomeUnknown, "a delete with this idempotency key and filter was applied "+
 		"in whole or in part; send it with a new key to delete the rows that match now")

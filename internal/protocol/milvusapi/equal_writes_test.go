@@ -112,15 +112,20 @@ type sdkClient struct {
 }
 
 func reconnectSDK(t *testing.T, server *Server, userAgent string) sdkClient {
+	client := dialSDK(t, server, userAgent)
+	_, err := client.Connect(client.ctx, &milvuspb.ConnectRequest{})
+	require.NoError(t, err)
+	return client
+}
+
+// dialSDK opens a connection without a call of Connect.
+func dialSDK(t *testing.T, server *Server, userAgent string) sdkClient {
 	connection, err := grpc.NewClient(connectClient(t, server).Target(),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithUserAgent(userAgent))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "identifier", "4294967296", "client-request-unixmsec", "1")
-	client := sdkClient{milvuspb.NewMilvusServiceClient(connection), ctx}
-	_, err = client.Connect(ctx, &milvuspb.ConnectRequest{})
-	require.NoError(t, err)
-	return client
+	return sdkClient{milvuspb.NewMilvusServiceClient(connection), ctx}
 }
 
 // startSDK connects a new client, which has no cached schema.
@@ -244,11 +249,49 @@ func (b *rowBackend) checkSingleRow() error {
 	return nil
 }
 
-func TestKnownBugResendOfGoOrJavaAppliesTwice(t *testing.T) {
+// dialForResend returns the client with which an SDK repeats a call after a broken connection.
+func dialForResend(t *testing.T, server *Server, userAgent string) sdkClient {
+	if userAgent == "grpc-python" {
+		return reconnectSDK(t, server, userAgent)
+	}
+	client := dialSDK(t, server, userAgent)
+	if userAgent == "grpc-go" {
+		client.ctx = metadata.AppendToOutgoingContext(client.ctx, "x-retry-attempty", "1")
+	}
+	return client
+}
+
+func TestUnkeyedResendOfGoOrPymilvusChangesNoRow(t *testing.T) {
+	for _, userAgent := range []string{"grpc-go", "grpc-python"} {
+		server, backend := newRowServer(t, true)
+		client := startSDK(t, server, userAgent)
+		require.NoError(t, client.insertRow(1))
+		assert.Equal(t, codes.DeadlineExceeded, status.Code(dialForResend(t, server, userAgent).insertRow(1)), userAgent)
+		assert.NoError(t, backend.checkSingleRow(), userAgent)
+
+		require.NoError(t, client.deleteRows("id > 0"))
+		require.NoError(t, client.insertRow(2))
+		err := dialForResend(t, server, userAgent).deleteRows("id > 0")
+		assert.Equal(t, codes.DeadlineExceeded, status.Code(err), userAgent)
+		assert.Equal(t, 1, backend.countRows(2), userAgent)
+	}
+}
+
+func TestKnownBugResendOfJavaAppliesTwice(t *testing.T) {
 	server, backend := newRowServer(t, true)
-	require.NoError(t, startSDK(t, server, "grpc-go").insertRow(1))
-	_ = reconnectSDK(t, server, "grpc-go").insertRow(1)
+	require.NoError(t, startSDK(t, server, "grpc-java").insertRow(1))
+	_ = dialForResend(t, server, "grpc-java").insertRow(1)
 	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
+}
+
+func TestEqualCallsOnTheFirstConnectionOfAnSDKAllApply(t *testing.T) {
+	for _, userAgent := range []string{"grpc-go", "grpc-java", "grpc-node-js"} {
+		server, backend := newRowServer(t, true)
+		client := startSDK(t, server, userAgent)
+		require.NoError(t, client.insertRow(1))
+		require.NoError(t, client.insertRow(1))
+		assert.Equal(t, 2, backend.countRows(1), userAgent)
+	}
 }
 
 func TestKeyedResendOfADeleteByFilterKeepsTheRowsThatHaveComeToMatch(t *testing.T) {

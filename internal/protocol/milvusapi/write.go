@@ -61,13 +61,13 @@ func (s *Server) putRows(ctx context.Context, request putRequest, operation reco
 	if err != nil {
 		return nil, err
 	}
-	if result, err := s.findEarlierPut(ctx, collection, request, operation); result != nil || err != nil {
-		return result, err
+	if err := s.findEarlierPut(ctx, collection, request, operation); err != nil {
+		return nil, err
 	}
 	if timestamp := request.GetSchemaTimestamp(); timestamp != 0 && timestamp != getSchemaTimestamp(collection) {
 		return nil, NewError(ErrSchemaMismatch, "the request was built for another collection named %q", request.GetCollectionName())
 	}
-	if err := s.schemaRefreshes.checkOmittedFields(ctx, collection, request); err != nil {
+	if err := s.schemaRefreshes.checkOmittedFields(ctx, collection, request); err != nil && !s.isLookup() {
 		return nil, err
 	}
 	rowCount := int(request.GetNumRows())
@@ -80,7 +80,8 @@ func (s *Server) putRows(ctx context.Context, request putRequest, operation reco
 		err = newInvalidError("field %q: an upsert needs the primary key", keyField.GetName())
 	case !hasKeys:
 		err = s.insertWithAutomaticKeys(ctx, collection, rows, rowCount)
-	case keyField.GetAutoId() && operation == record.Insert && !isPropertyEnabled(collection, "allow_insert_auto_id"):
+	case keyField.GetAutoId() && operation == record.Insert && !isPropertyEnabled(collection, "allow_insert_auto_id") &&
+		!s.isLookup():
 		err = newInvalidError("field %q has auto_id, so an insert omits it unless the property allow_insert_auto_id is true", keyField.GetName())
 	default:
 		err = s.writeExplicitKeys(ctx, collection, record.Mutation{Operation: operation, Rows: rows})
@@ -114,10 +115,10 @@ func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest)
 	if err != nil {
 		return nil, err
 	}
-	if result, err := s.findEarlierDelete(ctx, collection, request); result != nil || err != nil {
-		return result, err
+	if err := s.findEarlierDelete(ctx, collection, request); err != nil {
+		return nil, err
 	}
-	if err := checkKeyFilter(ctx, collection, request.GetExpr()); err != nil {
+	if err := checkKeyFilter(ctx, collection, request.GetExpr()); err != nil && !s.isLookup() {
 		return nil, err
 	}
 	expression, err := parseFilter(findReservation(ctx), collection, request.GetExpr(), request.GetExprTemplateValues())
@@ -130,7 +131,7 @@ func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest)
 	if err := checkNodeTemplates(ctx, collection, request, expression); err != nil {
 		return nil, err
 	}
-	if err := s.checkEscapedKeys(ctx, collection, request.GetExpr(), expression); err != nil {
+	if err := s.checkEscapedKeys(ctx, collection, request.GetExpr(), expression); err != nil && !s.isLookup() {
 		return nil, err
 	}
 	var deletedCount int
@@ -149,7 +150,7 @@ func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest)
 // deleteMatches reads the matching keys in ascending pages, always strongly, and deletes each page. After a
 // conflict it reads only the keys of the page again.
 func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expression *seguepb.Expression) (deletedCount int, err error) {
-	if err := checkNotReleased(collection); err != nil {
+	if err := checkNotReleased(collection); err != nil && !s.isLookup() {
 		return 0, err
 	}
 	keyField := schema.FindPrimaryKey(getSchema(collection))

@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
@@ -29,7 +31,7 @@ func listFormerNames(history *aliasHistory) (names []string) {
 	return names
 }
 
-func TestFormerTargetsOfAnAliasAreRecentAndNotDropped(t *testing.T) {
+func TestFormerTargetsOfAnAliasAreRecent(t *testing.T) {
 	f := newNameFixture(t)
 	history := newAliasHistory(f.source.router)
 	assert.Empty(t, listFormerNames(history))
@@ -40,17 +42,40 @@ func TestFormerTargetsOfAnAliasAreRecentAndNotDropped(t *testing.T) {
 	history.changeTimes[aliasTarget{"live", 2}] = time.Now().Add(-2 * wal.ResendWindow)
 	assert.Empty(t, listFormerNames(history))
 	f.moveAlias(4, map[string]uint64{"second": 2}, 2)
-	assert.Empty(t, listFormerNames(history))
+	assert.Equal(t, []string{"first"}, listFormerNames(history), "the logs of a dropped target still have its IDs")
 }
 
-func TestKnownBugProxyThatStartsAfterAnAliasChangeSendsAResendToTheNewTarget(t *testing.T) {
+func TestProxyThatStartsAfterAnAliasChangeFindsTheFormerTargetInTheRecord(t *testing.T) {
 	f := newNameFixture(t)
 	f.moveAlias(2, aliasedCollections, 2)
+	history := newAliasHistory(f.source.router)
+	current := &milvusapi.Collection{Name: "second", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 2}}
+	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 1}}))
+	require.Len(t, history.ListFormerTargets(current), 1)
+	assert.Equal(t, "first", history.ListFormerTargets(current)[0].GetName())
+	history.startTime = time.Now().Add(-2 * wal.ResendWindow)
+	assert.Empty(t, history.ListFormerTargets(current))
+}
+
+func TestKnownBugProxyThatStartsAfterTheDropOfAFormerTargetSendsAResendToTheNewOne(t *testing.T) {
+	f := newNameFixture(t)
+	f.moveAlias(2, map[string]uint64{catalog.FormatReservedName(1, "first"): 1, "second": 2}, 2)
+	current := &milvusapi.Collection{Name: "second", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 2}}
+	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 1}}))
 	var violation error
-	if len(listFormerNames(newAliasHistory(f.source.router))) == 0 {
+	if len(newAliasHistory(f.source.router).ListFormerTargets(current)) == 0 {
 		violation = errors.New("the proxy does not look for the first attempt in the former target")
 	}
 	knownbug.ExpectFailure(t, "BUG-124", violation)
+}
+
+func TestRenamedCollectionIsAFormerTargetOfItsPreviousName(t *testing.T) {
+	f := newNameFixture(t)
+	history := newAliasHistory(f.source.router)
+	f.moveAlias(2, map[string]uint64{"previous": 1, "first": 2}, 1)
+	targets := history.ListFormerTargets(history.routes.table.Load().byName["first"])
+	require.Len(t, targets, 1)
+	assert.Equal(t, "previous", targets[0].GetName())
 }
 
 func TestFindWriteRequiresEveryPartAndWritesNothing(t *testing.T) {
@@ -62,15 +87,15 @@ func TestFindWriteRequiresEveryPartAndWritesNothing(t *testing.T) {
 			ResendID: chunk.RequestID{1}, FirstAutomaticID: firstAutomaticID,
 		}
 	}
-	_, err := w.FindWrite(t.Context(), makeRequest(7, 7))
+	_, err := w.FindWrite(t.Context(), makeRequest(7, 7), "live")
 	require.ErrorIs(t, err, milvusapi.ErrWriteNotFound)
 	require.Zero(t, f.readValue(7))
 	_, err = w.Write(t.Context(), makeRequest(7, 7))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, f.readValue(7))
-	result, err := w.FindWrite(t.Context(), makeRequest(8, 7))
+	result, err := w.FindWrite(t.Context(), makeRequest(8, 7), "live")
 	require.NoError(t, err)
 	assert.EqualValues(t, 7, result.FirstAutomaticID)
-	_, err = w.FindWrite(t.Context(), makeRequest(7, 1, 2, 3, 4, 5, 6, 7, 8, 9))
-	assert.ErrorIs(t, err, milvusapi.ErrWriteNotFound, "one of two logs has the ID")
+	_, err = w.FindWrite(t.Context(), makeRequest(7, 1, 2, 3, 4, 5, 6, 7, 8, 9), "live")
+	assert.ErrorIs(t, err, milvusapi.ErrOutcomeUnknown, "one of two logs has the ID")
 }

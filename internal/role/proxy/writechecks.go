@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -96,6 +97,7 @@ func (o *writeOperation) checkLogForExcludedContent(ctx context.Context, log uin
 
 // findExcludedContent is checkExcludedContent for the log of lookup, which has a token.
 func (o *writeOperation) findExcludedContent(ctx context.Context, lookup wal.Request) error {
+	lookup.NeedsDeliveryNotice = o.request.NeedsDeliveryNotice
 	for _, hash := range o.request.ExcludedContentHashes {
 		// The ID of a part would end its reservation.
 		lookup.ID = chunk.RequestID{}
@@ -111,17 +113,51 @@ func (o *writeOperation) findExcludedContent(ctx context.Context, lookup wal.Req
 	return nil
 }
 
+// deleteAfterRead is writeAfterRead, but logs the content hash of a keyed delete also if no row matches. Otherwise a
+// resend, or a delayed first attempt, would delete the rows that have come to match.
+func (o *writeOperation) deleteAfterRead(ctx context.Context) error {
+	err := o.writeAfterRead(ctx)
+	isLogged := slices.ContainsFunc(o.parts, func(part *logPart) bool { return part.isLogged })
+	if err != nil || isLogged || o.request.ContentHash == 0 || o.request.NeedsDeliveryNotice {
+		return err
+	}
+	generation, err := o.acquireGeneration(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %w", wal.ErrNotLogged, err)
+	}
+	codec, err := o.codecs.FindForGeneration(generation)
+	if err != nil {
+		return fmt.Errorf("%w: %w", wal.ErrNotLogged, err)
+	}
+	// A lookup asks every log. Without rows, the request conflicts only with a change of owner or an evicted key.
+	part := o.parts[0]
+	part.rows, part.request.Records, part.request.KeyHashes = encodedRows{}, nil, nil
+	part.request.PaddingVersion = codec.Version()
+	for tokenCount := 1; ; tokenCount++ {
+		_, err := o.logs.AppendIf(ctx, &part.request)
+		if part.isLogged = err == nil; !errors.Is(err, wal.ErrConflict) || !o.canRenewToken(tokenCount) {
+			return err
+		}
+		if err := o.acquireTokens(ctx, part); err != nil {
+			return err
+		}
+	}
+}
+
 // forgetContentAfterDelivery withdraws the content hash of an unkeyed write once no resend can follow. The first
 // calls of a new connection can look like resends, and must not be refused for an equal write that has ended.
 func (o *writeOperation) forgetContentAfterDelivery(ctx context.Context) {
-	if !o.template.NeedsDeliveryNotice {
+	if !o.request.NeedsDeliveryNotice || o.request.ContentHash == 0 {
 		return
 	}
 	// The callback retains no rows.
-	logs, requests := o.logs, make([]wal.Request, len(o.parts))
-	for index, part := range o.parts {
-		requests[index] = o.template
-		requests[index].Log = part.request.Log
+	logs, requests := o.logs, []wal.Request(nil)
+	for _, part := range o.parts {
+		if part.isLogged {
+			requests = append(requests, wal.Request{
+				Log: part.request.Log, ID: o.template.ID, CollectionID: o.template.CollectionID,
+			})
+		}
 	}
 	unary.RunAfterDelivery(ctx, func() {
 		for index := range requests {
@@ -131,8 +167,11 @@ func (o *writeOperation) forgetContentAfterDelivery(ctx context.Context) {
 }
 
 // FindWrite implements milvusapi.ResendBackend.
-func (w *writer) FindWrite(ctx context.Context, request *milvusapi.WriteRequest) (milvusapi.WriteResult, error) {
+func (w *writer) FindWrite(
+	ctx context.Context, request *milvusapi.WriteRequest, formerName string,
+) (milvusapi.WriteResult, error) {
 	operation := newWriteOperation(w, request)
+	operation.template.CollectionName = formerName
 	err := operation.findEarlierAttempt(ctx)
 	if errors.Is(err, wal.ErrNotLogged) {
 		return milvusapi.WriteResult{}, milvusapi.NewError(milvusapi.ErrUnavailable, "no row was written: %v", err)
@@ -156,10 +195,19 @@ func (o *writeOperation) findEarlierAttempt(ctx context.Context) error {
 		}
 		lookup := o.template
 		lookup.Log = log
-		if isLogged, err := o.logs.FindRequest(ctx, &lookup); !isLogged {
-			return cmp.Or(err, milvusapi.ErrWriteNotFound)
+		isLogged, err := o.logs.FindRequest(ctx, &lookup)
+		if err != nil {
+			return err
 		}
-		o.parts = append(o.parts, &logPart{request: lookup, isLogged: true})
+		o.parts = append(o.parts, &logPart{request: lookup, isLogged: isLogged})
+	}
+	if !o.mayBeWritten() {
+		return milvusapi.ErrWriteNotFound
+	}
+	if slices.ContainsFunc(o.parts, func(part *logPart) bool { return !part.isLogged }) {
+		return milvusapi.NewError(milvusapi.ErrOutcomeUnknown,
+			"this call wrote nothing, because an earlier attempt wrote some of its rows to collection %q, "+
+				"which had the name %q", o.request.Collection.GetName(), o.template.CollectionName)
 	}
 	return nil
 }

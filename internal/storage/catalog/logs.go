@@ -9,35 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/format"
 )
-
-func locateLogEnd(log uint32) location {
-	return location{key: fmt.Sprintf("%slog-ends/%d", ShadowsPrefix, log), kind: format.KindCounter}
-}
-
-// ReadLogEnd returns the stored lower bound of a log's end, or 0 if that is absent or corrupt.
-func (c *Catalog) ReadLogEnd(ctx context.Context, log uint32) (uint64, error) {
-	counter, err := readExisting[*seguepb.CounterRecord](ctx, c, locateLogEnd(log))
-	if IsUnreadable(err) {
-		return 0, nil
-	}
-	return counter.GetValue(), err
-}
-
-// RaiseLogEnd stores that every chunk below end has existed. That reveals the loss of a log's last chunks.
-func (c *Catalog) RaiseLogEnd(ctx context.Context, log uint32, end uint64) error {
-	stored, err := c.load(ctx, locateLogEnd(log))
-	if err != nil && !IsUnreadable(err) {
-		return err
-	}
-	_, err = c.swap(ctx, locateLogEnd(log), stored, 0, func(next Record) error {
-		counter := next.(*seguepb.CounterRecord)
-		counter.Value = max(counter.GetValue(), end)
-		return nil
-	})
-	return err
-}
 
 func formatLogRepairAttribute(log uint32) string { return fmt.Sprintf("catalog.log_repair.%d", log) }
 

@@ -46,7 +46,8 @@ func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors
 	keyNames = slices.DeleteFunc(keyNames, func(previousName string) bool { return previousName == keyName })
 	hasNewKey := extendFieldList(record, previousKeysPrefix+name, keyNames)
 	hasNewField := extendFieldList(record, addedFieldsPrefix+name, addedNames)
-	if !hasNewKey && !hasNewField {
+	hasNewTarget := setFormerTargets(record, name, predecessors)
+	if !hasNewKey && !hasNewField && !hasNewTarget {
 		return ErrUnchanged
 	}
 	return nil

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// appendTimeout bounds an Append without its transfer time. It covers several takeovers.
+	// appendTimeout bounds an Append without its transfer time. It covers several takeovers, and starts again
+	// while a new owner makes progress with the request IDs of its predecessors.
 	appendTimeout = 15 * time.Second
 	// appendAttemptTimeout bounds one attempt without its transfer time.
 	appendAttemptTimeout = 5 * time.Second
@@ -110,14 +111,20 @@ func (c *Client) AppendIf(ctx context.Context, request *Request) (sequence uint6
 		return 0, request.wrapFailure(fmt.Errorf("%w: %w", ErrInvalidRecords, err))
 	}
 	transferDuration := getTransferDuration(byteCount, minBytesPerSecond)
-	ctx, cancel := context.WithTimeout(ctx, appendTimeout+transferDuration)
-	defer cancel()
+	deadline := time.Now().Add(appendTimeout + transferDuration)
 
 	request.tokenDelay = time.Since(request.tokenReceiptTime)
 	for {
-		response, err := c.getLog(request.Log).sendAttempts(ctx, request, message, appendAttemptTimeout+transferDuration)
+		attemptsContext, cancel := context.WithDeadline(ctx, deadline)
+		response, err := c.getLog(request.Log).sendAttempts(
+			attemptsContext, request, message, appendAttemptTimeout+transferDuration)
+		cancel()
 		if err != nil {
 			return 0, request.wrapFailure(err)
+		}
+		if response.GetOutcome() == seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER {
+			deadline = time.Now().Add(appendTimeout + transferDuration)
+			continue
 		}
 		if !request.passRevocations(response) {
 			return response.GetSequence(), request.applyResponse(response)
@@ -126,8 +133,9 @@ func (c *Client) AppendIf(ctx context.Context, request *Request) (sequence uint6
 	}
 }
 
-// sendAttempts returns the first response that a repetition cannot change. It sets request.MayBeLogged as soon
-// as an attempt may be logged. From then on the seen sequence is fixed, since that attempt can still be in transit.
+// sendAttempts returns the first response that a repetition cannot change, or NOT_OWNER if a new owner has loaded more
+// request IDs. It sets request.MayBeLogged as soon as an attempt may be logged. From then on the seen sequence is
+// fixed, since that attempt can still be in transit.
 func (l *logClient) sendAttempts(
 	ctx context.Context, request *Request, message *seguepb.AppendIfRequest, timeout time.Duration,
 ) (*seguepb.AppendResponse, error) {
@@ -155,6 +163,10 @@ func (l *logClient) sendAttempts(
 				return nil, fmt.Errorf("the owner's deduplication table starts after sequence %d", request.seenSequence)
 			}
 		case seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER:
+			if response.GetSequence() > request.loadedChunkCount {
+				request.loadedChunkCount = response.GetSequence()
+				return response, nil
+			}
 		case seguepb.AppendOutcome_APPEND_OUTCOME_UNSPECIFIED:
 			// gRPC sets the peer once it has opened a stream, and sends nothing before that.
 			request.MayBeLogged = request.MayBeLogged || err == nil || receiver.Addr != nil

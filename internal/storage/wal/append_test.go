@@ -58,7 +58,7 @@ func TestRetriedPutSendsIdenticalBytesAndReadsBack(t *testing.T) {
 		var putCount atomic.Int64
 		owner.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 			err := apply()
-			if request.Method == "PUT" && putCount.Add(1) <= 3 {
+			if request.Method == "PUT" && request.Key == formatTestKey(2) && putCount.Add(1) <= 3 {
 				return errInjected
 			}
 			return err
@@ -118,7 +118,7 @@ func TestConcurrentAttemptsOfOneRequestAreAppliedOnce(t *testing.T) {
 func (o *testOwner) pauseAfterPut() {
 	o.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 		err := apply()
-		if request.Method == "PUT" {
+		if request.Method == "PUT" && !isStoredEndKey(request.Key) {
 			o.pause()
 			return errInjected
 		}

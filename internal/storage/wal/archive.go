@@ -68,7 +68,7 @@ func (a *RequestArchiver) ArchiveRequests(ctx context.Context, trimPoint, end ui
 		}
 		from, a.archivedEnd = archiveEnd, archiveEnd
 	}
-	return a.bucket.deleteCheckpoints(ctx, end)
+	return a.bucket.deleteTrimmedObjects(ctx, end)
 }
 
 func (a *RequestArchiver) deleteExpiredArchives(ctx context.Context) error {

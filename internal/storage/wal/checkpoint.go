@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -74,16 +75,21 @@ func (b bucketLog) readCheckpoints(ctx context.Context, from, end uint64) ([]*ch
 	return checkpoints, group.Wait()
 }
 
-// deleteCheckpoints deletes the listed checkpoints whose chunks are all below end.
-func (b bucketLog) deleteCheckpoints(ctx context.Context, end uint64) error {
-	objects, err := objstore.List(ctx, b.store, formatCheckpointPrefix(b.log), "", listPageSize)
-	if err != nil {
-		return err
-	}
-	return runParallel(ctx, len(objects), func(ctx context.Context, index int) error {
-		if objects[index].Key > formatCheckpointKey(b.log, end) {
-			return nil
+// deleteTrimmedObjects deletes the listed checkpoints and span counters whose chunks are all below end.
+func (b bucketLog) deleteTrimmedObjects(ctx context.Context, end uint64) error {
+	var keys []string
+	for _, prefix := range []string{formatCheckpointPrefix(b.log), catalog.FormatSpanEndPrefix(b.log)} {
+		objects, err := objstore.List(ctx, b.store, prefix, "", listPageSize)
+		if err != nil {
+			return err
 		}
-		return objstore.Delete(ctx, b.store, objects[index].Key)
+		for _, object := range objects {
+			if objectEnd, err := catalog.ParseChunkKey(object.Key); err == nil && objectEnd <= end {
+				keys = append(keys, object.Key)
+			}
+		}
+	}
+	return runParallel(ctx, len(keys), func(ctx context.Context, index int) error {
+		return objstore.Delete(ctx, b.store, keys[index])
 	})
 }

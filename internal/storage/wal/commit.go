@@ -34,13 +34,14 @@ func (t *term) checkBackpressureLocked(percent int) bool {
 		return true
 	}
 	return t.getDamagedSequence() != 0 || t.pendingBytes*100 >= t.config.Limits.QueueBytes*percent ||
+		t.getStoredEndDelayLocked()*100 >= stallTimeout*time.Duration(percent) ||
 		t.writing && (t.config.Clock()-t.writingSince)*100 >= stallTimeout*time.Duration(percent)
 }
 
-// isStalledLocked reports whether the PUT in flight has exceeded stallTimeout plus its longest transfer time.
+// isStalledLocked reports whether a PUT in flight has exceeded stallTimeout plus its longest transfer time.
 func (t *term) isStalledLocked() bool {
 	timeout := stallTimeout + getTransferDuration(t.writingBytes, minBytesPerSecond)
-	return t.writing && t.config.Clock()-t.writingSince >= timeout
+	return t.writing && t.config.Clock()-t.writingSince >= timeout || t.getStoredEndDelayLocked() >= stallTimeout
 }
 
 // getStatus returns nil if the term admits no more requests.
@@ -89,6 +90,8 @@ func (t *term) commitAppends() error {
 	for {
 		select {
 		case <-t.queued:
+		case <-t.noticeTimer.C:
+			t.enqueueNoticePadding()
 		case <-t.owned.ctx.Done():
 		case <-t.ctx.Done():
 		}
@@ -141,7 +144,7 @@ func (t *term) takeAppends() (appends []*pendingAppend, sequence uint64, started
 	return appends, t.tail.getEnd(), t.writingSince
 }
 
-// commitChunk writes appends as one chunk. Only then does it acknowledge and publish them.
+// commitChunk writes appends as one chunk. Only then does it publish them, and pass them to storeEnds.
 func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt time.Duration) error {
 	requestIDs := make([]chunk.RequestID, len(appends))
 	var records []*seguepb.LogRecord
@@ -189,6 +192,7 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 		t.server.putAverage.addDuration(duration)
 	}
 	t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.getDuration())
-	t.finishAppendsLocked(appends, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, sequence, nil)
+	t.unacknowledged = append(t.unacknowledged, unacknowledgedChunk{sequence, appends, t.config.Clock()})
+	syncutil.Notify(t.chunkWritten)
 	return nil
 }

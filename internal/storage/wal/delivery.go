@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/chunk"
 )
 
@@ -18,6 +20,11 @@ const (
 	noticeHeader = "segue-delivery-notice"
 	// maxNoticeTokenCount bounds the tokens of one notice. Only a released owner checks them.
 	maxNoticeTokenCount = maxStrictConflictCount + 2
+	// noticeCommitDelay is how long a notice waits for the chunk of a write. An earlier chunk of its own would delay
+	// the next write of a sequential caller.
+	noticeCommitDelay = 2 * time.Second
+	// noticeWaitTimeout is how long a lookup waits for the notice of an equal write, whose response may be in transit.
+	noticeWaitTimeout = time.Second
 )
 
 // makeNoticeID swaps the halves of id, so the prefix of the result is random.
@@ -53,15 +60,23 @@ func (c *Client) HasRequestPrefix(ctx context.Context, request *Request) (bool, 
 		return false, err
 	}
 	lookup.ID, lookup.MatchesIDPrefix = makeNoticeID(lookup.ID), false
-	isDelivered, err := c.FindRequest(ctx, lookup)
-	return err == nil && !isDelivered, err
+	deadline := time.Now().Add(noticeWaitTimeout)
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		isDelivered, err := c.FindRequest(ctx, lookup)
+		mayFollow := request.NeedsDeliveryNotice && time.Now().Before(deadline)
+		if err != nil || isDelivered || !mayFollow || !syncutil.Sleep(ctx, delay) {
+			return err == nil && !isDelivered, err
+		}
+	}
 }
 
 // FindRequest reports whether request is logged, and then sets its ID to the logged one. It needs no token, and logs
-// nothing. An owner that lacks AppendIf has no request. Every error matches ErrNotLogged.
+// nothing. An owner that lacks AppendIf has no request. With a CollectionName that the collection has lost, the owner
+// first learns of that change. Every error matches ErrNotLogged.
 func (c *Client) FindRequest(ctx context.Context, request *Request) (bool, error) {
 	lookup := request.makeEmptyAttempt()
 	lookup.IsResendable, lookup.MatchesIDPrefix = true, request.MatchesIDPrefix
+	lookup.CollectionName = request.CollectionName
 	_, err := c.AppendIf(ctx, lookup)
 	// An owner looks for the ID before it checks its limits.
 	if err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrBackpressure) {
@@ -80,6 +95,9 @@ func (t *term) addNotice(id chunk.RequestID) *seguepb.AppendResponse {
 		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER}
 	}
 	if _, isKnown := t.requests.findRequest(id, false); !isKnown {
+		if len(t.unloggedNotices) == 0 {
+			t.noticeTimer.Reset(noticeCommitDelay)
+		}
 		t.unloggedNotices = append(t.unloggedNotices, id)
 		t.requests.indexRequests(chunkRequests{sequence: t.tail.getEnd(), ids: []chunk.RequestID{id}})
 	}
@@ -94,17 +112,23 @@ func (t *term) takeNotices() (notices []chunk.RequestID) {
 	return notices
 }
 
+// enqueueNoticePadding causes a chunk for the notices, unless a request does.
+func (t *term) enqueueNoticePadding() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// Only a record of this term shows which format version the gate admits.
+	if len(t.queue) == 0 && len(t.unloggedNotices) > 0 && t.maxRecordVersion != 0 {
+		padding := makePaddingRecords(t.maxRecordVersion)
+		t.queue = []*pendingAppend{{id: NewRequestID(), records: padding, done: make(chan struct{})}}
+	}
+}
+
 // commitLastNotices logs the notices that no chunk has followed, once the term admits nothing more.
 func (t *term) commitLastNotices() error {
 	t.mutex.Lock()
 	t.refuseQueuedLocked()
-	// Only a record of this term shows which format version the gate admits.
-	if len(t.unloggedNotices) > 0 && t.maxRecordVersion != 0 {
-		// A data chunk needs a record. No collection has the ID 0, so no reader selects this one.
-		padding := []*seguepb.LogRecord{{Range: &seguepb.HashRange{End: 1}, RowCount: 1, Version: t.maxRecordVersion}}
-		t.queue = []*pendingAppend{{id: NewRequestID(), records: padding, done: make(chan struct{})}}
-	}
 	t.mutex.Unlock()
+	t.enqueueNoticePadding()
 	if appends, sequence, startedAt := t.takeAppends(); len(appends) > 0 {
 		return t.commitChunk(appends, sequence, startedAt)
 	}

@@ -76,6 +76,32 @@ func TestOwnerOfTheFirstReleaseGetsNoPrefixThatNeedsANotice(t *testing.T) {
 	})
 }
 
+func TestIdleOwnerLogsADeliveryNotice(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		previous, delivered := c.startOwner("a", Limits{}), makeBlindWrite("1", "x")
+		c.requireLogged(delivered)
+		c.client.ForgetRequestPrefix(delivered)
+		time.Sleep(time.Minute)
+		require.EqualValues(c, 4, previous.getStatedEnd(), "the fence, the write and the notice")
+		previous.kill()
+		c.startOwner("b", Limits{})
+		assert.False(c, c.hasRequestPrefix(delivered))
+	})
+}
+
+func TestRequestWithoutRecordsIsLoggedWithAPaddingVersion(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		previous := c.startOwner("a", Limits{})
+		follower := c.startFollower(c.client, testSelector, firstSequence)
+		empty := &Request{Log: testLog, ID: NewRequestID(), CollectionID: testCollection, PaddingVersion: 1}
+		c.requireLogged(empty)
+		previous.kill()
+		c.startOwner("b", Limits{})
+		assert.True(c, c.hasRequestPrefix(empty))
+		assert.Equal(c, []string{"end"}, c.waitForValues(follower, c.appendValues("end")))
+	})
+}
+
 func TestKnownBugCrashBeforeTheNextChunkLosesADeliveryNotice(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous, delivered := c.startOwner("a", Limits{}), makeBlindWrite("1", "x")
@@ -89,5 +115,32 @@ func TestKnownBugCrashBeforeTheNextChunkLosesADeliveryNotice(t *testing.T) {
 			violation = errors.New("a new client's write that equals a delivered one counts as a resend")
 		}
 		knownbug.ExpectFailure(c, "BUG-638", violation)
+	})
+}
+
+func TestLookupWaitsForTheNoticeOfAConcurrentEqualWrite(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.startOwner("a", Limits{})
+		logged, lookup := makeBlindWrite("1", "x"), makeDependentWrite("0", "z")
+		c.requireLogged(logged)
+		time.AfterFunc(noticeWaitTimeout/2, func() { c.client.ForgetRequestPrefix(logged) })
+		copy(lookup.ID[:RequestIDPrefixBytes], logged.ID[:])
+		lookup.NeedsDeliveryNotice = true
+		isFound, err := c.client.HasRequestPrefix(c.ctx, c.acquireToken(lookup))
+		require.NoError(c, err)
+		require.False(c, isFound)
+	})
+}
+
+func TestLookupUnderAFormerNameMakesTheOwnerReadTheDirectory(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.setAlias(testCollection)
+		c.startOwner("a", Limits{})
+		delayed := c.acquireToken(c.makeWriteToAlias(testCollection))
+		c.setAlias(testCollection + 1)
+		isLogged, err := c.client.FindRequest(c.ctx, delayed)
+		require.NoError(c, err)
+		require.False(c, isLogged)
+		require.ErrorIs(c, c.appendIf(delayed), ErrCollectionDropped)
 	})
 }

@@ -35,6 +35,10 @@ func newDirectoryIndex(directory *seguepb.Directory) *directoryIndex {
 	return index
 }
 
+func (i *directoryIndex) hasName(collectionID uint64, name string) bool {
+	return name != "" && (i.names.GetCollections()[name] == collectionID || i.names.GetAliases()[name] == collectionID)
+}
+
 // newDirectoryView returns an empty view. Each refresh also calls checkGate.
 func newDirectoryView(
 	ctx context.Context, records *catalog.Catalog, checkGate func(context.Context) error,
@@ -75,8 +79,7 @@ func (v *directoryView) acceptsRecords(name string, records []*seguepb.LogRecord
 	index := v.latest.Load()
 	for _, record := range records {
 		collectionID := record.GetCollectionId()
-		hasName := index.names.GetCollections()[name] == collectionID || index.names.GetAliases()[name] == collectionID
-		if !index.isWritable[collectionID] || name != "" && !hasName {
+		if !index.isWritable[collectionID] || name != "" && !index.hasName(collectionID, name) {
 			return false
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
@@ -43,24 +42,6 @@ func (b bucketLog) findRecentEnd(ctx context.Context, knownEnd uint64) (uint64, 
 		func(ctx context.Context) (err error) { storedEnd, err = b.catalog.ReadLogEnd(ctx, b.log); return err },
 	)
 	return max(probedEnd, listedEnd, storedEnd), err
-}
-
-// storeEnds stores the log's end periodically while it advances, and after the last chunk of a reassigned term.
-func (t *term) storeEnds() {
-	storedEnd := t.fenceSequence + 1
-	storeEnd := func(ctx context.Context) {
-		if end := t.getEnd(); end > storedEnd && t.config.Catalog.RaiseLogEnd(ctx, t.bucket.log, end) == nil {
-			storedEnd = end
-		}
-	}
-	for syncutil.SleepOrWake(t.ctx, housekeepingInterval, t.handover.offered) && !syncutil.IsClosed(t.handover.offered) {
-		storeEnd(t.ctx)
-	}
-	if syncutil.IsClosed(t.handover.offered) {
-		ctx, cancel := context.WithTimeout(t.server.ctx, releaseTimeout)
-		defer cancel()
-		storeEnd(ctx)
-	}
 }
 
 // excludeLastFences lowers end past the fences just below it, at most to knownEnd. A fence has no record. If it is lost

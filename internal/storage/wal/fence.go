@@ -13,13 +13,10 @@ import (
 // A fence can be lost. A successor therefore becomes active only if its fence has outlasted the predecessor's lease,
 // and an owner whose lease has expired looks for other signs of a successor.
 
-// holdFence stores the end above the term's fence, and returns nil if that fence still exists after duration.
+// holdFence waits for the stored end above the term's fence, and returns nil if that fence still exists after duration.
 func (t *term) holdFence(duration time.Duration) error {
 	deadline := time.Now().Add(duration)
-	if err := t.config.Catalog.RaiseLogEnd(t.ctx, t.bucket.log, t.fenceSequence+1); err != nil {
-		return err
-	}
-	if !syncutil.Sleep(t.ctx, time.Until(deadline)) {
+	if !t.waitForFenceEnd() || !syncutil.Sleep(t.ctx, time.Until(deadline)) {
 		return t.ctx.Err()
 	}
 	prefix, _, err := t.bucket.probeChunk(t.ctx, t.fenceSequence)
@@ -52,7 +49,10 @@ func (t *term) checkExpiredLease(ctx context.Context) error {
 	b, end := t.bucket, t.getEnd()
 	var storedEnd, listedEnd, probedEnd, trimPoint uint64
 	err = runAll(ctx,
-		func(ctx context.Context) (err error) { storedEnd, err = b.catalog.ReadLogEnd(ctx, b.log); return err },
+		func(ctx context.Context) (err error) {
+			storedEnd, err = b.catalog.ReadMainLogEnd(ctx, b.log)
+			return err
+		},
 		// A successor of an earlier release stores no end.
 		func(ctx context.Context) (err error) { listedEnd, err = b.findListedEnd(ctx, end); return err },
 		func(ctx context.Context) (err error) { trimPoint, err = b.readTrimPoint(ctx); return ignoreDamage(err) },

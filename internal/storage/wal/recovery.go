@@ -36,7 +36,7 @@ func (t *term) waitForRequestIDs(ctx context.Context, request *seguepb.AppendReq
 		t.mutex.Lock()
 		start := t.requests.start
 		t.mutex.Unlock()
-		if request.SeenSequence >= start {
+		if request.SeenSequence >= t.fenceSequence || syncutil.IsClosed(t.recovered) && request.SeenSequence >= start {
 			return true
 		}
 	}
@@ -51,7 +51,8 @@ func (t *term) recoverRequestIDs() {
 	loader := &resendWindowLoader{term: t, end: checkpointEnd}
 	var checkpoints sync.WaitGroup
 	checkpoints.Go(func() { t.retryRecoveryStep(loader.loadCheckpoints) })
-	if t.retryRecoveryStep(t.recoverRecentChunks) {
+	// A resend of a request that the predecessor has not acknowledged needs a stored end too.
+	if t.retryRecoveryStep(t.recoverRecentChunks) && t.waitForFenceEnd() {
 		close(t.recovered)
 	}
 	checkpoints.Wait()
@@ -192,5 +193,6 @@ func (l *resendWindowLoader) indexArchive(archive *chunk.RequestArchive) {
 		t.mutex.Unlock()
 		l.chunks = append(l.chunks, requests)
 		l.requestCount += len(ids)
+		t.loadedChunkCount.Add(1)
 	}
 }

@@ -55,7 +55,8 @@ func TestReservationEndsAfterItsTimeout(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		reserved, startTime := c.reserveKeys(c.startOwner("a", Limits{})), time.Now()
 		c.appendUntilLogged(makeBlindWrite("2", "y"), 0)
-		assert.InDelta(c, reservationTimeout, time.Since(startTime), float64(2*storeLatency))
+		// The chunk and the stored end take one PUT each.
+		assert.InDelta(c, reservationTimeout+2*storeLatency, time.Since(startTime), float64(storeLatency))
 		require.ErrorIs(c, c.appendIf(c.acquireToken(reserved)), ErrConflict)
 	})
 }
@@ -98,7 +99,7 @@ func TestOlderWriteDoesNotWaitForTheReservationOfAYoungerOne(t *testing.T) {
 		c.reserveKeys(c.startOwner("a", Limits{}))
 		startTime := time.Now()
 		c.requireLogged(older)
-		assert.Equal(c, storeLatency, time.Since(startTime))
+		assert.Equal(c, 2*storeLatency, time.Since(startTime), "the PUTs of the chunk and the stored end")
 	})
 }
 

@@ -4,18 +4,36 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 // A released owner writes no checkpoints.
-func TestKnownBugKeyedWriteFailsAfterTheTakeoverOfALongLogWithoutCheckpoints(t *testing.T) {
+func (c *testCluster) takeOverLogWithoutCheckpoints() *testOwner {
+	c.putNumberedChunks(40_000)
+	owner := c.addOwner("a", Limits{})
+	owner.setLatency(100 * time.Millisecond)
+	c.assignLog(owner, owner)
+	owner.waitUntilActive()
+	return owner
+}
+
+func TestKeyedWriteOutlastsTheTakeoverOfALongLogWithoutCheckpoints(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		c.putNumberedChunks(40_000)
-		owner := c.addOwner("a", Limits{})
-		owner.setLatency(100 * time.Millisecond)
-		c.assignLog(owner, owner)
-		owner.waitUntilActive()
+		owner := c.takeOverLogWithoutCheckpoints()
 		_, err := c.resendRequest(1 << 32)
-		knownbug.ExpectFailure(c, "BUG-639", err)
+		require.NoError(c, err)
+		require.EqualValues(c, 40_002, owner.getStatedEnd())
+	})
+}
+
+func TestKeyedWriteFailsIfATakeoverMakesNoProgress(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.takeOverLogWithoutCheckpoints()
+		time.Sleep(5 * time.Second)
+		owner.bucketDown.Store(true)
+		startTime := time.Now()
+		_, err := c.resendRequest(1 << 32)
+		require.Error(c, err)
+		require.Less(c, time.Since(startTime), appendTimeout+2*recoveryWaitTimeout)
 	})
 }

@@ -1,17 +1,35 @@
 package wal
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
+
+func isStoredEndKey(key string) bool {
+	return strings.Contains(key, "log-ends") || strings.HasPrefix(key, catalog.FormatSpanEndPrefix(testLog))
+}
+
+func (o *testOwner) failStoredEnds() {
+	o.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+		if request.Method == "PUT" && isStoredEndKey(request.Key) {
+			return errInjected
+		}
+		return apply()
+	})
+}
 
 func TestStoredEndRevealsLostLastChunks(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		first := c.startOwner("a", Limits{})
 		c.appendNumbers(5)
-		time.Sleep(2 * housekeepingInterval)
 		first.kill()
 		for _, sequence := range []uint64{4, 5, 6} {
 			c.replaceObject(formatTestKey(sequence), nil)
@@ -24,6 +42,80 @@ func TestStoredEndRevealsLostLastChunks(t *testing.T) {
 		require.EqualValues(c, 7, end)
 		c.requireRefusal(c.startOwnerOfShards("b", Limits{}, makeShard(testCollection, 1)), 4)
 		require.Len(c, c.repairLog(), 3)
+	})
+}
+
+func TestWriteIsNotAcknowledgedUntilTheEndIsStored(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		owner.failStoredEnds()
+		result := c.startAppend("x")
+		time.Sleep(2 * appendAttemptTimeout)
+		require.Empty(c, result, "neither the attempt nor its retry is acknowledged")
+		require.ErrorIs(c, c.client.CheckAppend(c.ctx, testLog), ErrBackpressure)
+		require.True(c, owner.CollectReports()[0].GetStalled())
+		owner.setLatency(storeLatency)
+		require.NoError(c, <-result)
+	})
+}
+
+func TestSuccessorAcknowledgesNoChunkOfItsPredecessorUntilTheEndIsStored(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
+		previous.failStoredEnds()
+		successor.failStoredEnds()
+		result := c.startAppend("x")
+		c.waitForChunk(2)
+		c.assignLog(successor, previous, successor)
+		successor.waitUntilActive()
+		time.Sleep(appendAttemptTimeout)
+		require.Empty(c, result)
+		successor.setLatency(storeLatency)
+		require.NoError(c, <-result)
+		require.Equal(c, []string{"x"}, c.readValues())
+	})
+}
+
+func TestStoredEndsOfALongLogOverwriteNoKeyWithoutBound(t *testing.T) {
+	const chunkCount, maxPutCount = 2100, 1024
+	runCluster(t, func(c *testCluster) {
+		owner, putCounts := c.startOwner("a", Limits{}), map[string]int{}
+		owner.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if request.Method == "PUT" {
+				putCounts[request.Key]++
+				assert.LessOrEqual(c, putCounts[request.Key], maxPutCount, request.Key)
+			}
+			return apply()
+		})
+		for range chunkCount {
+			sequence := c.appendValues("x")
+			storedEnd, err := c.catalog.ReadLogEnd(c.ctx, testLog)
+			require.NoError(c, err)
+			require.Equal(c, sequence+1, storedEnd)
+		}
+		require.NoError(c, NewRequestArchiver(c.store, testLog).ArchiveRequests(c.ctx, firstSequence, chunkCount))
+		counters, err := c.store.List(c.ctx, catalog.FormatSpanEndPrefix(testLog), "", 0)
+		require.NoError(c, err)
+		require.Len(c, counters, 1)
+	})
+}
+
+func TestOwnerReplacesADamagedStoredEnd(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.startOwner("a", Limits{})
+		c.appendValues("x")
+		key := catalog.FormatSpanEndPrefix(testLog) + "0000000000001024"
+		outdated, _, err := c.store.Get(c.ctx, key)
+		require.NoError(c, err)
+		for _, content := range [][]byte{nil, []byte("corrupt"), outdated} {
+			c.replaceObject(key, content)
+			sequence := c.appendValues("y")
+			storedEnd, err := c.catalog.ReadLogEnd(c.ctx, testLog)
+			require.NoError(c, err)
+			require.Equal(c, sequence+1, storedEnd)
+		}
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -39,7 +40,11 @@ type term struct {
 	// resendWindowLoaded is closed after recovered, when requests has the IDs of the ResendWindow before the fence.
 	resendWindowLoaded chan struct{}
 	// queued signals a nonempty queue.
-	queued        chan struct{}
+	queued chan struct{}
+	// fenceEndStored is closed when the stored end covers the chunks of earlier terms.
+	fenceEndStored chan struct{}
+	// chunkWritten signals an addition to unacknowledged.
+	chunkWritten  chan struct{}
 	confirmations batcher[struct{}]
 	// fenceSequence is set before established is closed.
 	fenceSequence uint64
@@ -75,17 +80,22 @@ type term struct {
 	admittedCount uint64
 	tokenHistory  tokenHistory
 	// lastAdmitted is nil before the first admission.
-	lastAdmitted *pendingAppend
-	queue        []*pendingAppend
-	queuedSince  time.Duration
-	pacer        batchPacer
-	// pending has the requests that are queued or being written, and pendingBytes their size.
+	lastAdmitted   *pendingAppend
+	queue          []*pendingAppend
+	queuedSince    time.Duration
+	pacer          batchPacer
+	unacknowledged []unacknowledgedChunk
+	// pending has the requests that are queued, being written or unacknowledged, and pendingBytes their size.
 	pending      map[chunk.RequestID]*pendingAppend
 	pendingBytes int
 	requests     requestTable
 	usage        usageTable
 	// unloggedNotices has the delivery notices for the next chunk. They are in requests already.
 	unloggedNotices []chunk.RequestID
+	// noticeTimer expires noticeCommitDelay after the first of them.
+	noticeTimer *time.Timer
+	// loadedChunkCount counts the chunks of earlier terms whose request IDs resendWindowLoader has indexed.
+	loadedChunkCount atomic.Uint64
 
 	putLatencies        []uint32
 	refusedForUnflushed bool
@@ -98,7 +108,8 @@ func newTerm(server *Server, log uint32, owned *ownership) *term {
 		established: make(chan struct{}), active: make(chan struct{}), recovered: make(chan struct{}), ended: make(chan struct{}),
 		backfilled: make(chan struct{}), queued: make(chan struct{}, 1), appended: make(chan struct{}), pending: map[chunk.RequestID]*pendingAppend{},
 	}
-	t.resendWindowLoaded = make(chan struct{})
+	t.resendWindowLoaded, t.fenceEndStored = make(chan struct{}), make(chan struct{})
+	t.chunkWritten, t.noticeTimer = make(chan struct{}, 1), time.NewTimer(noticeCommitDelay)
 	t.audit, t.handover = newAuditState(), newHandoverState()
 	t.ctx, t.cancel = context.WithCancelCause(server.ctx)
 	t.confirmations.execute = func() (struct{}, error) { return struct{}{}, t.confirmOwnership() }

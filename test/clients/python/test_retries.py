@@ -128,6 +128,19 @@ def test_resend_of_the_node_sdk_needs_no_request_id(
     assert read_labels(client, name) == {1: "newer"}
 
 
+@pytest.mark.parametrize("writer", ["go"], indirect=True)
+def test_unkeyed_resend_with_automatic_keys_writes_nothing(
+    client: MilvusClient, name: str, writer: Writer
+) -> None:
+    create_collection(client, name, auto_id=True)
+    fault = Fault(BreakPoint.RESPONSE, LABEL.encode())
+    # The program exits at the unknown outcome, and prints no keys.
+    with pytest.raises(json.JSONDecodeError):
+        writer.run_with_fault(fault, "insert")
+    assert fault.has_broken.is_set()
+    assert len(read_labels(client, name)) == 3
+
+
 def test_resend_of_pymilvus_without_a_request_id_writes_nothing(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:

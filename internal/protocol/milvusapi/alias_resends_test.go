@@ -1,0 +1,121 @@
+package milvusapi
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/format/chunk"
+)
+
+// movedAliasBackend has the collection "former", and an alias that has had it.
+type movedAliasBackend struct {
+	*memoryBackend
+	byName   map[string]*Collection
+	isLogged map[chunk.RequestID]bool
+}
+
+func (b *movedAliasBackend) FindCachedCollection(_ context.Context, name string) (*Collection, error) {
+	return b.byName[name], nil
+}
+
+func (b *movedAliasBackend) ListFormerTargets(collection *Collection) []*Collection {
+	if collection.GetCollection().GetId() == b.byName["former"].GetCollection().GetId() {
+		return nil
+	}
+	return []*Collection{b.byName["former"]}
+}
+
+func (b *movedAliasBackend) Write(_ context.Context, request *WriteRequest) (WriteResult, error) {
+	b.isLogged[request.ResendID] = true
+	return WriteResult{}, nil
+}
+
+func (b *movedAliasBackend) FindWrite(_ context.Context, request *WriteRequest, _ string) (WriteResult, error) {
+	if !b.isLogged[request.ResendID] {
+		return WriteResult{}, ErrWriteNotFound
+	}
+	return WriteResult{}, nil
+}
+
+func TestNodeCallThroughAnAliasIsNoResendOfOneToItsFormerTarget(t *testing.T) {
+	_, memory := newTestServer(t, makeSchema())
+	former, err := memory.FindCachedCollection(t.Context(), testCollectionName)
+	require.NoError(t, err)
+	for firstName, expectedWriteCount := range map[string]int{"former": 2, "live": 1} {
+		aliased := proto.CloneOf(former)
+		aliased.Alias = "live"
+		byName := map[string]*Collection{"former": former, "live": aliased}
+		backend := &movedAliasBackend{memory, byName, map[chunk.RequestID]bool{}}
+		ctx := addHeaders(t, nodeHeaders+"1")
+		for _, name := range []string{firstName, "live"} {
+			_, err := NewServer(backend).Delete(ctx, &milvuspb.DeleteRequest{CollectionName: name, Expr: "id in [1]"})
+			isResend := firstName == "live" && aliased.Collection.Id != former.Collection.Id
+			require.Equal(t, isResend, errors.Is(err, ErrOutcomeUnknown), err)
+			aliased.Collection.Id++
+		}
+		require.Len(t, backend.isLogged, expectedWriteCount, firstName)
+	}
+}
+
+// repeatDeleteAfterRename returns the number of writes after a delete, a move of its name, and its resend.
+func repeatDeleteAfterRename(t *testing.T, headers string) int {
+	_, memory := newTestServer(t, makeSchema())
+	original, err := memory.FindCachedCollection(t.Context(), testCollectionName)
+	require.NoError(t, err)
+	renamed, created := proto.CloneOf(original), proto.CloneOf(original)
+	renamed.Name, created.Collection.Id = "former", original.GetCollection().GetId()+1
+	backend := &movedAliasBackend{memory, nil, map[chunk.RequestID]bool{}}
+	for _, target := range []*Collection{original, created} {
+		backend.byName = map[string]*Collection{"former": renamed, testCollectionName: target}
+		request := &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: "id in [1]"}
+		if _, err := NewServer(backend).Delete(addHeaders(t, headers), request); err != nil {
+			require.ErrorIs(t, err, ErrOutcomeUnknown)
+		}
+	}
+	return len(backend.isLogged)
+}
+
+func TestKnownBugUnkeyedResendOfNodeFollowsARename(t *testing.T) {
+	require.Equal(t, 1, repeatDeleteAfterRename(t, nodeHeaders+"1 idempotency-key=a"))
+	var violation error
+	if repeatDeleteAfterRename(t, nodeHeaders+"1") != 1 {
+		violation = errors.New("the resend is applied to the collection that has taken the name")
+	}
+	knownbug.ExpectFailure(t, "BUG-124", violation)
+}
+
+// unavailableIDsBackend fails its first allocation of IDs.
+type unavailableIDsBackend struct {
+	*movedAliasBackend
+	hasFailed bool
+}
+
+func (b *unavailableIDsBackend) AllocateIDs(ctx context.Context, count int) (int64, error) {
+	if !b.hasFailed {
+		b.hasFailed = true
+		return 0, ErrUnavailable
+	}
+	return b.memoryBackend.AllocateIDs(ctx, count)
+}
+
+func TestKeyedWriteIsRefusedIfItsLookupInAFormerTargetFails(t *testing.T) {
+	_, rows := newRowServer(t, true)
+	former, err := rows.FindCachedCollection(t.Context(), testCollectionName)
+	require.NoError(t, err)
+	current := proto.CloneOf(former)
+	current.Alias, current.Collection.Id = "live", former.GetCollection().GetId()+1
+	byName := map[string]*Collection{"former": former, "live": current}
+	backend := &unavailableIDsBackend{movedAliasBackend: &movedAliasBackend{rows.memoryBackend, byName, map[chunk.RequestID]bool{}}}
+	fields := []*schemapb.FieldData{makeVectors(2, 1, 1)}
+	request := &milvuspb.InsertRequest{CollectionName: "live", NumRows: 1, FieldsData: fields}
+	_, err = NewServer(backend).Insert(addHeaders(t, "idempotency-key=a"), request)
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.Empty(t, backend.isLogged)
+}
