@@ -33,3 +33,6 @@ decide which rows it misses.
 | Keep the previous index for later pages | The second client then gets r twice. |
 | Omit the rows of both P and Q | Each client loses a row, which it cannot notice, unlike a repeat. |
 | Remember first pages by connection | A pool or a reconnect loses them, and after a write they would displace the current rows of a Strong read. |
+
+**Experiment.** The argument leaves only searches whose hits are a function of the rows. With every search forced to scan all vectors, the expected failure no longer occurred,
+and four tests of `internal/search/ivf` that specify the use of the index failed, among them that of `probe_count`. The change was not kept. So a fix exists, but none with an approximate search.

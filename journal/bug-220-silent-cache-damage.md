@@ -26,5 +26,14 @@ candidate with another key. A load verifies the keys and tombstones, and a new s
 **Cost.** In one run of `BenchmarkReplica` on a loaded host, a page of 100 keys went from 46 to 51 µs, a narrow indexed count from 5 to 12 µs, and an unindexed one from 70 to 75 ms. An exact search of
 its rows, as in a search iterator, went from 84 to 119 ms.
 
-**Remaining.** An approximate search verifies only the rows that it returns, so a damaged code, vector or filtered value can make it miss a row until the next periodic verification
-(`TestKnownBugApproximateSearchFailsIfDamageHidesARow`). A check of one block for each candidate was not attempted. By the code, positions that a load decodes from an open file are not verified either.
+## Approximate searches
+
+**Fix.** A search verifies each vector, 8-bit row and filtered value that it reads, and the lists that it scans in an index file. A merged index verifies what it has copied.
+
+**Tests:** `TestApproximateSearchFailsIfDamageHidesARow`, `TestMergeOfDamagedCodesFailsItsReplica`.
+
+**Cost.** One block for each candidate; not measured.
+
+**Remaining.** By the code, the positions, regions and list radii that a replica derives from an open segment are not verified. That was not attempted.
+
+**Unfinished.** The cases with damaged codes fail in both tests: no error is reported. The cause is not established.

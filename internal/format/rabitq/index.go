@@ -9,6 +9,8 @@ import (
 type Refiner interface {
 	// Prefetch starts loading what EstimateDistance reads.
 	Prefetch(position uint32)
+	// GetBytes returns what EstimateDistance reads.
+	GetBytes(position uint32) []byte
 	// EstimateDistance returns the estimate-space distance minus |query - centroid|^2, and its
 	// standard deviation divided by |query - centroid|.
 	EstimateDistance(query []float32, position uint32) (term, deviation float32)

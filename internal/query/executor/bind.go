@@ -17,12 +17,9 @@ func (e *executor) addSource(table *filter.Table, rowCount int) *source {
 	// Reslicing keeps the scratch memory of an earlier request.
 	e.sources = slices.Grow(e.sources, 1)[:len(e.sources)+1]
 	added := &e.sources[len(e.sources)-1]
-	added.rowCount, added.estimate = rowCount, -1
+	added.executor, added.rowCount, added.estimate = e, rowCount, -1
 	added.selection.Bind(e.program, table, rowCount, &e.checkpoint)
-	// An approximate search verifies only the rows that it returns.
-	if search := e.request.GetSearch(); search == nil || search.GetExact() {
-		added.selection.RecordReads()
-	}
+	added.selection.RecordReads()
 	return added
 }
 
@@ -119,3 +116,13 @@ func (e *executor) verifyReads() {
 		e.sources[index].selection.VerifyReads()
 	}
 }
+
+// RecordRead implements ivf.ReadRecorder.
+func (s *source) RecordRead(row uint32, data []byte) {
+	if part, _ := s.locateRow(row); part != nil {
+		part.RecordRead(&s.executor.readLog, data, &s.executor.checkpoint)
+	}
+}
+
+// VerifyReads implements ivf.ReadRecorder.
+func (s *source) VerifyReads() { s.executor.readLog.VerifyReads() }

@@ -79,7 +79,7 @@ func newErrorResponse(request *seguepb.ReadRequest, err error) *seguepb.ReadResp
 
 var executorPool = sync.Pool{New: func() any {
 	e := &executor{partSources: map[*shard.Part]int{}}
-	e.compareHits = e.compareKeys
+	e.compareHits = e.compareTies
 	return e
 }}
 
@@ -109,7 +109,9 @@ type executor struct {
 
 	query         ivf.Query
 	vectorSources []ivf.Source
-	// compareHits is compareKeys as a function value, which is allocated once.
+	// readLog has the vectors, codes and keys that a search has read.
+	readLog filecache.ReadLog
+	// compareHits is compareTies as a function value, which is allocated once.
 	compareHits func(left, right ivf.Hit) int
 }
 
@@ -130,7 +132,17 @@ func (e *executor) reset() {
 	}
 }
 
-// compareKeys implements ivf.Query.CompareTies. A row whose segment has left the manifest has no key, and loses.
+// compareTies implements ivf.Query.CompareTies.
+func (e *executor) compareTies(left, right ivf.Hit) int {
+	for _, hit := range []ivf.Hit{left, right} {
+		if part, row := e.locateHit(hit); part != nil {
+			part.RecordKey(&e.readLog, row, &e.checkpoint)
+		}
+	}
+	return e.compareKeys(left, right)
+}
+
+// compareKeys orders two rows by key. A row whose segment has left the manifest has no key, and loses.
 func (e *executor) compareKeys(left, right ivf.Hit) int {
 	leftPart, leftRow := e.locateHit(left)
 	if leftPart == nil {

@@ -74,7 +74,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		rows := &e.sources[index]
 		slices.Sort(rows.rows)
 		vectorSource := *rows.getVectors(columnIndex)
-		vectorSource.RowCount = rows.rowCount
+		vectorSource.RowCount, vectorSource.Recorder = rows.rowCount, rows
 		if hasKeys || e.program != nil || rows.hasDeadRows {
 			vectorSource.Filter = rows
 		}
@@ -111,10 +111,8 @@ func (e *executor) executeSearch(hasKeys bool) error {
 			return newTooLargeError(len(e.hits))
 		}
 	}
-	if search.GetExact() {
-		e.verifyScannedVectors(columnIndex)
-		e.verifyReads()
-	}
+	e.readLog.VerifyReads()
+	e.verifyReads()
 	e.response.Distances = slices.Grow(e.response.Distances, len(e.hits))[:len(e.hits)]
 	for index, hit := range e.hits {
 		e.response.Distances[index] = hit.Distance
@@ -123,15 +121,4 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		}
 	}
 	return nil
-}
-
-// verifyScannedVectors fails an exact search if the vector of a matching row is damaged.
-func (e *executor) verifyScannedVectors(columnIndex int) {
-	for index := range e.sources {
-		if rows := &e.sources[index]; rows.hasKeys || e.program != nil {
-			rows.part.VerifyRows(columnIndex, rows.findRows(), &e.checkpoint)
-		} else {
-			rows.part.VerifyColumn(columnIndex, &e.checkpoint)
-		}
-	}
 }

@@ -11,6 +11,7 @@ import (
 
 // source is the live rows of one part, or of one merged index, that match one request.
 type source struct {
+	executor *executor
 	// Either part is set, or merged, its origins, and the part of each of its members that the request reads.
 	part        *shard.Part
 	merged      *nodeindex.Merged

@@ -1,7 +1,6 @@
 package shard_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -9,11 +8,11 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/preempt"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/query/executor"
+	"github.com/segue-db/segue/internal/query/nodeindex"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/storage/filecache"
@@ -21,6 +20,8 @@ import (
 
 // damagedRow is also the key of that row. Its serial is 1 higher.
 const damagedRow = 5001
+
+const labelColumnIndex = 2
 
 // damageFixture has one segment without scalar indexes, in which the blocks of damagedRow hold no row below 1000.
 type damageFixture struct {
@@ -30,7 +31,16 @@ type damageFixture struct {
 }
 
 func newDamageFixture(t *testing.T, version format.Version) damageFixture {
+	return loadDamageFixture(t, newTestCluster(t, seguepb.DataType_DATA_TYPE_INT64), version)
+}
+
+func newIndexedDamageFixture(t *testing.T, version format.Version) damageFixture {
 	c := newTestCluster(t, seguepb.DataType_DATA_TYPE_INT64)
+	c.trainCodebook(2000)
+	return loadDamageFixture(t, c, version)
+}
+
+func loadDamageFixture(t *testing.T, c *testCluster, version format.Version) damageFixture {
 	c.version = version
 	c.writeChunk(testWrite{record.Insert, makeKeyRange(0, 6000)})
 	c.flushLog(c.getEndSequence())
@@ -124,14 +134,62 @@ func TestScalarIndexOfDamagedValuesFailsItsReplica(t *testing.T) {
 	require.ErrorIs(t, f.view.GetFiles().GetDamage(), filecache.ErrDamaged)
 }
 
-func TestKnownBugApproximateSearchFailsIfDamageHidesARow(t *testing.T) {
-	f := newDamageFixture(t, 2)
-	require.Len(t, f.executeRequest(t, "", makeDamagedRowSearch(false)).GetDistances(), 1)
-	f.damageValue(t, vectorColumnIndex)
-	var violation error
-	response := f.executeRequest(t, "", makeDamagedRowSearch(false))
-	if response.GetError() == seguepb.ReadError_READ_ERROR_NONE && len(response.GetDistances()) == 0 {
-		violation = errors.New("the search missed the row with the damaged vector, and reported no error")
+// damageCodes changes one bit in each block of the index's codes.
+func (f damageFixture) damageCodes(t *testing.T) {
+	codes := f.view.Parts[0].Vectors[vectorColumnIndex].Index.GetLayout().Codes
+	for offset := 0; offset < len(codes); offset += filecache.BlockBytes {
+		flipMappedBit(t, &codes[offset])
 	}
-	knownbug.ExpectFailure(t, "BUG-220", violation)
+}
+
+func TestApproximateSearchFailsIfDamageHidesARow(t *testing.T) {
+	// No merged index has the label, so a search that filters on it reads the segment's own index.
+	for name, test := range map[string]struct {
+		text   string
+		damage func(damageFixture, *testing.T)
+	}{
+		"vector": {"", func(f damageFixture, t *testing.T) { f.damageValue(t, vectorColumnIndex) }},
+		"filter": {"label < 'label9'", func(f damageFixture, t *testing.T) { f.damageValue(t, labelColumnIndex) }},
+		"codes":  {"label < 'label9'", damageFixture.damageCodes},
+	} {
+		for _, version := range []format.Version{1, 2} {
+			t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
+				f := newIndexedDamageFixture(t, version)
+				request := makeDamagedRowSearch(false)
+				request.Search.ProbeCount, request.Search.IsProbeCountFixed = 1, true
+				require.Len(t, f.executeRequest(t, test.text, request).GetDistances(), 1)
+				require.Positive(t, f.replica.GetSearchStatistics().ScannedCodes)
+				test.damage(f, t)
+				response := f.executeRequest(t, test.text, request)
+				require.Contains(t, response.GetErrorMessage(), filecache.ErrDamaged.Error())
+			})
+		}
+	}
+}
+
+func TestSearchFailsIfADamagedKeyLosesATie(t *testing.T) {
+	c := newTestCluster(t, seguepb.DataType_DATA_TYPE_INT64)
+	c.lastSerial = firstDuplicateSerial
+	f := loadDamageFixture(t, c, 2)
+	f.damageValue(t, 0)
+	request := &seguepb.ReadRequest{Limit: 1, Search: &seguepb.Search{
+		FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(0)),
+	}}
+	require.Contains(t, f.executeRequest(t, "", request).GetErrorMessage(), filecache.ErrDamaged.Error())
+}
+
+func TestMergeOfDamagedCodesFailsItsReplica(t *testing.T) {
+	f := newIndexedDamageFixture(t, 2)
+	f.damageCodes(t)
+	// The merged index of the first load then has enough dead rows for a rebuild.
+	f.writeChunk(testWrite{record.Delete, makeKeyRange(0, 2000)})
+	require.NoError(t, f.replica.Apply(f.chunks[len(f.chunks)-1]))
+	require.ErrorIs(t, f.indexes[f.replica].Update(t.Context(), f.replica), filecache.ErrDamaged)
+}
+
+func TestCopyOfADamagedColumnFailsItsReplica(t *testing.T) {
+	f := newIndexedDamageFixture(t, 2)
+	f.damageValue(t, labelColumnIndex)
+	nodeindex.GetBinding(f.view).RecordUse(nil, filter.GetColumnSet(labelColumnIndex))
+	require.ErrorIs(t, f.indexes[f.replica].Update(t.Context(), f.replica), filecache.ErrDamaged)
 }

@@ -74,6 +74,9 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 			return nil, err
 		}
 	}
+	for _, reference := range metadata.GetIndexes() {
+		openFiles = append(openFiles, l.next.files.byKey[reference.GetFile().GetKey()].File)
+	}
 	result.verifier = l.files.NewBlockVerifier(openFiles...)
 	for _, reference := range metadata.GetIndexes() {
 		if err := l.decodeIndex(result, reference); err != nil {
@@ -106,9 +109,17 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 	if index.RowCount() != target.reader.RowCount() {
 		return format.NewCorruptError(format.KindIndex, "the file has %d rows, its segment has %d", index.RowCount(), target.reader.RowCount())
 	}
-	source := &target.Vectors[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())]
+	columnIndex := filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())
+	source := &target.Vectors[columnIndex]
+	// Searches and merges use the offsets without a check.
+	storedOffsets := index.Offsets
+	index.Offsets = slices.Clone(storedOffsets)
 	source.Index = ivf.NewIndex(codebook, index, source.Vectors)
-	return nil
+	if source.Index.DependsOnVectors() {
+		target.VerifyIndex(columnIndex, nil)
+		target.VerifyColumn(columnIndex, nil)
+	}
+	return target.verifier.VerifyBytes(column.Cast[byte](storedOffsets))
 }
 
 // forEachCoveredRow visits the rows that tombstones cover. Positions are read for this pass only.

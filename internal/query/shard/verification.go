@@ -28,6 +28,38 @@ func (s *RowSet) VerifyValue(columnIndex, row int) error {
 	return s.verifyValues(columnIndex, row, row+1)
 }
 
+// RecordRead adds data, which aliases a file of the segment or the heap, to log.
+func (s *RowSet) RecordRead(log *filecache.ReadLog, data []byte, checkpoint *preempt.Checkpoint) {
+	if s.segment == nil {
+		return
+	}
+	if blockCount := log.AddRead(&s.segment.verifier, data); blockCount > 0 {
+		checkpoint.ShouldStop(time.Duration(blockCount * filecache.BlockBytes / verifiedBytesPerNanosecond))
+	}
+}
+
+// RecordKey adds the stored form of a key to log.
+func (s *RowSet) RecordKey(log *filecache.ReadLog, row int, checkpoint *preempt.Checkpoint) {
+	keys := s.GetKeys()
+	if keys.Width == 0 {
+		s.RecordRead(log, column.Cast[byte](keys.Offsets[row:row+2]), checkpoint)
+	}
+	s.RecordRead(log, keys.Bytes(row), checkpoint)
+}
+
+// VerifyIndex checks the row map and the codes of a segment's vector index.
+func (s *RowSet) VerifyIndex(columnIndex int, checkpoint *preempt.Checkpoint) {
+	layout := s.Vectors[columnIndex].Index.GetLayout()
+	for _, data := range [][]byte{column.Cast[byte](layout.Rows), layout.Codes} {
+		for part := range slices.Chunk(data, verifiedStepBytes) {
+			duration := time.Duration(len(part) / verifiedBytesPerNanosecond)
+			if checkpoint.ShouldStop(duration) || s.segment.verifier.VerifyBytes(part) != nil {
+				return
+			}
+		}
+	}
+}
+
 // VerifyColumn implements filter.Verifier.
 func (s *RowSet) VerifyColumn(columnIndex int, checkpoint *preempt.Checkpoint) {
 	if s.segment != nil {

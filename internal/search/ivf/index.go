@@ -3,6 +3,7 @@ package ivf
 import (
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/segue-db/segue/internal/base/simd"
@@ -23,7 +24,8 @@ type Index struct {
 	// bucketRowCounts has the rows in the lists of each bucket of a matchCounter.
 	bucketRowCounts [matchBucketCount]uint32
 	// getScaleRanges caches measureScaleRanges.
-	getScaleRanges func() []scaleRange
+	getScaleRanges    func() []scaleRange
+	hasVerifiedScales *atomic.Bool
 	regionSet
 }
 
@@ -47,7 +49,7 @@ func NewIndex(codebook *Codebook, stored *rabitq.Index, vectors column.Vectors) 
 
 func newIndex(codebook *Codebook, layout rabitq.Layout, refiner rabitq.Refiner) *Index {
 	x := &Index{codebook: codebook, layout: layout, refiner: refiner, groups: make([]positionGroup, layout.RowCount()/32+1)}
-	x.getScaleRanges = sync.OnceValue(x.measureScaleRanges)
+	x.getScaleRanges, x.hasVerifiedScales = sync.OnceValue(x.measureScaleRanges), new(atomic.Bool)
 	for index, end := range layout.Offsets[1:] {
 		if start := layout.Offsets[index]; start < end {
 			x.groups[start/32].starts |= 1 << (start % 32)

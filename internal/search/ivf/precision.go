@@ -5,6 +5,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/simd"
+	"github.com/segue-db/segue/internal/model/column"
 )
 
 const (
@@ -68,6 +69,7 @@ func splitDistance(value float64) (distance, residual float32) {
 func (s *Searcher) setDistance(hit *Hit, limit float32) {
 	s.statistics.ExactRows++
 	row := s.sources[hit.Source].getVector(hit.Row)
+	s.sources[hit.Source].recordRead(hit.Row, column.Cast[byte](row))
 	if s.query.UsesFloat32 {
 		hit.Distance = s.scorer.computeDistance(row)
 		return

@@ -141,6 +141,7 @@ func (s *Searcher) rerankRow(p *plan, row *pendingRow) {
 	}
 	s.statistics.RefinedRows++
 	term, deviation := row.refiner.EstimateDistance(p.query, row.position)
+	s.sources[row.Source].recordRead(row.Row, row.refiner.GetBytes(row.position))
 	listDistance := p.getListDistance(row.list)
 	estimate := (listDistance + term - p.intercept) / p.slope
 	// Under the inner product, the stored bias is the float32 difference of two squared norms of this size.

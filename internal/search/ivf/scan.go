@@ -32,6 +32,7 @@ type listSlice struct {
 
 // addSlice queues the rows of slice, which may be empty. scanSlices must follow the last call.
 func (s *Searcher) addSlice(p *plan, slice *listSlice) {
+	s.sources[slice.source].recordCodes(slice.start, slice.end)
 	s.statistics.ScannedCodes += int(slice.end - slice.start)
 	for start := slice.start; start < slice.end; {
 		if s.sliceCount == slicesPerBatch || s.queuedRows == simd.MaxScanRows {

@@ -65,6 +65,8 @@ type Source struct {
 	RowCount int
 	// Filter is nil if every row matches.
 	Filter Filter
+	// Recorder may be nil.
+	Recorder ReadRecorder
 	// regionRows is set while a search visits one region of the source.
 	regionRows []uint32
 }

@@ -74,6 +74,7 @@ func (s *Searcher) collectScaleRanges(p *plan) {
 	clear(s.scaleRanges)
 	for index := range p.sources {
 		if source := &s.sources[p.sources[index].source]; source.Index != nil {
+			source.verifyScaleRanges()
 			source.Index.addScaleRanges(s.scaleRanges)
 		} else {
 			source.Buffer.addScaleRanges(s.scaleRanges, source.RowCount)
@@ -156,6 +157,7 @@ func (s *Searcher) estimateCosine(p *plan, source, list, position uint32) float6
 	slice.Base, slice.Margin = p.getListDistance(list), 0
 	p.table.Scan(s.slices[:1], math.MaxFloat32, &s.output)
 	*slice = simd.CodeSlice{}
+	s.sources[source].recordCodes(position, position+1)
 	radius := p.codebook.getRadiusFactor() * s.sources[source].getCode(list, position).GetScale()
 	if cosine := p.computeRequiredCosine(list, radius, radius, s.output.Bounds[0]); cosine < 1 {
 		return max(float64(cosine), -1)

@@ -3,7 +3,6 @@ package filecache
 import (
 	"fmt"
 	"slices"
-	"unsafe"
 
 	"github.com/segue-db/segue/internal/format"
 )
@@ -55,12 +54,12 @@ func (v BlockVerifier) VerifyBytes(data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
-	address := uintptr(unsafe.Pointer(unsafe.SliceData(data)))
+	address := getAddress(data)
 	for _, mapped := range v.mappings {
 		if !mapped.containsAddress(address) {
 			continue
 		}
-		offset := int(address - uintptr(unsafe.Pointer(unsafe.SliceData(mapped.data))))
+		offset := int(address - getAddress(mapped.data))
 		first, end := offset/BlockBytes, (offset+len(data)+BlockBytes-1)/BlockBytes
 		blocks := mapped.data[first*BlockBytes : min(end*BlockBytes, len(mapped.data))]
 		if format.UpdateChecksum(mapped.blocks[first], blocks) != mapped.blocks[end] {

@@ -64,6 +64,8 @@ func (r *rerankRows) getRow(position uint32) []byte {
 	return r.data[int(position)*r.rowSize:][:r.rowSize]
 }
 
+func (r *rerankRows) GetBytes(position uint32) []byte { return r.getRow(position) }
+
 func (r *rerankRows) Prefetch(position uint32) {
 	simd.Prefetch(r.getRow(position)[:min(r.rowSize, 1024)])
 }
