@@ -17,5 +17,17 @@ new iterator replace a view, whose owner then expires by its [full fingerprint](
 
 **Cost.** An ID in use costs another search. A query node of a3fa6a5 reports no such ID, so the proxy then draws all 30 bits, and that iterator can [end early](bug-203-orm-search-iterator-ends-early.md) as in that release.
 
-**Remaining.** The protocol returns only 62 usable bits, of which a radius takes 32 and the ID 14. An iterator with a radius that has lost its view therefore fails to notice changed rows once
-in 65,536 times (`TestKnownBugIteratorWithARadiusDetectsEveryOtherFingerprint`).
+## The fingerprint of an iterator with a radius
+
+**Symptom.** The protocol returns only 62 usable bits, of which the radius took 32 and the random ID 14. An iterator that had lost its view overlooked changed rows once in 65,536 times.
+
+**Fix.** The ID is now the low 14 bits of the fingerprint plus a random number below 16, so a later page compares 26 bits: it overlooks a change once in 67 million times. The first page learns the
+fingerprint from one search, and repeats that on the same views under the final ID. Iterators over the same rows may share a view.
+
+**Rejected option.** Expiring with the view would need no comparison, but would also end iterators over unchanged rows at each restart.
+
+**Tests:** `TestIteratorWithARadiusDetectsANearbyFingerprint`, `TestIteratorWithARadiusStartsUnderSteadyWrites`. `TestIteratorsWithTheSameRadiusHaveTheirOwnIDs` now gives each iterator other rows.
+
+**Cost.** The first page of such an iterator takes two exact searches; not timed.
+
+**Limit.** No handle excludes every collision, because a collection has more states than the 30 bits beside a radius can tell apart. Other iterators compare 32 bits or more.

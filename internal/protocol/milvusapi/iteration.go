@@ -28,6 +28,8 @@ const (
 // idRange is the IDs from which a first page draws its own.
 type idRange struct{ first, count uint32 }
 
+func (r idRange) drawID() uint32 { return r.first + rand.Uint32N(r.count) }
+
 var (
 	defaultIDs = idRange{0, firstUnboundedID}
 	// fullFingerprintIDs are those of feature.HasFullFingerprint.
@@ -91,20 +93,30 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 
 // searchFirstPage draws an ID under which no query node has another iterator's rows for the same query.
 func (i *iteration) searchFirstPage(ctx context.Context, search SearchRequest) (SearchResult, error) {
+	var views []*seguepb.IterationView
+	i.id = i.candidateIDs.drawID()
 	for attemptCount := 1; ; attemptCount++ {
-		i.id = i.candidateIDs.first + rand.Uint32N(i.candidateIDs.count)
-		result, err := i.searchViews(ctx, search, nil)
+		result, err := i.searchViews(ctx, search, views)
 		if err == nil && result.Views == nil && i.candidateIDs != defaultIDs {
 			// A node that describes no view answers a first page from any view with its ID, so all bits must be random.
-			i.candidateIDs, i.fingerprintOffset = defaultIDs, 0
+			i.candidateIDs, i.fingerprintOffset, i.id, views = defaultIDs, 0, defaultIDs.drawID(), nil
 			continue
 		}
 		if err != nil || result.Fingerprint == nil {
 			return result, err
 		}
 		isIDInUse := slices.ContainsFunc(result.Views, (*seguepb.IterationView).GetIsIdInUse)
-		if isIDInUse && attemptCount < maxIDAttempts {
+		isIDValid := i.fingerprintOffset == 0 || i.matchesRadiusID(result)
+		if (isIDInUse || !isIDValid) && attemptCount < maxIDAttempts {
+			if i.id = i.candidateIDs.drawID(); i.fingerprintOffset > 0 {
+				// The same views give the same fingerprint, also if rows have been written since.
+				i.id, views = i.drawRadiusID(result), result.Views
+			}
 			continue
+		}
+		if !isIDValid {
+			return SearchResult{}, NewError(ErrUnavailable,
+				"no query node has restored the view of the search iterator's first page; retry after a backoff")
 		}
 		i.setToken(result)
 		if isIDInUse {
@@ -131,7 +143,7 @@ func (i *iteration) computeFingerprintOffset(result SearchResult) uint32 {
 	if uint32(i.handle) == *result.Fingerprint {
 		return 0
 	}
-	return uint32(i.handle) - *result.Fingerprint - sumOutputFingerprints(result.Views)
+	return uint32(i.handle) - sumAllFingerprints(result)
 }
 
 // searchViews makes the query nodes restore views, unless that is nil.
@@ -150,7 +162,11 @@ func (i *iteration) hasSameRows(result SearchResult) bool {
 	if i.views != nil && result.Views != nil && i.outputFingerprint != sumOutputFingerprints(result.Views) {
 		return false
 	}
-	return result.Fingerprint != nil && i.computeFingerprintOffset(result) <= i.maxFingerprintOffset
+	if result.Fingerprint == nil {
+		return false
+	}
+	offset := i.computeFingerprintOffset(result)
+	return offset == 0 || offset <= i.maxFingerprintOffset && i.matchesRadiusID(result)
 }
 
 func sumOutputFingerprints(views []*seguepb.IterationView) (sum uint32) {

@@ -2,7 +2,6 @@ package milvusapi
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/model/feature"
 )
 
@@ -114,14 +112,38 @@ func TestIteratorSurvivesTheUpgradeOfItsQueryNode(t *testing.T) {
 	}
 }
 
-// The low 16 bits of the radius are an offset of the fingerprint, so a difference that small looks like another radius.
-func TestKnownBugIteratorWithARadiusDetectsEveryOtherFingerprint(t *testing.T) {
+// The low 16 bits of the radius are an offset of the fingerprint, so only the ID reveals a difference that small.
+func TestIteratorWithARadiusDetectsANearbyFingerprint(t *testing.T) {
 	client := newHandleClient(t, "radius", "5")
 	require.NoError(t, client.readPage())
-	client.backend.fingerprint -= 1000
-	var violation error
-	if client.readPage() == nil {
-		violation = errors.New("a page from a view with another fingerprint was accepted")
+	first, acceptedCount := client.backend.fingerprint, 0
+	for difference := range uint32(500) {
+		client.backend.fingerprint = first - difference
+		if client.readPage() == nil {
+			acceptedCount++
+		}
 	}
-	knownbug.ExpectFailure(t, "BUG-643", violation)
+	require.LessOrEqual(t, acceptedCount, radiusIDChoices)
+	client.backend.fingerprint = first - 1000
+	require.ErrorContains(t, client.readPage(), "the search iterator has expired")
+}
+
+// writtenBackend has other rows in each search that restores no view.
+type writtenBackend struct{ *viewBackend }
+
+func (b writtenBackend) Search(
+	ctx context.Context, collection *Collection, request *SearchRequest,
+) (SearchResult, error) {
+	if request.Iteration.GetViews() == nil {
+		b.fingerprint += 1000
+	}
+	return b.viewBackend.Search(ctx, collection, request)
+}
+
+func TestIteratorWithARadiusStartsUnderSteadyWrites(t *testing.T) {
+	client := newHandleClient(t, "radius", "5")
+	response, err := NewServer(writtenBackend{client.backend.viewBackend}).Search(client.ctx, client.request)
+	require.NoError(t, err)
+	client.request.GuaranteeTimestamp = response.GetSessionTs()
+	require.NoError(t, client.readPage())
 }

@@ -3,6 +3,7 @@ package milvusapi
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/segue-db/segue/internal/model/feature"
@@ -16,10 +17,26 @@ const (
 	// The IDs from firstUnboundedID on mark an iteration without a radius. As the bits of a radius, they are NaN.
 	firstUnboundedID = iterationIDCount - feature.FullFingerprintIDCount
 	// A fingerprint offset of 1 to radiusOffsetCount has the low bits of the radius. The ID then has the others, and
-	// one of radiusIDCount random numbers that gives each iterator its own view.
+	// one of radiusIDCount numbers that gives each iterator its own view.
 	radiusOffsetCount = 1 << 16
 	radiusIDCount     = iterationIDCount * radiusOffsetCount >> 32
+	// The offset hides the low bits of the fingerprint, so that number is those bits plus one of radiusIDChoices.
+	radiusIDChoices = 16
 )
+
+func sumAllFingerprints(result SearchResult) uint32 {
+	return *result.Fingerprint + sumOutputFingerprints(result.Views)
+}
+
+// drawRadiusID returns one of candidateIDs that matches result.
+func (i *iteration) drawRadiusID(result SearchResult) uint32 {
+	return i.candidateIDs.first + (sumAllFingerprints(result)+rand.Uint32N(radiusIDChoices))%radiusIDCount
+}
+
+// matchesRadiusID reports whether drawRadiusID can return the iteration's ID for result.
+func (i *iteration) matchesRadiusID(result SearchResult) bool {
+	return (i.id-sumAllFingerprints(result))%radiusIDCount < radiusIDChoices
+}
 
 // searchRangePage returns a page of the first protocol.
 func (i *iteration) searchRangePage(ctx context.Context, search SearchRequest, roundDecimal int) (SearchResult, error) {
