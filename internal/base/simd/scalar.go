@@ -9,6 +9,9 @@ func IsFinite(value float32) bool { return value-value == 0 }
 func IsWellScaled(squaredNorm float32) bool { return squaredNorm > 1e-30 && squaredNorm < 1e30 }
 
 // DotFloat64 is Dot in float64, which neither overflows nor underflows for finite elements.
+// Like the assembly kernels, it is not instrumented by the race detector.
+//
+//go:norace
 func DotFloat64(left, right []float32) (dot float64) {
 	for index, value := range left {
 		dot += float64(value) * float64(right[index])

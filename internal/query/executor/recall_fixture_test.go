@@ -239,6 +239,9 @@ type measurement struct {
 	readBytes float64
 }
 
+// computeDistance reads only immutable vectors, and the race detector would make it most of a test's time.
+//
+//go:norace
 func (c *collection) computeDistance(query, row []float32) float64 {
 	switch c.metric {
 	case metricL2:
