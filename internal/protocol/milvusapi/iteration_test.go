@@ -166,3 +166,16 @@ func TestIteratorsWithTheSameRadiusHaveTheirOwnIDs(t *testing.T) {
 	}
 	require.Greater(t, len(ids), 10)
 }
+
+func TestRowFilterIsNotSplitWithinAStringLiteral(t *testing.T) {
+	collection := &Collection{Collection: &seguepb.CollectionRecord{Schema: &seguepb.Schema{
+		Fields: []*seguepb.Field{{Name: "id", PrimaryKey: true}},
+	}}}
+	for text, expected := range map[string]string{
+		`a or b and id not in ["x and id not in ["]`:      `(a or b) and id not in ["x and id not in ["]`,
+		`a == 'é"' and id not in ["\" and id not in []"]`: `(a == 'é"') and id not in ["\" and id not in []"]`,
+		`id not in ['x and id not in [']`:                 `id not in ['x and id not in [']`,
+	} {
+		require.Equal(t, expected, encloseRowFilter(collection, text))
+	}
+}

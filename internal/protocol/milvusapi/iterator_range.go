@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 
 	"github.com/segue-db/segue/internal/model/feature"
@@ -94,10 +95,14 @@ func findFirstUnrounded(rounded float32, roundDecimal int) float32 {
 	}
 }
 
+var stringLiteralPattern = regexp.MustCompile(`(?s)"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'`)
+
 // encloseRowFilter puts the application's part of a later page's filter in parentheses. The Java SDK appends the
 // returned keys without them, so that they would exclude rows only from the last operand of an `or`.
 func encloseRowFilter(collection *Collection, text string) string {
-	end := strings.LastIndex(text, " and "+schema.FindPrimaryKey(getSchema(collection)).GetName()+" not in [")
+	maskLiteral := func(literal string) string { return strings.Repeat("?", len(literal)) }
+	masked := stringLiteralPattern.ReplaceAllStringFunc(text, maskLiteral)
+	end := strings.LastIndex(masked, " and "+schema.FindPrimaryKey(getSchema(collection)).GetName()+" not in [")
 	if end < 0 {
 		return text
 	}
