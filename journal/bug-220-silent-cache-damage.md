@@ -28,12 +28,12 @@ its rows, as in a search iterator, went from 84 to 119 ms.
 
 ## Approximate searches
 
-**Fix.** A search verifies each vector, 8-bit row and filtered value that it reads, and the lists that it scans in an index file. A merged index verifies what it has copied.
+**Symptom.** In package tests, a damaged vector, code, filtered value or tied key hid a row from an approximate search.
 
-**Tests:** `TestApproximateSearchFailsIfDamageHidesARow`, `TestMergeOfDamagedCodesFailsItsReplica`.
+**Fix.** A search records each vector, 8-bit row, code, filtered value and tied key that it reads from a file, and verifies their blocks before it answers. Exact searches now use the same record.
+A load copies the list offsets to the heap, and verifies what it has derived regions from. The codes are verified whole when their radii are first used, and when a merged index copies them or a field.
 
-**Cost.** One block for each candidate; not measured.
+**Failed attempt.** The first tests of damaged codes saw no error. Their searches were right: they used the merged index, which is on the heap and was built before the damage.
 
-**Remaining.** By the code, the positions, regions and list radii that a replica derives from an open segment are not verified. That was not attempted.
-
-**Unfinished.** The cases with damaged codes fail in both tests: no error is reported. The cause is not established.
+**Tests:** `TestApproximateSearchFailsIfDamageHidesARow`, `TestSearchFailsIfADamagedKeyLosesATie`, `TestMergeOfDamagedCodesFailsItsReplica`, `TestCopyOfADamagedColumnFailsItsReplica`.
+`TestHitsDependOnlyOnRecordedBytes` erases every byte that a search has not recorded, and expects the same hits and work. The checks at a load have no test.
