@@ -60,17 +60,6 @@ func (p *iteratorParameters) checkCollection(collection *Collection) error {
 	return nil
 }
 
-// removeEarlierCursor removes what an earlier iterator of the Java SDK has left in the caller's parameter map. A new
-// iterator resets only the timestamp. Its first page replaces the bound and the timestamp, and never the token.
-func (p *iteratorParameters) removeEarlierCursor(timestamp uint64) {
-	if timestamp == 0 {
-		p.lastBound = nil
-	}
-	if timestamp == 0 || uint64(parseToken(p.token, 0).handle) != timestamp {
-		p.token = ""
-	}
-}
-
 // getSessionTimestamp returns the session_ts of a response. The SDKs need one; no guarantee depends on it.
 func (p *iteratorParameters) getSessionTimestamp() uint64 {
 	if !p.isIterator {

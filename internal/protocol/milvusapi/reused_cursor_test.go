@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/metadata"
 
@@ -71,6 +72,33 @@ func TestJavaIteratorWithReusedParametersStartsAtTheFirstRow(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []float32{0, 1, 2, 3}, scores)
 	}
+}
+
+// searchWithCursor sends a plain search of the Java SDK whose parameters have the cursor.
+func (c *cursorClient) searchWithCursor(vector []float32) (*milvuspb.SearchResults, error) {
+	request := makeSearch(c.t, vector, "topk", "2", "metric_type", "L2", "iterator", "True", "search_iter_v2", "True",
+		"search_iter_last_bound", c.lastBound, "search_iter_id", c.token)
+	request.GuaranteeTimestamp = c.timestamp
+	return c.server.Search(metadata.NewIncomingContext(c.t.Context(), metadata.Pairs(userAgentHeader, "grpc-java")), request)
+}
+
+func TestJavaSearchWithTheCursorOfAnotherVectorIsRefused(t *testing.T) {
+	client := newCursorClient(t, true)
+	_, err := client.readScores(2)
+	require.NoError(t, err)
+	_, err = client.searchWithCursor([]float32{0, 1})
+	require.ErrorContains(t, err, "give each iterator its own map")
+}
+
+func TestKnownBugJavaSearchWithTheCursorOfItsVectorOmitsTheBestHits(t *testing.T) {
+	client := newCursorClient(t, true)
+	_, err := client.readScores(2)
+	require.NoError(t, err)
+	var violation error
+	if response, err := client.searchWithCursor([]float32{1, 0}); err == nil && response.GetResults().GetScores()[0] != 0 {
+		violation = errors.New("the search has continued the iterator")
+	}
+	knownbug.ExpectFailure(t, "BUG-750", violation)
 }
 
 func TestGoIteratorWithAReusedOptionIsRefused(t *testing.T) {

@@ -71,8 +71,11 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 func (s *Server) searchIteratorPage(
 	ctx context.Context, plan *searchPlan, guaranteeTimestamp uint64,
 ) (*milvuspb.SearchResults, error) {
-	if isJavaSDK(getHeader(ctx, userAgentHeader)) {
-		plan.parameters.iterator.removeEarlierCursor(guaranteeTimestamp)
+	isJava := isJavaSDK(getHeader(ctx, userAgentHeader))
+	if isJava {
+		if err := plan.parameters.iterator.checkJavaCursor(plan.search.Vectors, guaranteeTimestamp); err != nil {
+			return nil, err
+		}
 	}
 	pages := newIteration(s.backend, plan.collection, parseToken(plan.parameters.iterator.token, guaranteeTimestamp))
 	result, cursor, err := pages.searchPage(ctx, plan.search, &plan.parameters, plan.maxRowCount)
@@ -82,6 +85,9 @@ func (s *Server) searchIteratorPage(
 	response, err := plan.encodeResult(result)
 	if err != nil {
 		return nil, err
+	}
+	if isJava && cursor != nil {
+		cursor.Token = formatVectorPrefix(plan.search.Vectors) + cursor.Token
 	}
 	response.Results.SearchIteratorV2Results = cursor
 	response.SessionTs = cmp.Or(uint64(pages.handle), response.SessionTs)
