@@ -17,7 +17,6 @@ PORTS_PER_WORKER = 400
 TIMEOUT_SECONDS = 600
 
 CASES = [
-    ("BUG-116", "clean_stop_does_not_store_log_end"),
     ("BUG-625", "go_get_changes_keys_of_later_upsert"),
     ("BUG-221", "node_query_iterator_repeats_and_omits_rows"),
     ("BUG-624", "node_string_keys_are_not_escaped"),
@@ -27,6 +26,7 @@ CASES = [
     ("BUG-628", "iterators_refuse_filter_params"),
 ]
 FIXED_CASES = [
+    "clean_stop_does_not_store_log_end",
     "proxy_without_etcd_misses_new_leader",
     "owner_unreachable_for_proxies_keeps_log",
 ]
