@@ -152,6 +152,9 @@ type logClient struct {
 	// backlogRetryTime is the clock value from which a long read waits for the owner again.
 	backlogRetryTime atomic.Int64
 
+	// tailMemory is per log, so that an unresponsive owner delays no read of another log.
+	tailMemory recordMemory
+
 	feed    feed
 	trimmer trimmer
 }
@@ -164,7 +167,7 @@ func (c *Client) getLog(log uint32) *logClient {
 		created.readIndexSamples.Store(new([]readIndexSample))
 		created.statusRequests.execute = created.fetchStatus
 		created.readIndexRequests.execute = created.fetchReadIndex
-		created.feed.log = created
+		created.feed.log, created.tailMemory = created, newRecordMemory()
 		state, _ = c.logs.LoadOrStore(log, created)
 	}
 	return state.(*logClient)

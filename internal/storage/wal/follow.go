@@ -69,6 +69,7 @@ func (c *Client) Follow(ctx context.Context, selector Selector, from uint64, del
 			}
 			next = pushed.EndSequence
 		}
+		feed.releaseBatch(consumer)
 
 		if next == idleSequence && knownEnd != 0 && next >= knownEnd {
 			idleSequence = 0
@@ -100,13 +101,17 @@ type pushedBatch struct {
 	byteCount int
 }
 
-// subscriber is one Follow call. The feed's mutex guards pending and streaming.
+// subscriber is one Follow call. The feed's mutex guards pending and the fields after it.
 type subscriber struct {
 	selector *seguepb.LogSelector
 	signal   chan struct{}
 	pending  pushedBatch
+	// takenBytes is the size of the batch that is being delivered.
+	takenBytes int
 	// streaming is set while an open stream includes the selector.
 	streaming bool
+	// isRemoved is set when the call has returned. A stream can still list the subscriber.
+	isRemoved bool
 }
 
 // feed multiplexes one stream from the owner to the log's subscribers. The stream may skip chunks:
@@ -115,6 +120,10 @@ type feed struct {
 	log *logClient
 	// damagedSequence is that of the latest read index request.
 	damagedSequence atomic.Uint64
+	// backpressureDueTime is the clock value from which RequestBackpressure sends its next request.
+	backpressureDueTime atomic.Int64
+	// pushedBytes is the size of the subscribers' pending and taken records.
+	pushedBytes atomic.Int64
 
 	mutex       sync.Mutex
 	subscribers []*subscriber
@@ -144,6 +153,8 @@ func (f *feed) removeSubscriber(removed *subscriber) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.subscribers = slices.DeleteFunc(f.subscribers, func(other *subscriber) bool { return other == removed })
+	f.pushedBytes.Add(-int64(removed.pending.byteCount + removed.takenBytes))
+	removed.pending, removed.isRemoved = pushedBatch{}, true
 	if len(f.subscribers) == 0 {
 		f.stop()
 	} else if f.restartStream != nil {
@@ -155,7 +166,16 @@ func (f *feed) takeBatch(consumer *subscriber) (batch pushedBatch, knownEnd uint
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	batch, consumer.pending = consumer.pending, pushedBatch{}
+	consumer.takenBytes = batch.byteCount
 	return batch, f.knownEnd, consumer.streaming
+}
+
+// releaseBatch follows the delivery of the taken batch.
+func (f *feed) releaseBatch(consumer *subscriber) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.pushedBytes.Add(-int64(consumer.takenBytes))
+	consumer.takenBytes = 0
 }
 
 func (f *feed) getKnownEnd() uint64 {
@@ -237,12 +257,18 @@ func (f *feed) receiveBatches(ctx context.Context, route *route, consumers []*su
 	}
 }
 
+// distributeBatch leaves a gap for each consumer whose records exceed its own limit, or that of the process.
 func (f *feed) distributeBatch(consumers []*subscriber, batch *seguepb.LogBatch) {
+	freeBytes := getRecordLimitBytes() - f.log.countPushedBytes()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.knownEnd = max(f.knownEnd, batch.EndSequence)
 	for _, consumer := range consumers {
+		if consumer.isRemoved {
+			continue
+		}
 		pending := &consumer.pending
+		previousBytes := pending.byteCount
 		if pending.EndSequence != batch.FromSequence || pending.byteCount > maxSubscriberBytes {
 			*pending = pushedBatch{from: batch.FromSequence}
 		}
@@ -250,6 +276,11 @@ func (f *feed) distributeBatch(consumers []*subscriber, batch *seguepb.LogBatch)
 			pending.Entries = append(pending.Entries, entry)
 			pending.byteCount += recordOverheadBytes + len(entry.Data)
 		}
+		if int64(pending.byteCount-previousBytes) > max(freeBytes, 0) {
+			*pending = pushedBatch{from: batch.EndSequence}
+		}
+		freeBytes -= int64(pending.byteCount - previousBytes)
+		f.pushedBytes.Add(int64(pending.byteCount - previousBytes))
 		pending.EndSequence = batch.EndSequence
 		consumer.streaming = true
 		syncutil.Notify(consumer.signal)

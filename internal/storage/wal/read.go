@@ -42,11 +42,12 @@ func (c *Client) ReadRange(ctx context.Context, selector Selector, from, end uin
 	log := c.getLog(selector.Log)
 	selection := &seguepb.LogSelector{CollectionId: selector.CollectionID, Range: selector.Range}
 	for from = max(from, firstSequence); from < end; {
-		batch, err := log.readBatch(ctx, selection, from, end)
-		if err != nil {
-			return err
+		batchCtx, releaseBatch := context.WithCancel(ctx)
+		batch, err := log.readBatch(batchCtx, selection, from, end)
+		if err == nil {
+			err = deliver(Batch{selectEntries(batch.Records, selection), batch.EndSequence})
 		}
-		if err := deliver(Batch{selectEntries(batch.Records, selection), batch.EndSequence}); err != nil {
+		if releaseBatch(); err != nil {
 			return err
 		}
 		from = batch.EndSequence
@@ -54,9 +55,19 @@ func (c *Client) ReadRange(ctx context.Context, selector Selector, from, end uin
 	return nil
 }
 
-// readBatch returns a nonempty prefix of [from, end).
+// readBatch returns a nonempty prefix of [from, end). Its records count against the memory limits until ctx ends.
 func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
-	readOwner := func(ctx context.Context) (*seguepb.LogBatch, error) {
+	batchCtx := ctx
+	readOwner := func(ctx context.Context) (_ *seguepb.LogBatch, err error) {
+		release, err := l.tailMemory.reserveBytes(ctx, batchCtx, tailBatchBytes)
+		if err != nil {
+			return nil, err
+		}
+		defer func() {
+			if err != nil {
+				release()
+			}
+		}()
 		request := &seguepb.ReadTailRequest{Log: l.bucket.log, Selector: selector, FromSequence: from, EndSequence: end}
 		batch, err := l.readTail(ctx, request)
 		if err != nil {
@@ -80,7 +91,10 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 	var bucketErr error
 	windowEnd := min(end, from+windowChunkCount)
 	readBucket := func(ctx context.Context) (batch *seguepb.LogBatch, err error) {
-		batch, bucketErr = l.readWindow(ctx, selector, from, windowEnd)
+		batch, bucketErr = l.readWindow(ctx, selector, from, windowEnd, func(byteCount int64) error {
+			_, err := l.windowLimiter.sectionMemory.reserveBytes(ctx, batchCtx, byteCount)
+			return err
+		})
 		return batch, bucketErr
 	}
 	delay := tailHedgeDelay
@@ -125,9 +139,12 @@ func (l *logClient) retryOwnerRead(ctx context.Context, read func(context.Contex
 	}
 }
 
-// readWindow returns a nonempty prefix of [from, end), validated against the trim point.
-func (l *logClient) readWindow(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
-	batch, readErr := l.readSections(ctx, selector, from, end)
+// readWindow returns a nonempty prefix of [from, end), validated against the trim point. It calls reserve before it
+// downloads sections.
+func (l *logClient) readWindow(
+	ctx context.Context, selector *seguepb.LogSelector, from, end uint64, reserve func(byteCount int64) error,
+) (*seguepb.LogBatch, error) {
+	batch, readErr := l.readSections(ctx, selector, from, end, reserve)
 	// A trimmed key can be absent, or hold the fence of an owner that was paused.
 	var trimPoint uint64
 	keys := []string{catalog.FormatTrimKey(l.bucket.log)}
@@ -196,7 +213,7 @@ func (l *logClient) readSelectedSections(
 }
 
 func (l *logClient) readSections(
-	ctx context.Context, selector *seguepb.LogSelector, from, end uint64,
+	ctx context.Context, selector *seguepb.LogSelector, from, end uint64, reserve func(byteCount int64) error,
 ) (*seguepb.LogBatch, error) {
 	sectionsByChunk, err := l.readSelectedSections(ctx, selector, from, end)
 	if err != nil {
@@ -210,7 +227,7 @@ func (l *logClient) readSections(
 			byteCount += section.Length
 		}
 	}
-	if err := l.downloadSections(ctx, sections); err != nil {
+	if err := l.downloadSections(ctx, sections, reserve); err != nil {
 		return nil, err
 	}
 	for _, section := range sections {
@@ -224,7 +241,7 @@ func (l *logClient) readSections(
 }
 
 // downloadSections sets the data of the sections that have none.
-func (l *logClient) downloadSections(ctx context.Context, sections []selectedSection) error {
+func (l *logClient) downloadSections(ctx context.Context, sections []selectedSection, reserve func(int64) error) error {
 	var missing []*selectedSection
 	var keys []string
 	var byteCount int64
@@ -232,16 +249,15 @@ func (l *logClient) downloadSections(ctx context.Context, sections []selectedSec
 		if section := &sections[i]; section.data == nil {
 			missing = append(missing, section)
 			keys = append(keys, catalog.FormatChunkKey(l.bucket.log, section.FirstPosition.Sequence()))
-			byteCount = min(byteCount+int64(section.Length), maxWindowSectionBytes)
+			byteCount += int64(section.Length)
 		}
 	}
 	if len(missing) == 0 {
 		return nil
 	}
-	if err := l.windowLimiter.sectionBytes.Acquire(ctx, byteCount); err != nil {
+	if err := reserve(byteCount); err != nil {
 		return err
 	}
-	defer l.windowLimiter.sectionBytes.Release(byteCount)
 	return l.windowLimiter.runRequests(ctx, keys, func(ctx context.Context, i int) (err error) {
 		section := missing[i]
 		section.data, err = l.bucket.readRange(ctx, section.FirstPosition.Sequence(), section.Offset, section.Length)

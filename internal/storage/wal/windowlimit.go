@@ -14,13 +14,12 @@ const (
 	maxWindowRequests = 512
 	// maxObjectRequests bounds those for one object, so that the readers of a stalled chunk leave slots to the others.
 	maxObjectRequests = maxWindowRequests / 4
-	// maxWindowSectionBytes bounds the sections that the range reads of a Client are downloading.
-	maxWindowSectionBytes = 16 * windowBytes
 )
 
 // windowLimiter bounds the bucket requests and the memory of range reads. A read that waits holds no request slot.
 type windowLimiter struct {
-	requests, sectionBytes *semaphore.Weighted
+	requests      *semaphore.Weighted
+	sectionMemory recordMemory
 
 	mutex sync.Mutex
 	// objects has an entry while a request for its key runs or waits.
@@ -34,7 +33,7 @@ type objectRequests struct {
 
 func newWindowLimiter() *windowLimiter {
 	return &windowLimiter{
-		requests: semaphore.NewWeighted(maxWindowRequests), sectionBytes: semaphore.NewWeighted(maxWindowSectionBytes),
+		requests: semaphore.NewWeighted(maxWindowRequests), sectionMemory: newRecordMemory(),
 		objects: map[string]*objectRequests{},
 	}
 }
