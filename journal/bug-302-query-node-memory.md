@@ -24,13 +24,9 @@ rows. The cache took every error of the file system for a full disk, and its fal
 to make writes fail. They now replace it with a file, and assert the same.
 
 **Cost.** A read that waits selects its rows twice. A node with little memory causes smaller flushes and slows the writes of its logs.
-While no flush is possible, a replica at the limit becomes stale and refuses reads. Throughput was not measured.
+Throughput was not measured.
 
 **Margin.** In four runs, the import completed in 7 to 16 s, and the nodes mapped 440 to 589 MiB of their 600 MiB.
 
-**Not covered.** No fix was attempted for these. Each was run once, with `RLIMIT_DATA` at 600 MiB:
-
-| Work | Result | Expected failure |
-| --- | --- | --- |
-| Loaded segments and their indexes have no limit, nor do decoded columns that a full disk cannot hold. | An import of 2 million rows of 8 dimensions ended a query node, which was building a scalar index of a merged index. | None |
-| The log records that wait for a replica have only a limit per shard, of about 64 MiB. | Eight concurrent imports of 940 MiB in total, into 32 shards, ended no node. The nodes mapped 538 MiB. | `TestKnownBugPendingRecordsHaveNoLimitPerNode` |
+**Not covered.** Later fixes cover [merges](bug-302-merge-memory.md), [loads and waiting log records](bug-302-load-memory.md) and
+[reads at the limit of unflushed rows](bug-730-reads-at-the-unflushed-limit.md).

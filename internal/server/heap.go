@@ -49,7 +49,7 @@ func (t *heapTuner) adjustPercent() {
 	metrics.Read(samples)
 	now, liveBytes, allocatedBytes := time.Now(), samples[0].Value.Uint64(), samples[1].Value.Uint64()
 	percent := computeGCPercent(t.gcPercent, liveBytes, float64(allocatedBytes-t.allocatedBytes)/now.Sub(t.collectionTime).Seconds())
-	percent = limitGCPercent(percent, liveBytes, t.monitor.GetUsage().LimitBytes)
+	percent = limitGCPercent(percent, liveBytes, memory.GetUsableBytes(t.monitor.GetUsage().LimitBytes))
 	t.collectionTime, t.allocatedBytes = now, allocatedBytes
 	if percent != t.gcPercent {
 		t.gcPercent = percent

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Unlimited is both values of a Usage on a system whose limits cannot be read.
+// Unlimited is each value of a Usage on a system whose limits cannot be read.
 const Unlimited = math.MaxUint64
 
 // pollInterval is the greatest age of a Monitor's result. A container's limit can change while it runs.
@@ -21,6 +21,8 @@ type Usage struct {
 	// AvailableBytes is what the process can still allocate under every limit. Mapped files do not reduce it,
 	// because the kernel can evict them.
 	AvailableBytes uint64
+	// MappableBytes is what RLIMIT_DATA leaves for an allocation that fits into no free part of the heap.
+	MappableBytes uint64
 }
 
 func (u *Usage) applyLimit(limitBytes, usedBytes uint64) {

@@ -10,7 +10,7 @@ import (
 
 // readUsage ignores a limit that cannot be read.
 func readUsage() Usage {
-	usage := Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited}
+	usage := Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited, MappableBytes: Unlimited}
 	var status procfs.ProcStatus
 	if process, err := procfs.Self(); err == nil {
 		status, _ = process.NewStatus()
@@ -25,6 +25,7 @@ func readUsage() Usage {
 	if unix.Getrlimit(unix.RLIMIT_DATA, &dataLimit) == nil {
 		// The runtime never unmaps its heap, so VmData includes the pages that it can use again.
 		usage.applyLimit(dataLimit.Cur, status.VmData-min(readReusableHeapBytes(), status.VmData))
+		usage.MappableBytes = dataLimit.Cur - min(status.VmData, dataLimit.Cur)
 	}
 	return usage
 }

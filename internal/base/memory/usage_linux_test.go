@@ -7,7 +7,7 @@ import (
 )
 
 func TestEachLimitIsComparedWithItsOwnUsage(t *testing.T) {
-	usage := Usage{Unlimited, Unlimited}
+	usage := Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited}
 	usage.applyLimit(500, 100)
 	usage.applyLimit(900, 800)
 	require.Equal(t, Usage{LimitBytes: 500, AvailableBytes: 100}, usage)

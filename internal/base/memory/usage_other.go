@@ -2,4 +2,6 @@
 
 package memory
 
-func readUsage() Usage { return Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited} }
+func readUsage() Usage {
+	return Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited, MappableBytes: Unlimited}
+}

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/state"
@@ -107,6 +109,15 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 		blockers = append(blockers, fmt.Sprintf("proxy %s has not reported write generation %d", nodeID, m.conversion.generation))
 	}
 	blockers = slices.AppendSeq(blockers, maps.Values(m.headroom.blockers))
+	for nodeID, member := range m.runner.Pool.Nodes {
+		for _, replica := range member.Report.GetReplicas() {
+			collection := m.collections[replica.GetCollectionId()]
+			if collection != nil && strings.Contains(replica.GetError(), memory.ErrExhausted.Error()) {
+				blockers = append(blockers, fmt.Sprintf("shard %d of collection %s on node %s: %s",
+					replica.GetShardId(), collection.Name, nodeID, replica.GetError()))
+			}
+		}
+	}
 	blockers = m.conversion.backoff.AppendBlocker(blockers, "the completion of conversion")
 	required := map[string]bool{}
 	for _, collection := range m.collections {

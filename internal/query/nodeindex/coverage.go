@@ -148,14 +148,14 @@ func (s *partSet) coverRows(ctx context.Context, list []*Merged, needed *needs) 
 
 // adaptList returns merged indexes in which each live, indexed row of next is exactly once. It reuses those of list,
 // which were made for previous. Its work is proportional to the changed rows, and to 4 bytes for each row of an index
-// that has lost a segment.
+// that has lost a segment. If memory is lacking for some rows of a codebook, none of its rows is in the result.
 func adaptList(ctx context.Context, list []*Merged, previous, next []*shard.View, needed *needs) ([]*Merged, error) {
 	var result []*Merged
 	previousSets := listPartSets(previous)
 	err := runGuarded(slices.Concat(previous, next), func() error {
 		for _, set := range listPartSets(next) {
 			adapted, err := set.adaptMerged(ctx, set.selectMerged(list), findPartSet(previousSets, set.key), needed)
-			if err != nil {
+			if ignoreExhaustion(err) != nil {
 				return err
 			}
 			result = append(result, adapted...)
@@ -165,6 +165,7 @@ func adaptList(ctx context.Context, list []*Merged, previous, next []*shard.View
 	return result, err
 }
 
+// adaptMerged returns no index with an error, so that no segment is covered in part.
 func (s *partSet) adaptMerged(
 	ctx context.Context, list []*Merged, previous *partSet, needed *needs,
 ) ([]*Merged, error) {

@@ -76,7 +76,7 @@ func (x *Index) SetGroup(replica *shard.Replica, groupID uint64) {
 	}
 	x.mutex.Unlock()
 	if isChanged {
-		x.scheduleUpdates()
+		x.ScheduleUpdates()
 	}
 }
 
@@ -88,7 +88,7 @@ func (x *Index) listReplicas() []*indexedReplica {
 
 // IndexTable implements shard.Indexer.
 func (r *indexedReplica) IndexTable(ctx context.Context, table *filter.Table) error {
-	return buildScalarIndexes(ctx, table, r.index.uses.getNeeds())
+	return ignoreExhaustion(buildScalarIndexes(ctx, table, r.index.uses.getNeeds()))
 }
 
 // InstallView implements shard.Indexer.
@@ -129,12 +129,27 @@ func (r *indexedReplica) replaceView(ctx context.Context, next *shard.View, inst
 	return nil
 }
 
+// DropStructures releases the memory of all structures, except for views that are in use. An update builds them again.
+func (x *Index) DropStructures() {
+	x.bindMutex.Lock()
+	defer x.bindMutex.Unlock()
+	for _, r := range x.listReplicas() {
+		if view, isLoaded := r.replica.AcquireView(); isLoaded {
+			for index := range view.Parts {
+				view.Parts[index].Table.Indexes.Retain(nil)
+			}
+			r.replica.Attach(x.newBinding(nil, view))
+			view.Release()
+		}
+	}
+}
+
 // ObserveClose implements shard.Indexer.
 func (r *indexedReplica) ObserveClose() {
 	r.index.mutex.Lock()
 	r.index.replicas = slices.DeleteFunc(r.index.replicas, func(other *indexedReplica) bool { return other == r })
 	r.index.mutex.Unlock()
-	r.index.scheduleUpdates()
+	r.index.ScheduleUpdates()
 }
 
 // group is one acquired view of each loaded replica that shares merged indexes.

@@ -7,8 +7,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/paging"
 	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
@@ -17,6 +19,9 @@ import (
 
 // maxCopiedRowBytes is the mean value size above which a merged index does not copy a column.
 const maxCopiedRowBytes = 32
+
+// The memory for each row of a merged index: its origin, and a copied column without the values.
+const originRowBytes, columnRowBytes = 5, 12
 
 // Merged is a copy of the codes of one vector field from several segments, in which each list is contiguous. It
 // omits the rows that were dead when it was built. It is immutable, and only Source.Members aliases files. See
@@ -95,25 +100,32 @@ func buildMerged(ctx context.Context, set *partSet, pending []pendingPart, neede
 		})
 	}
 	inputs = inputs[:ivf.CountMergeable(inputs)]
+	rowCount := 0
 	for _, part := range pending[:len(inputs)] {
+		rowCount += part.rowCount
 		m.members = append(m.members, member{part.RowSet, part.rows, part.rowCount, part.CountLiveRows()})
 	}
 	m.describeMembers()
 	checkpoint := preempt.NewCheckpoint(ctx)
-	m.Source.Index = ivf.MergeIndexes(inputs, &checkpoint)
-	if err := checkpoint.Err(); err != nil {
+	demandBytes := rabitq.GetCodesSize(rowCount, set.key.codebook.Dimension()) + rowCount*originRowBytes
+	err := memory.RunAllocation(ctx, memory.Optional, demandBytes, func() error {
+		m.Source.Index = ivf.MergeIndexes(inputs, &checkpoint)
+		return checkpoint.Err()
+	})
+	if err != nil {
 		return nil, err
 	}
 	m.Source.RowCount = m.Source.Index.RowCount()
 	m.Table = filter.Table{Columns: make(column.Batch, len(pending[0].Vectors)), Indexes: &filter.Indexes{}}
-	m, err := m.completeTable(ctx, set, needed)
+	m, err = m.completeTable(ctx, set, needed)
 	if err == nil && m.Source.RowCount >= shard.MinHugeHeapRows {
 		m.Source.Index.VisitMemory(paging.RequestHugePages)
 	}
 	return m, err
 }
 
-// completeTable returns m with the columns and scalar indexes that it lacks. set has all members of m.
+// completeTable returns m with the columns and scalar indexes that it lacks, as far as memory allows. set has all
+// members of m.
 func (m *Merged) completeTable(ctx context.Context, set *partSet, needed *needs) (*Merged, error) {
 	missing := selectColumns(set.parts, needed.copiedColumns) &^ m.copiedColumns
 	if missing == 0 {
@@ -124,7 +136,14 @@ func (m *Merged) completeTable(ctx context.Context, set *partSet, needed *needs)
 	for columnIndex, vectors := range set.parts[0].Vectors {
 		if missing&filter.GetColumnSet(columnIndex) != 0 && vectors.Vectors.Dimension == 0 {
 			sources := m.listMemberColumns(columnIndex, &set.parts[0].Table.Columns[columnIndex])
-			result.Table.Columns[columnIndex] = gatherColumn(sources, m.Source.Index, &checkpoint)
+			demandBytes := countValueBytes(sources) + m.Source.RowCount*columnRowBytes
+			err := memory.RunAllocation(ctx, memory.Optional, demandBytes, func() error {
+				result.Table.Columns[columnIndex] = gatherColumn(sources, m.Source.Index, &checkpoint)
+				return nil
+			})
+			if err != nil {
+				return m, ignoreExhaustion(err)
+			}
 		}
 	}
 	if err := checkpoint.Err(); err != nil {
@@ -142,11 +161,14 @@ func (m *Merged) completeTable(ctx context.Context, set *partSet, needed *needs)
 // prepare builds the missing scalar indexes of Table. It may run while searches use m.
 func (m *Merged) prepare(ctx context.Context, needed *needs) error {
 	if err := buildScalarIndexes(ctx, &m.Table, needed); err != nil {
-		return err
+		return ignoreExhaustion(err)
 	}
 	checkpoint := preempt.NewCheckpoint(ctx)
-	m.Table.CoverIndexes(needed.scalarTargets, &checkpoint)
-	return checkpoint.Err()
+	return ignoreExhaustion(memory.RunAllocation(ctx, memory.Optional, m.Table.EstimateCoverBytes(needed.scalarTargets),
+		func() error {
+			m.Table.CoverIndexes(needed.scalarTargets, &checkpoint)
+			return checkpoint.Err()
+		}))
 }
 
 // listMemberColumns returns a column of each member. That of the zero member is one null in the form of layout.
@@ -163,6 +185,13 @@ func (m *Merged) listMemberColumns(columnIndex int, layout *column.Column) (sour
 	return sources
 }
 
+func countValueBytes(sources []*column.Column) (byteCount int) {
+	for _, values := range sources {
+		byteCount += values.CountValueBytes()
+	}
+	return byteCount
+}
+
 // gatherColumn returns the values of the rows of a merged index.
 func gatherColumn(sources []*column.Column, index *ivf.Index, checkpoint *preempt.Checkpoint) column.Column {
 	origins, result := index.Origins(), column.Column{FieldID: sources[0].FieldID, Width: sources[0].Width}
@@ -176,11 +205,7 @@ func gatherColumn(sources []*column.Column, index *ivf.Index, checkpoint *preemp
 		result.Data = column.Cast[byte](numbers)
 		return result
 	}
-	byteCount := 0
-	for _, values := range sources {
-		byteCount += values.CountValueBytes()
-	}
-	result.Data = paging.Allocate[byte](byteCount)[:0]
+	result.Data = paging.Allocate[byte](countValueBytes(sources))[:0]
 	for row := 0; row < index.RowCount() && !checkpoint.ShouldStop(20); row++ {
 		member, memberRow := origins.Locate(uint32(row))
 		result.AppendRow(sources[member], int(memberRow))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/query/shard"
@@ -70,7 +71,13 @@ func (m *Merged) relocateRows(
 	if !ivf.CanLocate(len(r.result.members), maxRowCount) {
 		return nil, nil
 	}
-	r.origins = ivf.NewOrigins(m.Source.RowCount, maxRowCount)
+	err := memory.RunAllocation(ctx, memory.Optional, m.Source.RowCount*originRowBytes, func() error {
+		r.origins = ivf.NewOrigins(m.Source.RowCount, maxRowCount)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	checkpoint := preempt.NewCheckpoint(ctx)
 	for list := range uint32(m.getKey().codebook.ListCount()) {
 		start, end := m.Source.Index.GetLayout().GetListRange(list)

@@ -1,9 +1,12 @@
 package nodeindex
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
@@ -19,16 +22,28 @@ func needsIndex(table *filter.Table, target filter.IndexTarget) bool {
 	return rowCount-table.CountIndexedRows(target) >= max(minIndexedRows, rowCount/16)
 }
 
-// buildScalarIndexes builds the indexes that table lacks, and drops those that are no longer needed.
-func buildScalarIndexes(ctx context.Context, table *filter.Table, needed *needs) error {
+// buildScalarIndexes builds the indexes that table lacks, and drops those that are no longer needed. It returns
+// memory.ErrExhausted if one of them does not fit.
+func buildScalarIndexes(ctx context.Context, table *filter.Table, needed *needs) (err error) {
 	table.Indexes.Retain(needed.scalarTargets)
 	checkpoint := preempt.NewCheckpoint(ctx)
 	for _, target := range needed.scalarTargets {
 		if checkpoint.Err() == nil && needsIndex(table, target) {
-			table.BuildIndex(target, &checkpoint)
+			err = cmp.Or(memory.RunAllocation(ctx, memory.Optional, table.EstimateBuildBytes(target), func() error {
+				table.BuildIndex(target, &checkpoint)
+				return nil
+			}), err)
 		}
 	}
-	return checkpoint.Err()
+	return cmp.Or(checkpoint.Err(), err)
+}
+
+// ignoreExhaustion returns nil for memory.ErrExhausted, because reads are correct without the structure.
+func ignoreExhaustion(err error) error {
+	if errors.Is(err, memory.ErrExhausted) {
+		return nil
+	}
+	return err
 }
 
 // ObserveAppend implements shard.Indexer.
@@ -48,7 +63,7 @@ func (r *indexedReplica) indexUnflushedRows() {
 	if !isLoaded {
 		return
 	}
-	err := r.IndexTable(r.ctx, &view.GetUnflushedPart().Table)
+	err := buildScalarIndexes(r.ctx, &view.GetUnflushedPart().Table, r.index.uses.getNeeds())
 	view.Release()
 	r.isIndexingUnflushed.Store(false)
 	if err != nil {

@@ -2,7 +2,9 @@ package nodeindex
 
 import (
 	"context"
+	"errors"
 
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/query/shard"
 )
@@ -51,7 +53,8 @@ func (x *Index) wrapContext(ctx context.Context) context.Context {
 	return context.WithValue(ctx, preempt.YielderKey{}, urgentYielder{x, ctx})
 }
 
-func (x *Index) scheduleUpdates() {
+// ScheduleUpdates starts an update of each replica in the background.
+func (x *Index) ScheduleUpdates() {
 	for _, r := range x.listReplicas() {
 		r.scheduleUpdate()
 		r.scheduleIdleRebuild()
@@ -104,18 +107,22 @@ func (r *indexedReplica) rebuildGroup(ctx context.Context, ratio int) error {
 	return err
 }
 
-// rebuildStale builds the missing scalar indexes of a group, and returns its merged indexes.
+// rebuildStale builds the missing scalar indexes of a group, and returns its merged indexes. It keeps a stale one if
+// the memory for its successor is lacking.
 func rebuildStale(ctx context.Context, g group, needed *needs, ratio int) (list []*Merged, err error) {
 	for _, view := range g.views {
 		for index := range view.Parts {
-			if err := buildScalarIndexes(ctx, &view.Parts[index].Table, needed); err != nil {
+			if err := buildScalarIndexes(ctx, &view.Parts[index].Table, needed); ignoreExhaustion(err) != nil {
 				return nil, err
 			}
 		}
 	}
 	for _, set := range listPartSets(g.views) {
 		covering, err := set.adaptMerged(ctx, set.removeStale(set.selectMerged(g.listMerged()), ratio), set, needed)
-		if err != nil {
+		if errors.Is(err, memory.ErrExhausted) {
+			covering, err = set.adaptMerged(ctx, set.selectMerged(g.listMerged()), set, needed)
+		}
+		if ignoreExhaustion(err) != nil {
 			return nil, err
 		}
 		for _, merged := range covering {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
@@ -35,7 +36,7 @@ const maxReplayRounds = 8
 //
 // Reads and Apply continue during the load. If the flush sequence is above GetEndSequence, the end
 // sequence advances to it. After an error the replica is unchanged, or has all of manifest. A file that this binary cannot
-// read gives format.ErrUnsupportedVersion or format.ErrCorrupt.
+// read gives format.ErrUnsupportedVersion or format.ErrCorrupt, and a load beyond the budget of ctx memory.ErrExhausted.
 func (r *Replica) LoadManifest(ctx context.Context, collection *seguepb.CollectionRecord, manifest *seguepb.Manifest) error {
 	r.loadMutex.Lock()
 	defer r.loadMutex.Unlock()
@@ -238,17 +239,19 @@ func (l *loader) loadSegments(ctx context.Context) error {
 		minimumSequence = min(minimumSequence, appliedSequences[index])
 	}
 	// The segments decode while the first one that needs the tombstones merges them.
-	getTombstones := sync.OnceValues(func() (*keyindex.Tombstones, error) { return l.mergeTombstones(minimumSequence) })
+	getTombstones := sync.OnceValues(func() (*keyindex.Tombstones, error) {
+		return l.mergeTombstones(ctx, minimumSequence)
+	})
 	tombstoneEnd := uint64(0)
 	for _, file := range contents.GetTombstoneFiles() {
 		tombstoneEnd = max(tombstoneEnd, file.GetEndSequence())
 	}
 
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(l.getConcurrency())
 	for index, metadata := range contents.GetSegments() {
 		group.Go(func() (err error) {
-			if err := ctx.Err(); err != nil {
+			if err := groupContext.Err(); err != nil {
 				return err
 			}
 			source := getTombstones
@@ -256,7 +259,7 @@ func (l *loader) loadSegments(ctx context.Context) error {
 				source = nil
 			}
 			err = l.runGuarded(func() (err error) {
-				segments[index], err = l.loadSegment(ctx, metadata, segments[index], source)
+				segments[index], err = l.loadSegment(groupContext, metadata, segments[index], source)
 				return err
 			})
 			if err != nil {
@@ -284,10 +287,16 @@ func (l *loader) loadSegment(
 	getTombstones func() (*keyindex.Tombstones, error),
 ) (result liveSegment, err error) {
 	if result = loaded; loaded.openSegment == nil {
-		if result.openSegment, err = l.decodeSegment(metadata); err != nil {
+		demandBytes := int(min(metadata.GetRowCount(), math.MaxInt32)) * segmentRowBytes
+		err = memory.RunAllocation(ctx, memory.Required, demandBytes, func() (err error) {
+			if result.openSegment, err = l.decodeSegment(metadata); err == nil {
+				result.deletes = newDeleteSet(result.reader.RowCount())
+			}
+			return err
+		})
+		if err != nil {
 			return result, err
 		}
-		result.deletes = newDeleteSet(result.reader.RowCount())
 	}
 	if getTombstones != nil {
 		tombstones, err := getTombstones()
@@ -333,7 +342,11 @@ func (l *loader) indexKeys(ctx context.Context) (err error) {
 		l.next.segmentKeys = l.start.segmentKeys
 	}
 	checkpoint := preempt.NewCheckpoint(ctx)
-	l.next.segmentKeys, err = l.next.segmentKeys.ReplaceMembers(members, &checkpoint)
+	demandBytes := l.next.segmentKeys.EstimateGrowthBytes(members)
+	err = memory.RunAllocation(ctx, memory.Required, demandBytes, func() (err error) {
+		l.next.segmentKeys, err = l.next.segmentKeys.ReplaceMembers(members, &checkpoint)
+		return err
+	})
 	// The tombstones and the key index have used the keys, also of the segments that were already open.
 	for _, segment := range l.next.segments {
 		segment.VerifyColumn(0, &checkpoint)
@@ -345,12 +358,16 @@ func (l *loader) indexKeys(ctx context.Context) (err error) {
 }
 
 // mergeTombstones indexes the tombstone files that end above appliedSequence.
-func (l *loader) mergeTombstones(appliedSequence uint64) (*keyindex.Tombstones, error) {
+func (l *loader) mergeTombstones(ctx context.Context, appliedSequence uint64) (merged *keyindex.Tombstones, err error) {
 	streams, err := l.openTombstones(&l.next.version, appliedSequence)
 	if err != nil {
 		return nil, err
 	}
-	return keyindex.MergeStreams(streams, column.MaxDataBytes), nil
+	err = memory.RunAllocation(ctx, memory.Required, keyindex.EstimateMergeBytes(streams), func() error {
+		merged = keyindex.MergeStreams(streams, column.MaxDataBytes)
+		return nil
+	})
+	return merged, err
 }
 
 // openTombstones returns the tombstone files of source that end above appliedSequence.

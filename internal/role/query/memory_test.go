@@ -1,6 +1,7 @@
 package query
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/format/record/recordv1"
@@ -32,6 +34,10 @@ func (f *fixture) appendLargeChunk(operation record.Operation, firstKey int64) {
 }
 
 func (f *fixture) appendMutation(mutation record.Mutation) {
+	f.appendMutationTo(collectionID, mutation)
+}
+
+func (f *fixture) appendMutationTo(collectionID uint64, mutation record.Mutation) {
 	data, err := recordv1.Codec{}.Encode(f.collection.GetSchema(), mutation)
 	require.NoError(f.t, err)
 	object, _ := chunk.EncodeData(chunk.Identity{Sequence: f.logEnd}, nil, []*seguepb.LogRecord{
@@ -85,26 +91,142 @@ func TestLargeResultsWaitUntilEarlierOnesAreSent(t *testing.T) {
 	})
 }
 
-func TestReplicaAtTheUnflushedLimitRequestsAFlushAndWaitsForIt(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		var flushedID atomic.Uint64
-		f.component.unflushed.flushCollection = flushedID.Store
-		f.component.unflushed.getLimitBytes = func() int64 { return 2 * measurementStepBytes }
-		f.appendLargeChunk(record.Delete, largeRowCount)
+// testMemory replaces the measurements of a component, and records its requests.
+type testMemory struct {
+	limitBytes, heapBytes atomic.Int64
+	// flushedIDs has the collections of the flush requests as keys.
+	flushedIDs       sync.Map
+	refusedLogsCount atomic.Int64
+}
+
+// runWithMemory is runWithFixture for a node that may have 2 measurementStepBytes of unflushed rows.
+func runWithMemory(t *testing.T, test func(*fixture, *testMemory)) {
+	m := &testMemory{}
+	m.limitBytes.Store(1 << 30)
+	runWithConfiguredFixture(t, func(c *component) {
+		c.budget.GetLimitBytes, c.budget.ReadHeapBytes, c.budget.CollectGarbage = m.limitBytes.Load, m.heapBytes.Load, func() {}
+		c.unflushed.flushCollection = func(collectionID uint64) { m.flushedIDs.Store(collectionID, true) }
+		c.unflushed.refuseWrites = func(uint32) { m.refusedLogsCount.Add(1) }
+		c.unflushed.getLimitBytes = func() int64 { return 2 * measurementStepBytes }
+	}, func(f *fixture) { test(f, m) })
+}
+
+func (m *testMemory) hasFlushRequest(collectionID uint64) bool {
+	_, isRequested := m.flushedIDs.Load(collectionID)
+	return isRequested
+}
+
+func (f *fixture) getReplica() *replica {
+	return (*f.component.replicas.Load())[replicaKey{collectionID, 0}]
+}
+
+func TestReplicaAtTheUnflushedLimitRefusesWritesAndAnswersReads(t *testing.T) {
+	runWithMemory(t, func(f *fixture, m *testMemory) {
 		f.assignManifest(f.updateManifest(func(*seguepb.Manifest) {}))
-		require.Zero(f.t, flushedID.Load())
+		// The node indexes have taken all the memory that they may.
+		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Optional))
+		require.Zero(f.t, m.refusedLogsCount.Load())
+		require.False(f.t, m.hasFlushRequest(collectionID))
+		f.appendLargeChunk(record.Insert, 0)
+		time.Sleep(3 * time.Second)
+		// This write was accepted before the refusal, and no flush follows.
+		f.appendLargeChunk(record.Insert, largeRowCount)
+		time.Sleep(time.Minute)
+		f.requireRowCount(false, 2*largeRowCount)
+		f.requireRowCount(true, 2*largeRowCount)
+		require.True(f.t, f.getReplica().buildReport().GetLagging())
+		require.Positive(f.t, m.refusedLogsCount.Load())
+
+		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
+		require.False(f.t, f.getReplica().buildReport().GetLagging())
+		m.refusedLogsCount.Store(0)
+		time.Sleep(time.Minute)
+		require.Zero(f.t, m.refusedLogsCount.Load())
+	})
+}
+
+func TestReplicaAtTheUnflushedLimitRequestsAFlushAndWaitsForIt(t *testing.T) {
+	runWithMemory(t, func(f *fixture, m *testMemory) {
+		// The heap has room for a load of one row, and not for a copy of the unflushed rows.
+		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Required) - measurementStepBytes)
+		f.assignManifest(f.updateManifest(func(*seguepb.Manifest) {}))
+		require.False(f.t, m.hasFlushRequest(collectionID))
+		f.appendLargeChunk(record.Delete, largeRowCount)
+		time.Sleep(3 * time.Second)
 		// The segment has one row, with the key 1.
 		flushed := f.commitManifest(segmentv1.Codec{})
 
 		f.appendLargeChunk(record.Insert, largeRowCount)
-		time.Sleep(2 * time.Second)
-		held := (*f.component.replicas.Load())[replicaKey{collectionID, 0}]
+		time.Sleep(3 * time.Second)
+		held := f.getReplica()
 		require.EqualValues(f.t, 2, held.shard.GetEndSequence())
 		require.True(f.t, held.buildReport().GetLagging())
-		require.EqualValues(f.t, collectionID, flushedID.Load())
+		require.True(f.t, m.hasFlushRequest(collectionID))
 
 		f.assignManifest(flushed)
-		require.False(f.t, held.buildReport().GetLagging())
 		f.requireRowCount(true, 1+largeRowCount)
+		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
+		require.False(f.t, held.buildReport().GetLagging())
+	})
+}
+
+func TestLargestCollectionThatIsNotFlushedDelaysNoOtherFlush(t *testing.T) {
+	runWithMemory(t, func(f *fixture, m *testMemory) {
+		// The other collection has fewer unflushed bytes than half of the limit, and more than an equal share.
+		const otherID, emptyCount = collectionID + 1, 8
+		f.appendLargeChunk(record.Insert, 0)
+		rows := schema.NewBatch(f.collection.GetSchema())
+		for key := range int64(largeRowCount / 8) {
+			rows.Keys().AppendInt64(key)
+		}
+		f.appendMutationTo(otherID, record.Mutation{Operation: record.Insert, Rows: rows})
+		directive, manifest := &seguepb.NodeDirective{}, f.updateManifest(func(*seguepb.Manifest) {})
+		for index := range uint64(2 + emptyCount) {
+			collection := proto.CloneOf(f.collection)
+			collection.Id += index
+			directive.Replicas = append(directive.Replicas, &seguepb.ReplicaAssignment{Collection: collection, Manifest: manifest})
+		}
+		f.component.ApplyDirective(directive)
+		time.Sleep(time.Minute)
+		require.True(f.t, m.hasFlushRequest(otherID))
+		require.False(f.t, m.hasFlushRequest(otherID+1))
+	})
+}
+
+func TestLoadWaitsForMemoryWhileReadsContinue(t *testing.T) {
+	runWithMemory(t, func(f *fixture, m *testMemory) {
+		f.assignManifest(f.updateManifest(func(*seguepb.Manifest) {}))
+		f.appendChunk(recordv1.Codec{})
+		m.heapBytes.Store(m.limitBytes.Load())
+		flushed := f.commitManifest(segmentv1.Codec{})
+		f.assignManifest(flushed)
+		require.Contains(f.t, f.getReplica().buildReport().GetError(), "a memory limit of 1024 MiB")
+		f.requireRowCount(true, 1)
+
+		m.heapBytes.Store(0)
+		time.Sleep(time.Second)
+		report := f.getReplica().buildReport()
+		require.Empty(f.t, report.GetError())
+		require.Equal(f.t, flushed.GetHeader().GetRevision(), report.GetServingRevision())
+	})
+}
+
+func TestWritesAreRefusedBeforeTheStoredRowsExceedTheMemory(t *testing.T) {
+	runWithMemory(t, func(f *fixture, m *testMemory) {
+		const rowCount = 100
+		for range rowCount {
+			f.appendChunk(recordv1.Codec{})
+		}
+		m.limitBytes.Store(100 * rowCount)
+		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
+		f.requireRowCount(true, rowCount)
+		report := f.getReplica().buildReport()
+		require.True(f.t, report.GetServing() && report.GetLagging())
+		require.Contains(f.t, report.GetError(), "not enough memory for more writes")
+
+		m.limitBytes.Store(1 << 30)
+		time.Sleep(time.Second)
+		require.False(f.t, f.getReplica().buildReport().GetLagging())
+		require.Empty(f.t, f.getReplica().buildReport().GetError())
 	})
 }

@@ -17,6 +17,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/memory"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/query/scheduler"
@@ -55,6 +57,9 @@ type component struct {
 	// resultBytes has maxNodeResultBytes.
 	resultBytes *semaphore.Weighted
 	unflushed   *unflushedLimiter
+	// budget admits the loads and the node indexes.
+	budget                                   *memory.Budget
+	isDroppingIndexes, isIndexRetryScheduled atomic.Bool
 }
 
 // New returns the query component.
@@ -66,6 +71,8 @@ func New(env *node.Env) node.Component {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.replicas.Store(&map[replicaKey]*replica{})
 	c.resultBytes = semaphore.NewWeighted(maxNodeResultBytes)
+	c.budget = memory.NewBudget()
+	c.budget.ObserveRefusal = c.observeRefusal
 	c.unflushed = c.newUnflushedLimiter()
 	return c
 }
@@ -78,7 +85,7 @@ func (c *component) Register(server grpc.ServiceRegistrar) {
 // Run needs no handover: the drain permit follows the proxies' switch to other replicas, and a proxy
 // retries whatever a closed connection leaves unanswered.
 func (c *component) Run(ctx context.Context) error {
-	<-ctx.Done()
+	c.unflushed.run(ctx)
 	c.cancel()
 	return nil
 }
@@ -107,7 +114,7 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 		if held == nil || held == discarded {
 			var err error
 			background := c.scheduler.NewBackground()
-			ctx := background.WrapContext(c.ctx)
+			ctx := background.WrapContext(c.budget.WrapContext(c.ctx))
 			held, err = startReplica(
 				ctx, c.env, c.codebooks, c.indexes[key.collectionID].Index, c.unflushed, assignment, c.reloadReplica)
 			if err != nil {
@@ -126,6 +133,7 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 		replicas[key] = held
 	}
 	c.replicas.Store(&replicas)
+	syncutil.Notify(c.unflushed.changes)
 	for key, held := range previous {
 		if replicas[key] != held {
 			held.stop()

@@ -52,6 +52,11 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, test func(*fixture)) {
+	runWithConfiguredFixture(t, func(*component) {}, test)
+}
+
+// runWithConfiguredFixture calls configure before the component runs.
+func runWithConfiguredFixture(t *testing.T, configure func(*component), test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		store := objstore.NewMemory()
 		f := &fixture{t: t, store: store, nodeStore: store.NewClient(), logEnd: 1}
@@ -82,6 +87,7 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 			Store: f.nodeStore, Catalog: env.Catalog, Logger: env.Logger, Clock: func() time.Duration { return time.Since(started) },
 		})
 		f.component = New(env).(*component)
+		configure(f.component)
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { _ = f.component.Run(ctx) }()
 		defer time.Sleep(time.Minute)

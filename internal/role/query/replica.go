@@ -55,14 +55,19 @@ type replica struct {
 	caughtUp atomic.Bool
 	// reportedLagging is the value in the latest report.
 	reportedLagging atomic.Bool
-	// isWaitingForMemory is set while unflushed keeps the replica from applying records.
-	isWaitingForMemory atomic.Bool
+	// isFull is set while unflushed wants the shard's writes refused. storedError is the cause, unless a flush ends it.
+	isFull      atomic.Bool
+	storedError atomic.Pointer[error]
+	// awaitedBytes is the size of the batch that unflushed keeps the replica from applying, or 0.
+	awaitedBytes atomic.Int64
 	// loadError and followError are the failures of the latest attempts, or nil.
 	loadError, followError atomic.Pointer[error]
 	pinnedRevision         atomic.Uint64
 
 	mutex  sync.Mutex
 	target target
+	// memoryDemand is that of target.
+	memoryDemand shard.MemoryDemand
 	// loadMutex serializes loads, and guards loaded.
 	loadMutex sync.Mutex
 	loaded    target
@@ -112,8 +117,25 @@ func (r *replica) offerTarget(collection *seguepb.CollectionRecord, manifest *se
 		syncutil.Notify(r.targetChanges)
 	}
 	if manifest.GetHeader().GetRevision() > r.target.getRevision() {
-		r.target.manifest = manifest
+		r.target.manifest, r.memoryDemand = manifest, shard.EstimateMemoryDemand(manifest)
 		syncutil.Notify(r.targetChanges)
+	}
+}
+
+func (r *replica) getMemoryDemand() shard.MemoryDemand {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.memoryDemand
+}
+
+func (r *replica) setFull(isFull bool, storedError error) {
+	if storedError == nil {
+		r.storedError.Store(nil)
+	} else if r.storedError.Swap(&storedError) == nil {
+		r.logger.Warn("the replica asks for its writes to be refused", "error", storedError)
+	}
+	if r.isFull.Swap(isFull) != isFull {
+		r.env.NotifyChange()
 	}
 }
 
@@ -224,10 +246,7 @@ func (r *replica) refreshTarget(ctx context.Context) (*seguepb.Manifest, error) 
 func (r *replica) followLog(ctx context.Context) error {
 	for {
 		err := r.env.Log.Follow(ctx, r.selector, r.shard.GetEndSequence(), func(batch wal.Batch) error {
-			if err := r.unflushed.waitForRoom(ctx, r, batch); err != nil {
-				return err
-			}
-			err := r.shard.Apply(batch)
+			err := r.unflushed.applyBatch(r, batch)
 			if err == nil && r.followError.Load() != nil {
 				r.followError.Store(nil)
 			}
@@ -236,6 +255,11 @@ func (r *replica) followLog(ctx context.Context) error {
 			}
 			return err
 		})
+		if errors.Is(err, errNoRoom) {
+			if err = r.unflushed.waitForRoom(ctx, r); err == nil {
+				continue
+			}
+		}
 		if damaged, isDamaged := errors.AsType[*wal.DamagedError](err); isDamaged {
 			r.discardLostChunk(damaged.Sequence)
 		}
@@ -302,7 +326,7 @@ func (r *replica) isFresh() bool { return r.env.Log.IsFresh(r.selector.Log, r.sh
 // isLagging is false for a replica that is loading or has failed, since refusing writes would not help it.
 func (r *replica) isLagging() bool {
 	return r.canAnswer() && r.followError.Load() == nil &&
-		(r.isWaitingForMemory.Load() || r.env.Log.IsLagging(r.selector.Log, r.shard.GetEndSequence()))
+		(r.isFull.Load() || r.env.Log.IsLagging(r.selector.Log, r.shard.GetEndSequence()))
 }
 
 // canAnswer is false until the replica has caught up, and while it has met an unreadable object.
@@ -321,7 +345,7 @@ func (r *replica) buildReport() *seguepb.ReplicaReport {
 	r.shard.FillReport(report)
 	report.ShardId, report.Lagging = r.shardID, r.isLagging()
 	r.reportedLagging.Store(report.Lagging)
-	for _, err := range []*error{r.followError.Load(), r.loadError.Load()} {
+	for _, err := range []*error{r.storedError.Load(), r.followError.Load(), r.loadError.Load()} {
 		if err != nil {
 			report.Error = (*err).Error()
 		}

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -27,25 +28,43 @@ const (
 	// flushPause lets the replicas load the result of a collection's flush before its next is requested.
 	flushPause   = 500 * time.Millisecond
 	flushTimeout = time.Minute
+	// urgencyDelay is the wait for room after which a replica would soon be stale.
+	urgencyDelay = wal.MaxStaleness / 4
 )
 
-// unflushedLimiter bounds the unflushed rows of all replicas of a node.
+// errNoRoom ends the Follow of a replica that cannot apply a batch, which releases its waiting records.
+var errNoRoom = errors.New("no memory for unflushed rows")
+
+// unflushedLimiter bounds the rows of all replicas of a node. At a limit it has writes refused, and the replicas go on
+// applying those that were accepted. They stop only if the heap is full.
 type unflushedLimiter struct {
 	replicas        *atomic.Pointer[map[replicaKey]*replica]
+	budget          *memory.Budget
 	getLimitBytes   func() int64
 	flushCollection func(collectionID uint64)
-	// unmeasuredBytes is the size of the records since the last measurement that found room.
+	// refuseWrites is wal.Client.RequestBackpressure.
+	refuseWrites func(log uint32)
+	// dropIndexes releases the node indexes in the background.
+	dropIndexes func(cause error)
+	// isUrgent is set from a wait of urgencyDelay until the node is within its limit.
+	isUrgent atomic.Bool
+	// changes wakes run.
+	changes chan struct{}
+	// unmeasuredBytes is the size of the records since the last measurement that found the node within its limit.
 	unmeasuredBytes atomic.Int64
 	// flushingIDs has the ID of each collection with a running request, as a key.
 	flushingIDs sync.Map
 }
 
 func (c *component) newUnflushedLimiter() *unflushedLimiter {
-	monitor := &memory.Monitor{}
-	return &unflushedLimiter{replicas: &c.replicas, flushCollection: c.requestFlush, getLimitBytes: func() int64 {
-		usableBytes := max(monitor.GetUsage().LimitBytes, baseMemoryBytes) - baseMemoryBytes
-		return int64(max(usableBytes/unflushedMemoryDivisor, minUnflushedLimitBytes))
-	}}
+	return &unflushedLimiter{
+		replicas: &c.replicas, budget: c.budget, flushCollection: c.requestFlush,
+		refuseWrites: c.env.Log.RequestBackpressure, changes: make(chan struct{}, 1),
+		dropIndexes: func(cause error) { c.observeRefusal(memory.Required, cause) },
+		getLimitBytes: func() int64 {
+			return max((c.budget.GetLimitBytes()-baseMemoryBytes)/unflushedMemoryDivisor, minUnflushedLimitBytes)
+		},
+	}
 }
 
 func (c *component) requestFlush(collectionID uint64) {
@@ -62,48 +81,106 @@ func (c *component) requestFlush(collectionID uint64) {
 	}
 }
 
-// waitForRoom returns when held may apply batch. While it waits, held reports that it lags, which
-// makes its log refuse writes unless another replica keeps up.
-func (l *unflushedLimiter) waitForRoom(ctx context.Context, held *replica, batch wal.Batch) error {
+// applyBatch returns errNoRoom, and applies nothing, if held must first call waitForRoom.
+func (l *unflushedLimiter) applyBatch(held *replica, batch wal.Batch) error {
 	var byteCount int64
 	for _, entry := range batch.Entries {
 		byteCount += int64(len(entry.Data))
 	}
-	if byteCount == 0 || l.unmeasuredBytes.Add(byteCount) < measurementStepBytes {
-		return nil
-	}
-	defer held.isWaitingForMemory.Store(false)
-	for !l.checkRoom(held, byteCount) {
-		if !held.isWaitingForMemory.Swap(true) {
-			held.env.NotifyChange()
+	if byteCount > 0 && l.unmeasuredBytes.Add(byteCount) >= measurementStepBytes {
+		defer syncutil.Notify(l.changes)
+		if !l.checkRoom(held, byteCount) {
+			held.awaitedBytes.Store(byteCount)
+			return errNoRoom
 		}
+	}
+	return held.shard.Apply(batch)
+}
+
+// waitForRoom returns when the batch that held could not apply fits, or a manifest has supplied it.
+func (l *unflushedLimiter) waitForRoom(ctx context.Context, held *replica) error {
+	defer held.awaitedBytes.Store(0)
+	endSequence, startTime := held.shard.GetEndSequence(), time.Now()
+	for held.shard.GetEndSequence() == endSequence && !l.checkRoom(held, held.awaitedBytes.Load()) {
 		if !syncutil.Sleep(ctx, unflushedPollInterval) {
 			return ctx.Err()
+		}
+		if time.Since(startTime) >= urgencyDelay {
+			l.isUrgent.Store(true)
 		}
 	}
 	return nil
 }
 
-// checkRoom starts flushes at three quarters of the limit, enough to return to half of it. Above the limit, it admits
-// only a replica that is within an equal share of it, so a bulk write does not stop the replicas of small collections.
+// checkRoom admits byteCount above the limit if held stays within an equal share of it, or if the heap also has room
+// for the load that will replace the unflushed rows. That room comes from the node indexes only in an urgent case.
 func (l *unflushedLimiter) checkRoom(held *replica, byteCount int64) (hasRoom bool) {
-	replicas, bytesByCollection := *l.replicas.Load(), map[uint64]int64{held.selector.CollectionID: byteCount}
-	totalBytes := byteCount
-	for key, other := range replicas {
-		if otherBytes := other.shard.CountUnflushedBytes(); otherBytes > 0 {
-			totalBytes += otherBytes
-			bytesByCollection[key.collectionID] += otherBytes
-		}
-	}
-	limitBytes := l.getLimitBytes()
-	if totalBytes > limitBytes/4*3 {
-		l.flushLargestCollections(bytesByCollection, totalBytes-limitBytes/2)
+	replicas, limitBytes := *l.replicas.Load(), l.getLimitBytes()
+	var totalBytes int64
+	for _, other := range replicas {
+		totalBytes += other.shard.CountUnflushedBytes()
 	}
 	if totalBytes <= limitBytes {
 		l.unmeasuredBytes.Store(0)
+		l.isUrgent.Store(false)
 		return true
 	}
-	return held.shard.CountUnflushedBytes()*int64(len(replicas)) <= limitBytes
+	if (held.shard.CountUnflushedBytes()+byteCount)*int64(len(replicas)) <= limitBytes {
+		return true
+	}
+	if !l.isUrgent.Load() {
+		return l.budget.CheckRoom(memory.Optional, totalBytes+byteCount) == nil
+	}
+	err := l.budget.CheckRoom(memory.Required, totalBytes+byteCount)
+	if err != nil {
+		l.dropIndexes(err)
+	}
+	return err == nil
+}
+
+// run applies the limits after each change, and repeatedly while the node is near one, until ctx ends.
+func (l *unflushedLimiter) run(ctx context.Context) {
+	for syncutil.Sleep(ctx, unflushedPollInterval) {
+		if isNearLimit := l.applyLimits(); !isNearLimit {
+			select {
+			case <-l.changes:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// applyLimits starts flushes at three quarters of the limit, enough to return to half of it. Above the limit, it marks
+// only the replicas that exceed an equal share of it as full, so a bulk write does not stop small collections.
+func (l *unflushedLimiter) applyLimits() (isNearLimit bool) {
+	replicas, bytesByCollection := *l.replicas.Load(), map[uint64]int64{}
+	var totalBytes int64
+	for key, held := range replicas {
+		if byteCount := held.shard.CountUnflushedBytes(); byteCount > 0 {
+			totalBytes += byteCount
+			bytesByCollection[key.collectionID] += byteCount
+		}
+	}
+	limitBytes := l.getLimitBytes()
+	if isNearLimit = totalBytes > limitBytes/4*3; isNearLimit {
+		l.flushLargestCollections(bytesByCollection, totalBytes-limitBytes/2)
+	}
+	storedErrors := checkStoredRows(replicas, l.budget)
+	for key, held := range replicas {
+		needsFlush := held.awaitedBytes.Load() > 0 ||
+			totalBytes > limitBytes && held.shard.CountUnflushedBytes()*int64(len(replicas)) > limitBytes
+		if needsFlush {
+			// The flushes of the largest collections may fail.
+			l.startFlush(key.collectionID)
+		}
+		isFull := needsFlush || storedErrors[key] != nil
+		if isFull {
+			l.refuseWrites(held.selector.Log)
+		}
+		held.setFull(isFull, storedErrors[key])
+		isNearLimit = isNearLimit || isFull
+	}
+	return isNearLimit
 }
 
 // flushLargestCollections ensures that collections with at least excessBytes in total are being flushed.
@@ -116,12 +193,16 @@ func (l *unflushedLimiter) flushLargestCollections(bytesByCollection map[uint64]
 			return
 		}
 		excessBytes -= bytesByCollection[collectionID]
-		if _, isFlushing := l.flushingIDs.LoadOrStore(collectionID, true); !isFlushing {
-			go func() {
-				defer l.flushingIDs.Delete(collectionID)
-				l.flushCollection(collectionID)
-				time.Sleep(flushPause)
-			}()
-		}
+		l.startFlush(collectionID)
+	}
+}
+
+func (l *unflushedLimiter) startFlush(collectionID uint64) {
+	if _, isFlushing := l.flushingIDs.LoadOrStore(collectionID, true); !isFlushing {
+		go func() {
+			defer l.flushingIDs.Delete(collectionID)
+			l.flushCollection(collectionID)
+			time.Sleep(flushPause)
+		}()
 	}
 }

@@ -19,6 +19,29 @@ const (
 	radixRowTime, comparisonTime = 3 * time.Nanosecond, 30 * time.Nanosecond
 )
 
+// EstimateBuildBytes returns about the most memory that BuildIndex takes at a time.
+func (t *Table) EstimateBuildBytes(target IndexTarget) int {
+	// A sorted row or element has an indexEntry. The entries and the dictionary of elements grow by copying.
+	const numberRowBytes, sortedRowBytes, elementBytes, sampleRowCount = 25, 56, 128, 256
+	values, source := &t.Columns[target.source.columnIndex], target.source
+	switch {
+	case source.key.isElements:
+		stride, elementCount := values.Len()/sampleRowCount+1, 0
+		for row := 0; row < values.Len(); row += stride {
+			if array := source.load(values, row); array.kind == kindArray {
+				array.forEachElement(func(value) bool {
+					elementCount += stride
+					return true
+				})
+			}
+		}
+		return elementCount * elementBytes
+	case source.dataType < schema.TypeString:
+		return values.Len() * numberRowBytes
+	}
+	return values.Len() * sortedRowBytes
+}
+
 // BuildIndex indexes all rows of the table, unless checkpoint stops. It may run concurrently with any other method.
 func (t *Table) BuildIndex(target IndexTarget, checkpoint *preempt.Checkpoint) {
 	index := &scalarIndex{source: target.source, values: t.Columns[target.source.columnIndex]}

@@ -69,13 +69,7 @@ func (b *indexBuilder) buildSketch() {
 // CoverIndexes lets the indexes of the last targets evaluate a conjunction of them from consecutive bytes. That
 // takes a byte per row and ordered pair of targets, and changes the cost of a Selection, but none of its results.
 func (t *Table) CoverIndexes(targets []IndexTarget, checkpoint *preempt.Checkpoint) {
-	var indexes []*scalarIndex
-	for _, target := range slices.Backward(targets) {
-		index := t.Indexes.find(target.source.key)
-		if index != nil && index.buckets != nil && len(indexes) < maxCoveredTargets {
-			indexes = append(indexes, index)
-		}
-	}
+	indexes := t.listCoveredIndexes(targets)
 	for _, index := range indexes {
 		var covers []cover
 		for _, other := range indexes {
@@ -93,6 +87,29 @@ func (t *Table) CoverIndexes(targets []IndexTarget, checkpoint *preempt.Checkpoi
 		}
 		index.covers.Store(&covers)
 	}
+}
+
+func (t *Table) listCoveredIndexes(targets []IndexTarget) (indexes []*scalarIndex) {
+	for _, target := range slices.Backward(targets) {
+		index := t.Indexes.find(target.source.key)
+		if index != nil && index.buckets != nil && len(indexes) < maxCoveredTargets {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// EstimateCoverBytes returns the memory that CoverIndexes adds.
+func (t *Table) EstimateCoverBytes(targets []IndexTarget) (byteCount int) {
+	indexes := t.listCoveredIndexes(targets)
+	for _, index := range indexes {
+		for _, other := range indexes {
+			if other != index && other.rowCount == index.rowCount && index.findCover(other) == nil {
+				byteCount += index.rowCount
+			}
+		}
+	}
+	return byteCount
 }
 
 func (k *sketch) findCover(other *scalarIndex) []byte {

@@ -74,7 +74,7 @@ func (s *Set) ReplaceMembers(members []Member, checkpoint *preempt.Checkpoint) (
 	var rowCount, liveRowCount, addedRowCount, addedLiveRowCount int
 	for index, member := range members {
 		rowCount, liveRowCount = rowCount+member.Keys.Len(), liveRowCount+member.LiveRowCount
-		if known := slices.IndexFunc(s.spans, func(other span) bool { return other.keys == member.Keys }); known >= 0 {
+		if known := s.findSpan(member); known >= 0 {
 			retained := s.spans[known]
 			retained.member = index
 			next.spans = append(next.spans, retained)
@@ -97,6 +97,29 @@ func (s *Set) ReplaceMembers(members []Member, checkpoint *preempt.Checkpoint) (
 		}
 	}
 	return next, nil
+}
+
+// SetRowBytes is the memory of a Set for each live row, rounded up.
+const SetRowBytes = 7
+
+// EstimateGrowthBytes returns the memory that ReplaceMembers takes, which is none while the hash table has room.
+func (s *Set) EstimateGrowthBytes(members []Member) int {
+	var liveRowCount, addedRowCount, addedLiveRowCount int
+	for _, member := range members {
+		liveRowCount += member.LiveRowCount
+		if s.findSpan(member) < 0 {
+			addedRowCount, addedLiveRowCount = addedRowCount+member.Keys.Len(), addedLiveRowCount+member.LiveRowCount
+		}
+	}
+	if s.hasRoom(addedRowCount, addedLiveRowCount) {
+		return 0
+	}
+	return liveRowCount * SetRowBytes
+}
+
+// findSpan returns the index of member in spans, or -1.
+func (s *Set) findSpan(member Member) int {
+	return slices.IndexFunc(s.spans, func(other span) bool { return other.keys == member.Keys })
 }
 
 func (s *Set) hasRoom(rowCount, liveRowCount int) bool {

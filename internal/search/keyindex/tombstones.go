@@ -29,6 +29,16 @@ func MergeTombstones(sets []tombstone.Set, maxKeyBytes int) *Tombstones {
 	return MergeStreams(streams, maxKeyBytes)
 }
 
+// EstimateMergeBytes returns the memory that MergeStreams takes.
+func EstimateMergeBytes(streams []tombstone.Stream) (byteCount int) {
+	// A key has a position, an offset and 4/3 slots.
+	const entryBytes = 18
+	for _, stream := range streams {
+		byteCount += stream.KeyBytes + stream.Count*entryBytes
+	}
+	return byteCount
+}
+
 // MergeStreams is MergeTombstones for sets that are not in memory.
 func MergeStreams(streams []tombstone.Stream, maxKeyBytes int) *Tombstones {
 	t := &Tombstones{}

@@ -108,6 +108,8 @@ type ownership struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   chan struct{}
+	// backpressureEndTime is the clock value at which the last RequestBackpressure expires.
+	backpressureEndTime atomic.Int64
 	// handoverContext ends when the log needs a release chunk: no successor is known, or it accepts no handover.
 	handoverContext context.Context
 	requireRelease  context.CancelFunc

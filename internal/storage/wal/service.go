@@ -48,6 +48,7 @@ func (s *Server) GetReadIndex(ctx context.Context, request *seguepb.LogRequest) 
 	if err != nil {
 		return nil, err
 	}
+	term.recordBackpressureRequest(ctx)
 	end, err := term.getReadIndex(ctx)
 	if err != nil {
 		return nil, newUnavailableError(request.GetLog(), err)

@@ -1,0 +1,167 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+// ErrExhausted reports work that does not fit into the memory limit. Nothing of it was allocated.
+var ErrExhausted = errors.New("not enough memory")
+
+// Priority is the percentage of the memory above runtimeBytes up to which an allocation may fill the heap. The rest
+// is left to garbage, fragmentation and requests.
+type Priority int64
+
+// The priorities.
+const (
+	// Optional is for a structure that only saves time.
+	Optional Priority = 40
+	// Required is for a structure without which rows cannot be read.
+	Required Priority = 65
+)
+
+const (
+	// runtimeBytes is about what a process maps outside its heap.
+	runtimeBytes = 96 << 20
+	// collectionInterval is the least time between two garbage collections that repeated refusals cause.
+	collectionInterval = time.Second
+	// An allocation above largeAllocationBytes may fit into no free part of a fragmented heap. An optional one must
+	// leave mappingReserveBytes of RLIMIT_DATA unmapped.
+	largeAllocationBytes, mappingReserveBytes = 16 << 20, 64 << 20
+	mebibyte                                  = 1 << 20
+)
+
+// Budget admits large allocations by the measured size of the heap, so what they retain needs no accounting. It is safe
+// for concurrent use.
+type Budget struct {
+	// GetLimitBytes returns the memory limit, and ReadHeapBytes the size of the heap's objects, garbage included.
+	GetLimitBytes, ReadHeapBytes func() int64
+	// GetMappableBytes, if set, returns Usage.MappableBytes.
+	GetMappableBytes func() uint64
+	// CollectGarbage returns after a complete collection.
+	CollectGarbage func()
+	// ObserveRefusal, if set, receives each ErrExhausted of RunAllocation. It must not block.
+	ObserveRefusal func(priority Priority, err error)
+
+	mutex sync.Mutex
+	// reservedBytes is the demand of the running allocations. finished is closed when the next of them ends.
+	reservedBytes int64
+	finished      chan struct{}
+	// collectionTime is the start of the last collection, or zero if an allocation has ended since.
+	collectionTime time.Time
+}
+
+// NewBudget returns the budget of this process.
+func NewBudget() *Budget {
+	monitor := &Monitor{}
+	return &Budget{
+		// The bound keeps a percentage of the limit within an int64.
+		GetLimitBytes:    func() int64 { return int64(min(monitor.GetUsage().LimitBytes, 1<<55)) },
+		GetMappableBytes: func() uint64 { return monitor.GetUsage().MappableBytes },
+		ReadHeapBytes:    readHeapBytes, CollectGarbage: runtime.GC,
+	}
+}
+
+func readHeapBytes() int64 {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
+}
+
+// GetHeapLimitBytes returns the size up to which allocations of priority may fill the heap.
+func (b *Budget) GetHeapLimitBytes(priority Priority) int64 {
+	return int64(GetUsableBytes(uint64(b.GetLimitBytes()))) * int64(priority) / 100
+}
+
+// GetUsableBytes returns the part of a memory limit that the heap can have.
+func GetUsableBytes(limitBytes uint64) uint64 { return limitBytes - min(runtimeBytes, limitBytes/2) }
+
+// CheckRoom returns ErrExhausted unless demandBytes fit now, beside the running allocations.
+func (b *Budget) CheckRoom(priority Priority, demandBytes int64) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.checkRoomLocked(priority, demandBytes)
+}
+
+func (b *Budget) checkRoomLocked(priority Priority, demandBytes int64) error {
+	limitBytes := b.GetHeapLimitBytes(priority)
+	hasRoom := func() bool { return b.ReadHeapBytes()+b.reservedBytes+demandBytes <= limitBytes }
+	if hasRoom() {
+		return nil
+	}
+	if b.reservedBytes+demandBytes <= limitBytes && time.Since(b.collectionTime) >= collectionInterval {
+		b.collectionTime = time.Now()
+		if b.CollectGarbage(); hasRoom() {
+			return nil
+		}
+	}
+	// The message omits the size of the heap, so that a repeated refusal is logged once.
+	return fmt.Errorf("%w: %d MiB more would exceed the %d MiB of heap that a memory limit of %d MiB allows",
+		ErrExhausted, demandBytes/mebibyte+1, limitBytes/mebibyte, b.GetLimitBytes()/mebibyte)
+}
+
+// reserve waits for running allocations while demandBytes do not fit beside them.
+func (b *Budget) reserve(ctx context.Context, priority Priority, demandBytes int64) error {
+	if priority == Optional && demandBytes > largeAllocationBytes && b.GetMappableBytes != nil &&
+		b.GetMappableBytes() < uint64(demandBytes+mappingReserveBytes) {
+		return fmt.Errorf("%w: %d MiB more could exceed RLIMIT_DATA", ErrExhausted, demandBytes/mebibyte+1)
+	}
+	for {
+		b.mutex.Lock()
+		err := b.checkRoomLocked(priority, demandBytes)
+		if err == nil {
+			b.reservedBytes += demandBytes
+		}
+		if err == nil || b.reservedBytes == 0 || demandBytes > b.GetHeapLimitBytes(priority) {
+			b.mutex.Unlock()
+			return err
+		}
+		if b.finished == nil {
+			b.finished = make(chan struct{})
+		}
+		finished := b.finished
+		b.mutex.Unlock()
+		select {
+		case <-finished:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (b *Budget) release(demandBytes int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.reservedBytes, b.collectionTime = b.reservedBytes-demandBytes, time.Time{}
+	if b.finished != nil {
+		close(b.finished)
+		b.finished = nil
+	}
+}
+
+type budgetKey struct{}
+
+// WrapContext returns a context under which RunAllocation uses b.
+func (b *Budget) WrapContext(ctx context.Context) context.Context {
+	return context.WithValue(ctx, budgetKey{}, b)
+}
+
+// RunAllocation calls allocate, which takes up to demandBytes, if they fit into the budget of ctx. Otherwise it returns
+// ErrExhausted or the context's error. allocate must not call RunAllocation, or wait for a lock of its callers.
+func RunAllocation(ctx context.Context, priority Priority, demandBytes int, allocate func() error) error {
+	if b, _ := ctx.Value(budgetKey{}).(*Budget); b != nil && demandBytes > 0 {
+		if err := b.reserve(ctx, priority, int64(demandBytes)); err != nil {
+			if b.ObserveRefusal != nil && errors.Is(err, ErrExhausted) {
+				b.ObserveRefusal(priority, err)
+			}
+			return err
+		}
+		defer b.release(int64(demandBytes))
+	}
+	return allocate()
+}

@@ -1,0 +1,79 @@
+package shard_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/base/memory"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/query/nodeindex"
+	"github.com/segue-db/segue/internal/query/shard"
+)
+
+// newBudgetContext returns a context whose heap has getPercent of the memory that a budget may use.
+func newBudgetContext(t *testing.T, getPercent func() memory.Priority) context.Context {
+	budget := &memory.Budget{GetLimitBytes: func() int64 { return 1 << 30 }, CollectGarbage: func() {}}
+	budget.ReadHeapBytes = func() int64 { return budget.GetHeapLimitBytes(getPercent()) }
+	return budget.WrapContext(t.Context())
+}
+
+func (c *testCluster) loadLatestUnder(ctx context.Context, replica *shard.Replica) error {
+	return replica.LoadManifest(ctx, c.getLatest().collection, c.getLatest().manifest)
+}
+
+func (c *testCluster) newReplicaWithoutUpdates() *shard.Replica {
+	canceled, cancel := context.WithCancel(c.t.Context())
+	cancel()
+	return c.addReplica(canceled, nodeindex.New(c.schema), wholeRange)
+}
+
+func TestLoadWithoutMemoryLeavesTheReplicaUnchanged(t *testing.T) {
+	c := newSegmentedCluster(t)
+	replica := c.loadWithoutUpdates()
+	revision := replica.PeekView().GetRevision()
+	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 1000)})
+	c.applyLog(replica, c.getEndSequence())
+	c.flushLog(c.getEndSequence())
+	ctx := newBudgetContext(t, func() memory.Priority { return memory.Required })
+	require.ErrorIs(t, c.loadLatestUnder(ctx, replica), memory.ErrExhausted)
+	require.Equal(t, revision, replica.PeekView().GetRevision())
+	c.checkReads(replica)
+	c.loadRecords(replica, c.getLatest())
+	c.checkReads(replica)
+}
+
+func TestReplicaWithoutMemoryForNodeIndexesAnswersReads(t *testing.T) {
+	c := newSegmentedCluster(t)
+	replica := c.newReplicaWithoutUpdates()
+	require.NoError(t, c.loadLatestUnder(newBudgetContext(t, func() memory.Priority { return memory.Optional }), replica))
+	require.Empty(t, listRowCounts(replica))
+	c.checkReads(replica)
+	c.updateIndex(replica)
+	require.Equal(t, []int{6 * segmentKeyCount}, listRowCounts(replica))
+	c.indexes[replica].DropStructures()
+	require.Empty(t, listRowCounts(replica))
+	c.checkReads(replica)
+}
+
+// A merged index that has only some rows of a segment must not outlive the refusal of the index of the others.
+func TestReadsAreCorrectAfterAnyRefusedAllocation(t *testing.T) {
+	c := newSegmentedCluster(t)
+	replica, random := c.newReplicaWithoutUpdates(), rand.New(rand.NewPCG(1, 2))
+	refusals := make(chan memory.Priority, 1<<14)
+	for range cap(refusals) {
+		refusals <- memory.Optional * memory.Priority(random.IntN(2))
+	}
+	ctx := newBudgetContext(t, func() memory.Priority { return <-refusals })
+	for round := range 16 {
+		c.writeChunk(testWrite{record.Upsert, makeKeyRange(round*150, round*150+200)})
+		c.flushLog(c.getEndSequence())
+		c.compactSegments(c.getEndSequence(), func() bool { return round%4 > 0 })
+		require.NoError(t, c.loadLatestUnder(ctx, replica))
+		c.checkReads(replica)
+		require.NoError(t, c.indexes[replica].Update(ctx, replica))
+		c.checkReads(replica)
+	}
+}

@@ -1,0 +1,29 @@
+# BUG-302: loaded segments and waiting log records exhausted a query node's memory
+
+**Finder.** A developer (a model), while testing the first fix of BUG-302.
+
+**Symptom.** With `RLIMIT_DATA` at 600 MiB, imports ended both query nodes at 2 to 4 million rows of 8 dimensions.
+
+**Cause.** Nothing bounded the key indexes, the merged tombstones or the node indexes. Log records had limits only per shard.
+
+**Fix.**
+
+- Each large allocation of a load is admitted against the measured heap, so retained memory needs no accounting.
+- Merged and scalar indexes only save time. They are omitted above 40% of the heap's limit, and dropped when a load needs their memory.
+- A load that does not fit below 65% changes nothing, reports the error and is repeated. The replica serves its earlier manifest and the log meanwhile.
+- Writes are refused once the manifests' estimated demand exceeds half of that, so a restarted node can load all that is stored.
+- Pushed records have one limit per process. A consumer beyond it reads the gap. Fetched records count until they are delivered.
+- A replica that waits for memory ends its `Follow`, and holds no records.
+
+**Failed attempt.** With 45% and 70%, and unflushed rows admitted up to the latter, a node crashed at 10 million rows. It had 350 MiB resident, and had mapped all 600 MiB, because the
+runtime never unmaps a fragmented heap. Garbage now leaves room for the runtime's own mappings, and a large optional allocation must fit into what is unmapped.
+
+**Result.** In the last run, writes were refused at 9.8 million rows, and none of 695 searches failed. The nodes mapped 504 and 532 MiB. Both were then killed, and served all rows under the same limit.
+
+**Tests.** `internal/query/shard/budget_test.go`, `internal/storage/wal/pending_memory_test.go`, `TestLoadWaitsForMemoryWhileReadsContinue`,
+`TestWritesAreRefusedBeforeTheStoredRowsExceedTheMemory` and `TestBudgetCollectsGarbageWaitsAndRefuses`.
+
+**Cost.** Without its indexes, the search p99 in that run was 63 ms. A refusal includes deletes. A node near its limit collects garbage more often. Throughput was not measured.
+
+**Remaining.** The demands are estimates. Decoded columns that a full disk cannot hold, and the regions of an index, count only from the next allocation on.
+Files in memory are outside the heap, and have their own limit of half the memory.
