@@ -71,11 +71,12 @@ func (p *Pool) refresh(nodes []state.Node, current *seguepb.Gate, now time.Time)
 		registration := candidate.Registration
 		p.Nodes[registration.GetId()] = candidate
 		if candidate.HasCapability(node.CapabilityFlush, node.CapabilityCompact, node.CapabilityIndex) && registration.GetGateChecked() &&
-			!candidate.Draining && p.isResponsive(candidate) &&
+			(!candidate.Draining || !candidate.Report.GetDrainRequested()) && p.isResponsive(candidate) &&
 			gate.CanWriteGeneration(registration, generation) && gate.CanReadGeneration(registration, generation) {
 			p.workers = append(p.workers, candidate)
 		}
 	}
+	p.removeReplacedWorkers()
 	p.ReaderError = checkReaders(nodes, gate.GetConversionTarget(current))
 	maps.DeleteFunc(p.refusedAt, func(_ string, refusedAt time.Time) bool { return now.Sub(refusedAt) >= refusalDelay })
 	for call := range p.calls {
@@ -83,6 +84,21 @@ func (p *Pool) refresh(nodes []state.Node, current *seguepb.Gate, now time.Time)
 			call.cancel(errNodeLost)
 		}
 	}
+}
+
+// removeReplacedWorkers removes each drained worker, unless it has a capability that no undrained worker has. Such
+// a node can own logs again, whose writes would otherwise end in backpressure.
+func (p *Pool) removeReplacedWorkers() {
+	var lacking []string
+	for _, capability := range []string{node.CapabilityFlush, node.CapabilityCompact, node.CapabilityIndex} {
+		isAvailable := func(worker state.Node) bool { return !worker.Draining && worker.HasCapability(capability) }
+		if !slices.ContainsFunc(p.workers, isAvailable) {
+			lacking = append(lacking, capability)
+		}
+	}
+	p.workers = slices.DeleteFunc(p.workers, func(worker state.Node) bool {
+		return worker.Draining && !worker.HasCapability(lacking...)
+	})
 }
 
 // checkReaders returns an error that names a reader of segments which cannot decode generation.

@@ -103,7 +103,7 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 		blockers = append(blockers, m.runner.Pool.ReaderError.Error())
 	}
 	if m.cluster.Record.GetConversionPaused() && (m.conversion.remainingBytes > 0 || !gate.IsConverted(m.cluster.Record)) {
-		blockers = append(blockers, "conversion is paused")
+		blockers = append(blockers, state.PausedConversionBlocker)
 	}
 	if nodeID := m.findOldProxyLocked(); nodeID != "" && !gate.IsConverted(m.cluster.Record) {
 		blockers = append(blockers, fmt.Sprintf("proxy %s has not reported write generation %d", nodeID, m.conversion.generation))
