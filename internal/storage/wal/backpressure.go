@@ -38,3 +38,14 @@ func (t *term) recordBackpressureRequest(ctx context.Context) {
 		t.owned.backpressureEndTime.Store(int64(t.config.Clock() + backpressureDuration))
 	}
 }
+
+// isRefusingForReplicas follows the coordinator while there is one. Without it, the end of its refusal would never
+// be announced.
+func (t *term) isRefusingForReplicas() bool {
+	isAssigned := t.owned.assignment.Load().GetRefuseWrites()
+	isRequested := int64(t.config.Clock()) < t.owned.backpressureEndTime.Load()
+	if isAssigned != isRequested && t.config.IsAssignmentFresh() {
+		return isAssigned
+	}
+	return isRequested
+}

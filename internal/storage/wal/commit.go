@@ -51,8 +51,7 @@ func (t *term) getStatus() *seguepb.AppendStatus {
 	if !t.isAdmittingLocked() {
 		return nil
 	}
-	// Without a coordinator, the end of the refusal would never be announced.
-	refuse := t.owned.assignment.Load().GetRefuseWrites() && t.config.IsAssignmentFresh()
+	refuse := t.isRefusingForReplicas()
 	return &seguepb.AppendStatus{
 		EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100) || refuse,
 		Token:           &seguepb.AppendToken{Term: t.nonce, AdmittedCount: t.admittedCount},
