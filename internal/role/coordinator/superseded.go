@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/control/placement"
 )
 
@@ -13,6 +14,20 @@ const lostCoordinatorRetention = time.Minute
 
 // bucketSilenceTimeout is less than the 4 s for which the bucket shows the claim of another etcd before it succeeds.
 const bucketSilenceTimeout = 3500 * time.Millisecond
+
+// expectCoordinators counts each coordinator of registrations without a drain permit as lost until it reports.
+// The previous leader is one of them, and may only be cut off. Call it before the first session.
+func (s *scheduler) expectCoordinators(registrations []*seguepb.NodeRegistration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, registration := range registrations {
+		id := registration.GetId()
+		isPermitted := s.nodes[id] != nil && s.nodes[id].drain.granted
+		if slices.Contains(registration.GetCapabilities(), placement.CapabilityCoordinate) && !isPermitted {
+			s.coordinatorLossTimes[id], s.seenCoordinatorIDs[id] = time.Now(), true
+		}
+	}
+}
 
 // recordCoordinatorLivenessLocked follows each change of node.live.
 func (s *scheduler) recordCoordinatorLivenessLocked(node *nodeState, now time.Time) {

@@ -51,6 +51,28 @@ func TestLeaderWithoutTheBucketAndItsStandbyMayBeSuperseded(t *testing.T) {
 	})
 }
 
+func TestNewLeaderCountsItsPredecessorAsLostUnlessThatHandedOver(t *testing.T) {
+	for _, isHandover := range []bool{false, true} {
+		runSimulation(t, Config{}, func(c *testCluster) {
+			c.startNodes(1, 1)
+			leaderID, _ := c.getCoordinatorIDs()
+			if isHandover {
+				c.requestDrain(leaderID)
+				c.waitForPermit(leaderID)
+			}
+			// The registration outlasts the leader's lease.
+			c.runLocked(func() { c.extraRegistrations = append(c.extraRegistrations, c.nodes[leaderID].registration) })
+			c.stopNode(leaderID)
+			time.Sleep(5 * time.Second)
+			c.runLocked(func() { c.extraRegistrations = nil })
+			require.False(c, c.getDirective("log-0").GetMayBeSuperseded())
+			c.failLeaderRequests("")
+			time.Sleep(10 * time.Second)
+			require.Equal(c, !isHandover, c.getDirective("log-0").GetMayBeSuperseded())
+		})
+	}
+}
+
 func TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd(t *testing.T) {
 	var violation error
 	runSimulation(t, Config{}, func(c *testCluster) {

@@ -54,6 +54,11 @@ type term struct {
 func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	epochContext, cancelEpoch := context.WithTimeout(ctx, epochTimeout)
 	defer cancelEpoch()
+	// The previous leader's registration can expire while the catalog loads.
+	electionRegistrations, err := c.registry.ListNodes(epochContext)
+	if err != nil {
+		return nil, err
+	}
 	// A writer may have committed an armed gate after the shadow was stored.
 	wasRolledBack, err := c.catalog.UndoClusterRollback(epochContext, func(cluster *seguepb.ClusterRecord) {
 		gate.Commit(cluster.GetGate())
@@ -87,6 +92,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	}
 	t.scheduler.readManifest = func(key placement.ShardKey) *seguepb.Manifest { return c.readParentManifest(ctx, key) }
 	t.restoreState(loadContext)
+	t.scheduler.expectCoordinators(electionRegistrations)
 	if t.maintainer, err = c.newMaintainer(mirror, t.scheduler); err != nil {
 		return nil, err
 	}
