@@ -28,6 +28,15 @@ func TestCheckBucketWarnsOfACorruptRequestArchiveOrCheckpoint(t *testing.T) {
 	require.Equal(t, append(otherKeys, keys...), listWarnings())
 }
 
+func TestCheckBucketWarnsOfACorruptNameHistory(t *testing.T) {
+	store, _ := newTestBucket(t)
+	replaceObject(t, store, "name-history", []byte("corrupt"))
+	result, err := CheckBucket(t.Context(), store)
+	require.NoError(t, err)
+	require.Empty(t, result.Problems)
+	require.Contains(t, listKeys(result.Warnings), "name-history")
+}
+
 func TestDescribeKeyVerifiesABucketName(t *testing.T) {
 	store, _ := newTestBucket(t)
 	replaceObject(t, store, "bucket-names/segue", []byte("segue"))

@@ -150,7 +150,7 @@ func (c *checker) checkCluster(ctx context.Context, directory *seguepb.Directory
 	return nil
 }
 
-// checkShadows warns of each corrupt shadow. No read depends on one, and its writer replaces it.
+// checkShadows warns of each corrupt shadow, and of a corrupt name history. No read depends on one, and its writer replaces it.
 func (c *checker) checkShadows(ctx context.Context) error {
 	objects, err := objstore.List(ctx, c.store, catalog.ShadowsPrefix, "", 0)
 	if err != nil {
@@ -159,13 +159,14 @@ func (c *checker) checkShadows(ctx context.Context) error {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(checkConcurrency)
-	for _, object := range objects {
+	for _, object := range append(objects, objstore.ObjectInfo{Key: catalog.NameHistoryKey}) {
 		group.Go(func() error {
 			err := c.verifyRecord(ctx, object.Key)
 			if errors.Is(err, format.ErrCorrupt) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				c.addWarning(object.Key, "the shadow is damaged: %v", err)
+				kind := map[bool]string{true: "name history", false: "shadow"}[object.Key == catalog.NameHistoryKey]
+				c.addWarning(object.Key, "the %s is damaged: %v", kind, err)
 			}
 			if isDamaged(err) {
 				return nil
