@@ -27,4 +27,4 @@ the name, or its own term, has begun since. The request's first successful call 
 
 **Remains.** An SDK's or `seguectl`'s own resend is a new call, and so is a whole REST request that is delayed on a reused connection. Both have the bytes and the timing of
 a new call, as in [BUG-112](bug-112-late-rest-writes.md), so no fix exists without the client.
-`TestKnownBugWholeRESTDropDelayedOnAReusedConnectionRemovesTheNextCollection` shows the second. The rules need a fixed proxy and leader.
+`TestKnownBugWholeRESTDropDelayedOnAReusedConnectionRemovesTheNextCollection` shows the second. A stall under 400 ms is not checked either. The rules need a fixed proxy and leader.

@@ -6,8 +6,8 @@
 
 **Cause.** HTTP/1 has no PING. The proxy took a current token, and counted the caller as waiting unless the HTTP server had already read its FIN.
 
-**Fix.** After each token, the proxy asks the socket whether a FIN has arrived; catalog calls share that check. A request that stalls for 400 ms, between the accept and its
-headers or within its body, takes the token of the stall's start from a history in the owner. It never renews that token, so a conflict is a 503.
+**Fix.** After each token, the proxy asks the socket whether a FIN has arrived; catalog calls share that check. A request that stalls for 400 ms, between the accept or its first byte and its
+last header, or within its body, takes the token of the stall's start from a history in the owner. It never renews that token, so a conflict is a 503.
 
 **Rejected.** Waiting for a FIN only moves the threshold. A token from the connection's previous response would refuse every write of a key that another pooled connection has
 written meanwhile, and every first write after a change of owner.

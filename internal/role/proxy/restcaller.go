@@ -19,6 +19,7 @@ const minStallDuration = 400 * time.Millisecond
 
 // requestArrival describes the current request of one REST connection. Only its handler uses it.
 type requestArrival struct {
+	connection *prefixedConnection
 	// acceptTime is zero after the first request. A pause between requests cannot be told from idleness.
 	acceptTime time.Time
 	// stallTime is the start of the request's first stall, or zero.
@@ -33,16 +34,25 @@ func newRESTConnectionContext(ctx context.Context, connection net.Conn) context.
 	if socket, hasDescriptor := getSocket(accepted.Conn).(*rawsocket.Conn); hasDescriptor {
 		ctx = unary.WithCallerCheck(ctx, socket.CheckPeerOpen)
 	}
-	return context.WithValue(ctx, requestArrivalKey{}, &requestArrival{acceptTime: accepted.acceptTime})
+	return context.WithValue(ctx, requestArrivalKey{}, &requestArrival{connection: accepted, acceptTime: accepted.acceptTime})
+}
+
+// observeRESTConnectionState is the ConnState of the REST server.
+func observeRESTConnectionState(connection net.Conn, state http.ConnState) {
+	if state == http.StateIdle {
+		connection.(*prefixedConnection).firstByteTime.Store(nil)
+	}
 }
 
 // observeArrival returns a copy of request whose stalls getStallTime reports.
 func observeArrival(request *http.Request) *http.Request {
 	arrival := request.Context().Value(requestArrivalKey{}).(*requestArrival)
 	acceptTime := arrival.acceptTime
-	*arrival = requestArrival{}
+	*arrival = requestArrival{connection: arrival.connection}
 	if !acceptTime.IsZero() {
 		arrival.recordWait(acceptTime)
+	} else if firstByteTime := arrival.connection.firstByteTime.Load(); firstByteTime != nil {
+		arrival.recordWait(*firstByteTime)
 	}
 	observed := *request
 	observed.Body = observedBody{request.Body, arrival}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -26,7 +27,9 @@ const restRequest = "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\n{
 func connectREST(t *testing.T, handle func(context.Context)) net.Conn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := &http.Server{ConnContext: newRESTConnectionContext, ReadHeaderTimeout: time.Minute}
+	server := &http.Server{
+		ConnContext: newRESTConnectionContext, ConnState: observeRESTConnectionState, ReadHeaderTimeout: time.Minute,
+	}
 	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		_, err := io.ReadAll(observeArrival(request).Body)
 		assert.NoError(t, err)
@@ -60,6 +63,11 @@ func (f *logFixture) delayRESTUpsert(earlierCount, sentBytes int, otherKey int64
 	for range earlierCount {
 		sendText(restRequest)
 		require.NoError(f, <-results)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(f, err)
+		require.NoError(f, response.Body.Close())
+		// The earlier write must precede the stall by the resolution of the owner's history.
+		time.Sleep(50 * time.Millisecond)
 	}
 	sendText(restRequest[:sentBytes])
 	time.Sleep(3 * minStallDuration)
@@ -69,7 +77,7 @@ func (f *logFixture) delayRESTUpsert(earlierCount, sentBytes int, otherKey int64
 }
 
 func TestStalledRESTWriteDoesNotUndoALaterWrite(t *testing.T) {
-	for _, test := range []struct{ earlierCount, sentBytes int }{{0, 0}, {1, len(restRequest) - 1}} {
+	for _, test := range []struct{ earlierCount, sentBytes int }{{0, 0}, {1, 20}, {1, len(restRequest) - 1}} {
 		f := startLogFixture(t)
 		require.ErrorIs(t, f.delayRESTUpsert(test.earlierCount, test.sentBytes, 7), milvusapi.ErrUnavailable)
 		assert.EqualValues(t, 2, f.readValue(7))

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/internal/transport/rawsocket"
@@ -66,7 +67,7 @@ func splitConnections(listener net.Listener, http2 *unary.Server, http1 *connect
 		prefix := make([]byte, len(http2Prefix))
 		_, err := io.ReadFull(connection, prefix)
 		_ = connection.SetDeadline(time.Time{})
-		switch unread := (&prefixedConnection{connection, prefix, acceptTime}); {
+		switch unread := (&prefixedConnection{Conn: connection, prefix: prefix, acceptTime: acceptTime}); {
 		case !cancelClose() || err != nil:
 			connection.Close()
 		case string(prefix) == http2Prefix:
@@ -90,11 +91,17 @@ type prefixedConnection struct {
 	net.Conn
 	prefix     []byte
 	acceptTime time.Time
+	// firstByteTime is nil until a read returns a byte of the connection's current request.
+	firstByteTime atomic.Pointer[time.Time]
 }
 
 func (c *prefixedConnection) Read(buffer []byte) (int, error) {
 	if len(c.prefix) == 0 {
-		return c.Conn.Read(buffer)
+		byteCount, err := c.Conn.Read(buffer)
+		if byteCount > 0 && c.firstByteTime.Load() == nil {
+			c.firstByteTime.Store(new(time.Now()))
+		}
+		return byteCount, err
 	}
 	byteCount := copy(buffer, c.prefix)
 	c.prefix = c.prefix[byteCount:]
