@@ -32,5 +32,5 @@ The lookup waits up to 1 s for a notice, since an equal call's response may be i
 **Withdrawn.** For Java and Node, a version suspected each write within 4 s of the first on a connection without a `Connect`. It stopped their resends in a package test. But busy connections are renewed every 10 s,
 so without any fault it would refuse a write beside an equal one that takes over 1 s. That follows from the code, and was not reproduced. Waiting for the end of the equal write's connection was not tried.
 
-**Remains.** Java, and Node's inserts with automatic keys and deletes by filter (`TestKnownBugResendOfJavaAppliesTwice`). pymilvus, if the version does not reconnect, if the interrupted attempt had itself opened
+**Remains.** Java, and Node's inserts with automatic keys and deletes by filter (`TestKnownBugResendOfJavaAppliesTwice`). pymilvus, if it does not reconnect, as with version 2 and with the `Collection` API of version 3, if the interrupted attempt had itself opened
 its connection, if another thread's `DescribeCollection` precedes the resend, or if a balancer separates it from its `Connect`.

@@ -46,6 +46,8 @@ type Call struct {
 	// ctx is created by the first GetContext, which most inline calls never need.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// deliveryActions has those of RunAfterDelivery until the call is closed.
+	deliveryActions []func()
 
 	// unsent is the part of the response, in responseBuffer, that has not been queued.
 	unsent         []byte
@@ -216,6 +218,7 @@ func (c *Call) abortCall() {
 
 func (c *Call) cancelCall() {
 	c.isClosed = true
+	c.queueDeliveryActions()
 	if c.cancel != nil {
 		c.cancel()
 	}

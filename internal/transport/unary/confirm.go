@@ -2,16 +2,19 @@ package unary
 
 import (
 	"context"
-	"time"
+	"slices"
 )
 
-// deliveryTimeout bounds the wait of RunAfterDelivery for an ACK.
-const deliveryTimeout = 10 * time.Second
+// maxDeliveryPingCount bounds the PINGs of RunAfterDelivery in flight.
+const maxDeliveryPingCount = 16
 
-// confirmations has at most one PING in flight, since clients limit the PINGs that they have yet to answer.
+// confirmations has at most one PING of ConfirmCaller in flight, since clients limit their unanswered PINGs.
 type confirmations struct {
 	// The ACK of the PING in flight closes current. The callers that have arrived since then wait for next.
 	current, next chan struct{}
+	// sentDeliveries has the actions of each delivery PING in flight, in order. unsentDeliveries wait for the next.
+	sentDeliveries   [][]func()
+	unsentDeliveries []func()
 }
 
 type callerCheckKey struct{}
@@ -48,15 +51,36 @@ func RunAfterDelivery(ctx context.Context, action func()) {
 	if !isCall {
 		return
 	}
-	context.AfterFunc(call.GetContext(), func() {
-		var acknowledged chan struct{}
-		call.session.runLocked(func() { acknowledged = call.session.requestConfirmation() })
-		select {
-		case <-acknowledged:
-			action()
-		case <-time.After(deliveryTimeout):
+	call.session.runLocked(func() {
+		call.deliveryActions = append(call.deliveryActions, action)
+		if call.isClosed {
+			call.queueDeliveryActions()
 		}
 	})
+}
+
+func (c *Call) queueDeliveryActions() {
+	c.session.unsentDeliveries = append(c.session.unsentDeliveries, c.deliveryActions...)
+	c.deliveryActions = nil
+}
+
+// queueDeliveryPing precedes each write. A client that reads the PING together with the response answers it before
+// its application can close the connection.
+func (s *session) queueDeliveryPing() {
+	if len(s.unsentDeliveries) > 0 && len(s.sentDeliveries) < maxDeliveryPingCount {
+		_ = s.framer.WritePing(false, deliveryPing)
+		s.sentDeliveries, s.unsentDeliveries = append(s.sentDeliveries, s.unsentDeliveries), nil
+	}
+}
+
+func (s *session) finishDelivery() {
+	if len(s.sentDeliveries) == 0 {
+		return
+	}
+	for _, action := range s.sentDeliveries[0] {
+		go action()
+	}
+	s.sentDeliveries = slices.Delete(s.sentDeliveries, 0, 1)
 }
 
 // requestConfirmation returns a channel that is closed at the ACK of a PING that is sent after the call.

@@ -17,7 +17,7 @@ const (
 )
 
 // The payloads of the server's PINGs.
-var keepalivePing, goAwayPing, confirmationPing = [8]byte{1}, [8]byte{2}, [8]byte{3}
+var keepalivePing, goAwayPing, confirmationPing, deliveryPing = [8]byte{1}, [8]byte{2}, [8]byte{3}, [8]byte{4}
 
 // drainState is the progress of the graceful shutdown of RFC 9113, section 6.8.
 type drainState uint8

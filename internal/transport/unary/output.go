@@ -96,6 +96,7 @@ func (s *session) addSendCredit(streamID uint32, byteCount int64) error {
 
 // flushFrames writes the pending frames without waiting for the client.
 func (s *session) flushFrames() {
+	s.queueDeliveryPing()
 	if s.pending.Len() > 0 && !s.isClosed && s.drain != drainLingering {
 		_, err := s.stream.Write(s.pending.Bytes())
 		if err != nil || s.socket.GetBacklogBytes() > maxUnwrittenBytes {

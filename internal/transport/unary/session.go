@@ -225,6 +225,8 @@ func (s *session) processPing(frame *http2.PingFrame) {
 		s.refuseNewStreams()
 	case frame.Data == confirmationPing:
 		s.finishConfirmation()
+	case frame.Data == deliveryPing:
+		s.finishDelivery()
 	}
 }
 

@@ -1,0 +1,52 @@
+package unary
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+)
+
+func TestDeliveryPingIsWrittenTogetherWithTheResponse(t *testing.T) {
+	delivered := make(chan struct{}, 1)
+	client := connectFrameClient(t, startServer(t, Config{}, func(ctx context.Context) error {
+		RunAfterDelivery(ctx, func() { delivered <- struct{}{} })
+		// The unanswered PING of another call must not delay that of this one.
+		session := FindCall(ctx).session
+		session.runLocked(func() { session.requestConfirmation() })
+		return nil
+	}).address)
+	for streamID := uint32(1); streamID < 400; streamID += 2 {
+		client.startCall(streamID)
+		require.Equal(t, "0", client.waitForStatus())
+		// The server answers this PING after any frame that it has written together with the response.
+		require.NoError(t, client.WritePing(false, [8]byte{}))
+		client.flushFrames()
+		ping := waitForFrame[*http2.PingFrame](client)
+		require.False(t, ping.IsAck(), "a client can close the connection before the PING")
+		require.Empty(t, delivered)
+		require.NoError(t, client.WritePing(true, ping.Data))
+		client.flushFrames()
+		require.True(t, waitForFrame[*http2.PingFrame](client).IsAck())
+		<-delivered
+	}
+}
+
+func TestDrainedConnectionGetsTheDeliveryPingOfItsLastCall(t *testing.T) {
+	delivered := make(chan struct{})
+	client := connectFrameClient(t, startServer(t, Config{}, func(ctx context.Context) error {
+		RunAfterDelivery(ctx, func() { close(delivered) })
+		session := FindCall(ctx).session
+		session.runLocked(func() {
+			session.startDrain()
+			session.refuseNewStreams()
+		})
+		return nil
+	}).address)
+	client.startCall(1)
+	require.Equal(t, "0", client.waitForStatus())
+	require.NoError(t, client.WritePing(true, waitForFrame[*http2.PingFrame](client).Data))
+	client.flushFrames()
+	<-delivered
+}
