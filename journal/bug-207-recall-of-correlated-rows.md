@@ -69,13 +69,16 @@ recall, against a float64 reference that accepts ties, so rounding was the cause
 **Failed attempt.** A float64 inner product alone raised 0.66 only to 0.72, because the rounded scores tie.
 
 **Fix.** A row is scored in float64 unless its float32 distance and the worst-case error exclude it. The node returns the rounded distance and its residual, and the proxy
-merges and pages by both. Iterators keep float32, so that a cursor means the same on every release.
+selects the hits by both. Iterators keep float32, so that a cursor means the same on every release.
 
 **Rejected option.** At first, a node used float64 for every search without an iteration. Beside a replica of a3fa6a5, five pages of almost parallel rows then had only 35 distinct rows,
 and the first release's proxy does not mark an iterator's pages. The proxy now requires `float64_ranking`, and only if every replica has it.
 
+**Regressions.** An independent tester (a model) of histories found two. Pages repeated rows if a proxy of a3fa6a5 answered some, so the leader now tells the proxies which features they all
+have (`TestRoutingHasTheFeaturesThatAllProxiesShare`). And equal scores were no longer in key order, so the proxy now sorts the selected hits (`TestHitsAreSelectedByResidualAndReturnedByKey`).
+
 **Tests.** `TestAlmostParallelRowsAreOrderedByCosine`, `TestRowsOfEqualFloat32DistanceAreOrderedInFloat64`, `TestSearchHasFloat32DistancesUnlessItRequiresFloat64Ranking`,
-`TestSearchIsRankedInFloat64OnlyIfEveryReplicaHasTheFeature`, and the two tests of the order by residual. The executor's recall tests now have a float64 reference: the float32 one gave
+`TestSearchIsRankedInFloat64OnlyIfEveryProxyAndReplicaHasTheFeature`, `TestMergeOrdersEqualDistancesByResidualBeforeKey`. The executor's recall tests now have a float64 reference: the float32 one gave
 `TestOutliersDoNotRaiseTheCost` 0.9. On a cluster, the recall of 12,000 almost parallel rows went from 0.52 to 1.000 when the last node of a3fa6a5 had restarted.
 
 **Cost.** `BenchmarkCase` of `test/searchbench`, median CPU µs of three alternated runs on an idle host: a default search of 6 shards went from 914 to 919, k = 100 from 1,699 to 1,737, a filter

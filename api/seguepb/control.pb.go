@@ -1007,8 +1007,10 @@ type Routing struct {
 	Aliases           map[string]uint64      `protobuf:"bytes,3,rep,name=aliases,proto3" json:"aliases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set only within a proxy: by collection ID, the last time at which the collection may have lost a name or an alias.
 	NameLossUnixMs map[uint64]int64 `protobuf:"bytes,4,rep,name=name_loss_unix_ms,json=nameLossUnixMs,proto3" json:"name_loss_unix_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The feature.Set that all proxies have. A leader that predates it sends 0.
+	ProxyFeatures uint64 `protobuf:"varint,30,opt,name=proxy_features,json=proxyFeatures,proto3" json:"proxy_features,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routing) Reset() {
@@ -1067,6 +1069,13 @@ func (x *Routing) GetNameLossUnixMs() map[uint64]int64 {
 		return x.NameLossUnixMs
 	}
 	return nil
+}
+
+func (x *Routing) GetProxyFeatures() uint64 {
+	if x != nil {
+		return x.ProxyFeatures
+	}
+	return 0
 }
 
 type CollectionRoute struct {
@@ -2181,12 +2190,13 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x03(\v2\x0f.segue.PathStepR\x04path\x12\x1f\n" +
 	"\vis_elements\x18\x04 \x01(\bR\n" +
 	"isElements\x12.\n" +
-	"\x13expiry_unix_seconds\x18\x05 \x01(\x03R\x11expiryUnixSeconds\"\xf7\x02\n" +
+	"\x13expiry_unix_seconds\x18\x05 \x01(\x03R\x11expiryUnixSeconds\"\x9e\x03\n" +
 	"\aRouting\x12-\n" +
 	"\x12directory_revision\x18\x01 \x01(\x04R\x11directoryRevision\x128\n" +
 	"\vcollections\x18\x02 \x03(\v2\x16.segue.CollectionRouteR\vcollections\x125\n" +
 	"\aaliases\x18\x03 \x03(\v2\x1b.segue.Routing.AliasesEntryR\aaliases\x12M\n" +
-	"\x11name_loss_unix_ms\x18\x04 \x03(\v2\".segue.Routing.NameLossUnixMsEntryR\x0enameLossUnixMs\x1a:\n" +
+	"\x11name_loss_unix_ms\x18\x04 \x03(\v2\".segue.Routing.NameLossUnixMsEntryR\x0enameLossUnixMs\x12%\n" +
+	"\x0eproxy_features\x18\x1e \x01(\x04R\rproxyFeatures\x1a:\n" +
 	"\fAliasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +

@@ -73,7 +73,10 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 	if routing := next.GetRouting(); routing != nil && routing == previous.GetRouting() {
 		delta.RoutingUnchanged = true
 	} else if routing != nil {
-		delta.Routing = &seguepb.Routing{DirectoryRevision: routing.GetDirectoryRevision(), Aliases: routing.GetAliases()}
+		delta.Routing = &seguepb.Routing{
+			DirectoryRevision: routing.GetDirectoryRevision(), Aliases: routing.GetAliases(),
+			ProxyFeatures: routing.GetProxyFeatures(),
+		}
 		routes := indexRoutes(previous.GetRouting())
 		for _, route := range routing.GetCollections() {
 			delta.Routing.Collections = append(delta.Routing.Collections, encodeRoute(routes[route.GetCollection().GetId()], route))

@@ -23,6 +23,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 	wholeBytes, deltaBytes := 0, 0
 	for step := range uint64(500) {
 		next := &seguepb.NodeDirective{Epoch: 1, Revision: step, DrainBlocker: "blocker", Routing: &seguepb.Routing{DirectoryRevision: step}}
+		next.Routing.ProxyFeatures = step % 5
 		next.MayBeSuperseded, next.RequestsUploadProbe = step%2 == 1, step%3 == 1
 		next.DeclinesElection, next.LogNodeAddresses = step%4 == 1, []string{"log-0", "log-1"}[:step%3]
 		for collection, route := range routes {
@@ -75,7 +76,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
 		&seguepb.NodeDirective{}: 14, &seguepb.ReplicaAssignment{}: 7,
-		&seguepb.Routing{}: 3, &seguepb.CollectionRoute{}: 7,
+		&seguepb.Routing{}: 4, &seguepb.CollectionRoute{}: 7,
 	} {
 		fields := message.ProtoReflect().Descriptor().Fields()
 		for _, unsentName := range []protoreflect.Name{"alias", "name_loss_unix_ms"} {

@@ -123,13 +123,11 @@ type SearchRequest struct {
 // GetQueryCount returns the number of query vectors.
 func (r *SearchRequest) GetQueryCount() int { return len(r.Vectors) / int(r.Field.GetDimension()) }
 
-// SearchResult holds the hits of all query vectors, concatenated, each sorted by (distance, residual, key).
+// SearchResult holds the hits of all query vectors, concatenated, each sorted by (distance, key).
 type SearchResult struct {
 	Rows column.Batch
 	// Distances holds the squared L2 distance or the negated similarity of each row.
 	Distances []float32
-	// Residuals is empty, or has ReadResponse.distance_residuals for each row.
-	Residuals []float32
 	// HitCounts holds the row count of each query vector.
 	HitCounts []uint32
 	// Fingerprint identifies the rows of an iteration. It is nil if a query node has returned none.

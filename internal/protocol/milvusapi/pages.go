@@ -75,17 +75,9 @@ type tierHit struct {
 	row  int
 }
 
-func (h tierHit) getResidual() float32 {
-	if len(h.tier.Residuals) == 0 {
-		return 0
-	}
-	return h.tier.Residuals[h.row]
-}
-
 func compareTierHits(left, right tierHit) int {
 	return cmp.Or(
 		cmp.Compare(left.tier.Distances[left.row], right.tier.Distances[right.row]),
-		cmp.Compare(left.getResidual(), right.getResidual()),
 		column.CompareKeys(left.tier.Rows.Keys(), left.row, right.tier.Rows.Keys(), right.row))
 }
 

@@ -76,12 +76,3 @@ func TestOffsetPagesOfAnApproximateSearchHaveEachRowOnce(t *testing.T) {
 		}
 	}
 }
-
-func TestOffsetPageOrdersEqualDistancesByResidualBeforeKey(t *testing.T) {
-	tier := SearchResult{
-		Rows:      column.Batch{{Width: 8, Data: column.Cast[byte]([]int64{9, 8, 7})}},
-		Distances: []float32{1, 1, 1}, Residuals: []float32{-1e-9, 0, 1e-9}, HitCounts: []uint32{3},
-	}
-	page := cutPage([]SearchResult{tier}, []int{3}, 1, 2)
-	require.Equal(t, []int64{8, 7}, column.Cast[int64](page.Rows[0].Data))
-}

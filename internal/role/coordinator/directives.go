@@ -7,6 +7,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/control/placement"
+	"github.com/segue-db/segue/internal/model/feature"
 )
 
 // A replica that has left the routing stays loaded until the proxies have applied that routing, for at
@@ -67,10 +68,24 @@ func (s *scheduler) updateRoutingLocked() {
 		}
 		routes[index] = collection.route
 	}
-	revision := s.directory.GetHeader().GetRevision()
-	if s.routing == nil || s.routing.GetDirectoryRevision() != revision || !slices.Equal(s.routing.GetCollections(), routes) {
-		s.routing = &seguepb.Routing{DirectoryRevision: revision, Collections: routes, Aliases: s.directory.GetAliases()}
+	revision, proxyFeatures := s.directory.GetHeader().GetRevision(), s.intersectProxyFeaturesLocked()
+	if s.routing == nil || s.routing.GetDirectoryRevision() != revision || s.routing.GetProxyFeatures() != proxyFeatures ||
+		!slices.Equal(s.routing.GetCollections(), routes) {
+		s.routing = &seguepb.Routing{
+			DirectoryRevision: revision, Collections: routes, Aliases: s.directory.GetAliases(), ProxyFeatures: proxyFeatures,
+		}
 	}
+}
+
+// intersectProxyFeaturesLocked returns Routing.proxy_features. It includes a proxy that is restarting or reconnecting.
+func (s *scheduler) intersectProxyFeaturesLocked() uint64 {
+	features, now := uint64(feature.GetSupported()), time.Now()
+	for _, node := range s.nodes {
+		if node.hasCapability(placement.CapabilityProxy) && (node.live || !s.isExpired(node, now)) {
+			features &= node.registration.GetFeatures()
+		}
+	}
+	return features
 }
 
 func (s *scheduler) updateShardRouteLocked(shard *shardState) {

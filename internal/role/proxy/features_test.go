@@ -61,7 +61,7 @@ func TestReadGoesOnlyToNodesWithItsFeatures(t *testing.T) {
 	requireExactCount(t, r, collection)
 }
 
-func TestSearchIsRankedInFloat64OnlyIfEveryReplicaHasTheFeature(t *testing.T) {
+func TestSearchIsRankedInFloat64OnlyIfEveryProxyAndReplicaHasTheFeature(t *testing.T) {
 	nodes := startNodes(t, 2)
 	collection := makeCollection(nodes)
 	r := newTestReader(t, Config{}, collection)
@@ -74,6 +74,10 @@ func TestSearchIsRankedInFloat64OnlyIfEveryReplicaHasTheFeature(t *testing.T) {
 		defer operation.finishRead(context.Canceled, nil)
 		return operation.requiredFeatures.Contains(feature.Float64Ranking)
 	}
+	require.False(t, isRankedInFloat64(nil))
+	r.router.applyRouting(&seguepb.Routing{
+		Collections: []*milvusapi.Collection{collection}, ProxyFeatures: uint64(feature.GetSupported()),
+	}, 1)
 	require.Eventually(t, func() bool { return isRankedInFloat64(nil) }, testTimeout, time.Millisecond)
 	require.False(t, isRankedInFloat64(&seguepb.Iteration{}))
 

@@ -72,14 +72,14 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 		reserveRows(&result.Rows[index], index, cursors, capacity, totalRowCount)
 	}
 	if plan.search != nil {
-		values := make([]float32, 2*capacity)
-		result.Distances, result.Residuals = values[:0:capacity], values[capacity:capacity]
+		result.Distances = make([]float32, 0, capacity)
 	}
 	if plan.iteration != nil {
 		result.Fingerprint = sumFingerprints(answers)
 		result.Views = listIterationViews(answers)
 		result.HasFailedCall = len(answers) > 0 && answers[0].read.lastFailure != ""
 	}
+	selected := make([]selectedRow, 0, 128)
 	for queryIndex := range plan.queryCount {
 		for index := range cursors {
 			c := &cursors[index]
@@ -89,25 +89,51 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 				c.end = c.rows.Len()
 			}
 		}
-		for rank := range plan.options.Offset + plan.options.Limit {
-			first := findFirstCursor(cursors)
-			if first == nil {
-				break
-			}
-			if rank >= plan.options.Offset {
-				for index := range result.Rows {
-					result.Rows[index].AppendRow(&first.rows[index], first.row)
-				}
-				if plan.search != nil {
-					result.Distances = append(result.Distances, first.distances[first.row])
-					result.Residuals = append(result.Residuals, first.getResidual())
-				}
-				result.HitCounts[queryIndex]++
-			}
-			first.row++
+		selected = selectRows(selected[:0], cursors, plan.options.Offset, plan.options.Limit)
+		if plan.search != nil {
+			sortHits(selected, cursors)
 		}
+		for _, hit := range selected {
+			source := &cursors[hit.cursorIndex]
+			for index := range result.Rows {
+				result.Rows[index].AppendRow(&source.rows[index], hit.row)
+			}
+			if plan.search != nil {
+				result.Distances = append(result.Distances, source.distances[hit.row])
+			}
+		}
+		result.HitCounts[queryIndex] = uint32(len(selected))
 	}
 	return result
+}
+
+// selectedRow is a row of one cursor's answer.
+type selectedRow struct{ cursorIndex, row int }
+
+// selectRows advances cursors, and appends the rows of the ranks [offset, offset + limit).
+func selectRows(selected []selectedRow, cursors []cursor, offset, limit int) []selectedRow {
+	for rank := range offset + limit {
+		first := findFirstCursor(cursors)
+		if first < 0 {
+			break
+		}
+		if rank >= offset {
+			selected = append(selected, selectedRow{first, cursors[first].row})
+		}
+		cursors[first].row++
+	}
+	return selected
+}
+
+// sortHits orders hits by (distance, key). A client sees no residual, so that decides only which hits it gets.
+func sortHits(hits []selectedRow, cursors []cursor) {
+	slices.SortFunc(hits, func(left, right selectedRow) int {
+		leftCursor, rightCursor := &cursors[left.cursorIndex], &cursors[right.cursorIndex]
+		if order := cmp.Compare(leftCursor.distances[left.row], rightCursor.distances[right.row]); order != 0 {
+			return order
+		}
+		return column.CompareKeys(leftCursor.rows.Keys(), left.row, rightCursor.rows.Keys(), right.row)
+	})
 }
 
 // reserveRows sizes merged, which is column columnIndex, for rowCount of the totalRowCount rows of cursors.
@@ -125,12 +151,13 @@ func reserveRows(merged *column.Column, columnIndex int, cursors []cursor, rowCo
 	merged.Offsets = make([]uint32, 0, rowCount+1)
 }
 
-// findFirstCursor returns the cursor with the lowest current row, or nil. A heap would not pay at the
+// findFirstCursor returns the index of the cursor with the lowest current row, or -1. A heap would not pay at the
 // usual 1 to 15 cursors.
-func findFirstCursor(cursors []cursor) (first *cursor) {
+func findFirstCursor(cursors []cursor) int {
+	first := -1
 	for index := range cursors {
-		if c := &cursors[index]; c.row < c.end && (first == nil || c.isBefore(first)) {
-			first = c
+		if c := &cursors[index]; c.row < c.end && (first < 0 || c.isBefore(&cursors[first])) {
+			first = index
 		}
 	}
 	return first
