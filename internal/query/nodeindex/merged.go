@@ -115,6 +115,9 @@ func buildMerged(ctx context.Context, set *partSet, pending []pendingPart, neede
 	if err != nil {
 		return nil, err
 	}
+	if err := m.verifyInputs(&checkpoint); err != nil {
+		return nil, err
+	}
 	m.Source.RowCount = m.Source.Index.RowCount()
 	m.Table = filter.Table{Columns: make(column.Batch, len(pending[0].Vectors)), Indexes: &filter.Indexes{}}
 	m, err = m.completeTable(ctx, set, needed)
@@ -144,6 +147,7 @@ func (m *Merged) completeTable(ctx context.Context, set *partSet, needed *needs)
 			if err != nil {
 				return m, ignoreExhaustion(err)
 			}
+			m.verifyColumn(columnIndex, &checkpoint)
 		}
 	}
 	if err := checkpoint.Err(); err != nil {
@@ -156,6 +160,26 @@ func (m *Merged) completeTable(ctx context.Context, set *partSet, needed *needs)
 		result.Table.VisitIndexMemory(paging.RequestHugePages)
 	}
 	return &result, nil
+}
+
+// verifyInputs fails the replica of each member in which ivf.MergeIndexes has read damaged codes or vectors.
+func (m *Merged) verifyInputs(checkpoint *preempt.Checkpoint) error {
+	for _, known := range m.members {
+		known.rowSet.VerifyIndex(m.columnIndex, checkpoint)
+	}
+	if m.Source.Index.CountRegionRows() > 0 {
+		m.verifyColumn(m.columnIndex, checkpoint)
+	}
+	return checkpoint.Err()
+}
+
+// verifyColumn fails the replica of each member whose values of a column are damaged.
+func (m *Merged) verifyColumn(columnIndex int, checkpoint *preempt.Checkpoint) {
+	for _, known := range m.members {
+		if known.rowSet != nil {
+			known.rowSet.VerifyColumn(columnIndex, checkpoint)
+		}
+	}
 }
 
 // prepare builds the missing scalar indexes of Table. It may run while searches use m.

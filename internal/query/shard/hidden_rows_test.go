@@ -12,6 +12,7 @@ import (
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/query/executor"
+	"github.com/segue-db/segue/internal/query/nodeindex"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/storage/filecache"
@@ -175,4 +176,20 @@ func TestSearchFailsIfADamagedKeyLosesATie(t *testing.T) {
 		FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(0)),
 	}}
 	require.Contains(t, f.executeRequest(t, "", request).GetErrorMessage(), filecache.ErrDamaged.Error())
+}
+
+func TestMergeOfDamagedCodesFailsItsReplica(t *testing.T) {
+	f := newIndexedDamageFixture(t, 2)
+	f.damageCodes(t)
+	// The merged index of the first load then has enough dead rows for a rebuild.
+	f.writeChunk(testWrite{record.Delete, makeKeyRange(0, 2000)})
+	require.NoError(t, f.replica.Apply(f.chunks[len(f.chunks)-1]))
+	require.ErrorIs(t, f.indexes[f.replica].Update(t.Context(), f.replica), filecache.ErrDamaged)
+}
+
+func TestCopyOfADamagedColumnFailsItsReplica(t *testing.T) {
+	f := newIndexedDamageFixture(t, 2)
+	f.damageValue(t, labelColumnIndex)
+	nodeindex.GetBinding(f.view).RecordUse(nil, filter.GetColumnSet(labelColumnIndex))
+	require.ErrorIs(t, f.indexes[f.replica].Update(t.Context(), f.replica), filecache.ErrDamaged)
 }
