@@ -16,5 +16,3 @@ A window that delays and does not refuse was not built: on a store with high lat
 after a refusal, which used to take 1 s, and its limit of 3 s no longer covers the write behind the initial burst. `TestKnownBugSmallWriteWaitsForAnAdmittedBurst` has that one.
 
 **Cost.** As in a3fa6a5, a small write waits until the log has committed a burst that precedes it: up to 256 MiB per proxy.
-
-A [second window](bug-320-write-window.md) has since removed that wait, and restored both tests.

@@ -1,27 +1,23 @@
 package proxy
 
 import (
-	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
 )
 
 const (
-	// A write of up to maxSmallWriteBytes is neither shed nor delayed while its collection has less than
-	// maxBypassBytes of such writes in progress.
+	// A write of up to maxSmallWriteBytes is not shed while its collection has less than maxBypassBytes of such
+	// writes in progress.
 	maxSmallWriteBytes = 256 << 10
 	maxBypassBytes     = 8 << 20
 )
 
-var errWritesQueueing = fmt.Errorf("%w: earlier writes are queueing; retry after a backoff", errWriteOverload)
-
-// writeAdmission refuses the writes of an overload at once, and passes an admitted burst through the window.
+// writeAdmission admits or refuses each write at once (journal/bug-663-write-window-refuses-bursts.md).
 type writeAdmission struct {
 	inFlight limiter
-	window   writeWindow
 	queue    writeQueue
-	// queuedBytes is the size of the writes in queue, and of those that wait for window.
+	// queuedBytes is the size of the writes in queue.
 	queuedBytes atomic.Int64
 
 	mutex sync.Mutex
@@ -33,42 +29,26 @@ func newWriteAdmission(maxBytes int) *writeAdmission {
 	return &writeAdmission{inFlight: limiter{capacity: int64(maxBytes)}, bypassBytes: map[uint64]int{}}
 }
 
-// writeDemand describes a write to writeAdmission.
-type writeDemand struct {
-	collectionID uint64
-	byteCount    int
-	// hasTokens exempts a write from the window: its tokens would conflict and its reservations expire during a wait.
-	hasTokens bool
-}
-
 // runWrite calls write, or returns errWriteOverload.
-func (a *writeAdmission) runWrite(ctx context.Context, demand writeDemand, write func() error) (err error) {
-	byteCount := demand.byteCount
-	isBypassing := a.tryBypass(demand.collectionID, byteCount)
-	if isBypassing {
-		defer a.finishBypass(demand.collectionID, byteCount)
-	} else if !a.queue.admitWrite(readClock(), a.queuedBytes.Load()) {
-		return errWritesQueueing
+func (a *writeAdmission) runWrite(collectionID uint64, byteCount int, write func() error) error {
+	if a.tryBypass(collectionID, byteCount) {
+		defer a.finishBypass(collectionID, byteCount)
+	} else {
+		queued := a.queue.tryAddWrite(readClock(), a.queuedBytes.Load())
+		if queued == nil {
+			return fmt.Errorf("%w: earlier writes are queueing; retry after a backoff", errWriteOverload)
+		}
+		a.queuedBytes.Add(int64(byteCount))
+		defer func() {
+			a.queuedBytes.Add(-int64(byteCount))
+			a.queue.removeWrite(queued, readClock(), byteCount)
+		}()
 	}
 	if !a.inFlight.tryAcquire(byteCount) {
 		return fmt.Errorf("%w: the proxy is at its limit of %d bytes of concurrent writes",
 			errWriteOverload, a.inFlight.capacity)
 	}
 	defer a.inFlight.release(byteCount)
-	if isBypassing {
-		return write()
-	}
-	a.queuedBytes.Add(int64(byteCount))
-	defer a.queuedBytes.Add(-int64(byteCount))
-	if !demand.hasTokens {
-		if !a.window.waitForWindow(ctx, byteCount) {
-			return errWritesQueueing
-		}
-		startTime := readClock()
-		defer func() { a.window.releaseWindow(byteCount, readClock()-startTime, err == nil) }()
-	}
-	queued := a.queue.addWrite(readClock())
-	defer func() { a.queue.removeWrite(queued, readClock(), byteCount) }()
 	return write()
 }
 

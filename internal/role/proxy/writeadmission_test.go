@@ -10,8 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 // simulatedLog commits writes in order at bytesPerSecond, and acknowledges each after latency.
@@ -35,8 +37,7 @@ func (l *simulatedLog) appendBytes(byteCount int) error {
 }
 
 func (l *simulatedLog) appendThrough(proxy *writeAdmission, collectionID uint64, byteCount int) error {
-	demand := writeDemand{collectionID: collectionID, byteCount: byteCount}
-	return proxy.runWrite(context.Background(), demand, func() error { return l.appendBytes(byteCount) })
+	return proxy.runWrite(collectionID, byteCount, func() error { return l.appendBytes(byteCount) })
 }
 
 const testMaxWriteBytes = 256 << 20
@@ -93,8 +94,11 @@ func (o writeOverload) measureSmallWrites(t *testing.T) (durations []time.Durati
 	var clients sync.WaitGroup
 	for index := range o.clientCount {
 		clients.Go(func() {
-			for time.Sleep(10 * time.Millisecond); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-				_ = log.appendThrough(proxies[index%len(proxies)], 1, o.writeBytes)
+			for syncutil.Sleep(ctx, 10*time.Millisecond) {
+				if log.appendThrough(proxies[index%len(proxies)], 1, o.writeBytes) != nil {
+					// All clients together retry at most 2,000 times per second.
+					time.Sleep(time.Duration(o.clientCount) * time.Second / 2000)
+				}
 			}
 		})
 	}
@@ -110,47 +114,32 @@ func (o writeOverload) measureSmallWrites(t *testing.T) (durations []time.Durati
 	for _, proxy := range proxies {
 		require.Zero(t, proxy.inFlight.used.Load()+proxy.queuedBytes.Load())
 		require.Empty(t, proxy.bypassBytes)
-		require.Zero(t, proxy.window.usedBytes+proxy.window.waiting.Len())
 	}
 	return durations
 }
 
 const maxSmallWriteDuration = 3 * time.Second
 
-func TestWriteOverloadUsesTheLogAndStallsNoSmallWrite(t *testing.T) {
-	t.Parallel()
+func TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite(t *testing.T) {
 	for _, overload := range []writeOverload{
 		{30, 128, 2 << 20, 1}, {30, 16, 16 << 20, 1}, {400, 128, 2 << 20, 1}, {30, 2000, 128 << 10, 2},
 	} {
 		t.Run(fmt.Sprintf("%+v", overload), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				require.Less(t, slices.Max(overload.measureSmallWrites(t)), maxSmallWriteDuration)
+				// The second write follows the initial burst.
+				require.Less(t, slices.Max(overload.measureSmallWrites(t)[2:]), maxSmallWriteDuration)
 			})
 		})
 	}
 }
 
-// The window must not hide an overload from the shedding, and so hold each write for seconds.
-func TestSustainedWriteOverloadIsRefusedAtOnce(t *testing.T) {
+func TestKnownBugSmallWriteWaitsForAnAdmittedBurst(t *testing.T) {
+	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		log := &simulatedLog{bytesPerSecond: 30 << 20, latency: 100 * time.Millisecond}
-		proxy := newWriteAdmission(testMaxWriteBytes)
-		var clients sync.WaitGroup
-		var refusedCount atomic.Int64
-		// This is twice the capacity, for 30 s.
-		for index := range 1800 {
-			time.Sleep(time.Second / 60)
-			clients.Go(func() {
-				startTime := time.Now()
-				if log.appendThrough(proxy, 1, 1<<20) != nil {
-					refusedCount.Add(1)
-					assert.Zero(t, time.Since(startTime))
-				} else if index >= 600 {
-					assert.Less(t, time.Since(startTime), maxWriteAge)
-				}
-			})
+		longest := slices.Max(writeOverload{30, 128, 2 << 20, 1}.measureSmallWrites(t))
+		if longest >= maxSmallWriteDuration {
+			violation = fmt.Errorf("a small write took %s, expected less than %s", longest, maxSmallWriteDuration)
 		}
-		clients.Wait()
-		require.InDelta(t, 900, refusedCount.Load(), 90)
 	})
+	knownbug.ExpectFailure(t, "BUG-320", violation)
 }

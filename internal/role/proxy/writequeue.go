@@ -22,15 +22,15 @@ const (
 // completes writes only every few seconds, in large chunks.
 type writeQueue struct {
 	mutex sync.Mutex
-	// startTimes is in ascending order.
+	// startTimes is in order of admission.
 	startTimes list.List
 	// limitBytes is 0 unless writes are shed.
 	limitBytes  int64
 	refusalTime time.Duration
 }
 
-// admitWrite returns false if the write must be refused. queuedBytes is the size of the admitted writes.
-func (q *writeQueue) admitWrite(now time.Duration, queuedBytes int64) bool {
+// tryAddWrite returns nil if the write must be refused. queuedBytes is the size of those in progress.
+func (q *writeQueue) tryAddWrite(now time.Duration, queuedBytes int64) *list.Element {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if now-q.refusalTime > writeSheddingTimeout {
@@ -41,16 +41,8 @@ func (q *writeQueue) admitWrite(now time.Duration, queuedBytes int64) bool {
 	}
 	if q.limitBytes > 0 && queuedBytes > q.limitBytes {
 		q.refusalTime = now
-		return false
+		return nil
 	}
-	return true
-}
-
-// addWrite starts the age of an admitted write. A wait for the window does not count, because a window that is still
-// growing is no overload.
-func (q *writeQueue) addWrite(now time.Duration) *list.Element {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	return q.startTimes.PushBack(now)
 }
 

@@ -1,20 +1,10 @@
 package proxy
 
 import (
-	"container/list"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 )
-
-// tryAddWrite returns nil for a refusal.
-func (q *writeQueue) tryAddWrite(now time.Duration, queuedBytes int64) *list.Element {
-	if !q.admitWrite(now, queuedBytes) {
-		return nil
-	}
-	return q.addWrite(now)
-}
 
 func TestWriteIsRefusedOnlyBehindALargeAndOldQueue(t *testing.T) {
 	var queue writeQueue
