@@ -629,7 +629,7 @@ type ReadResponse struct {
 	Fingerprint *uint32 `protobuf:"varint,16,opt,name=fingerprint,proto3,oneof" json:"fingerprint,omitempty"`
 	// For an iteration: one entry per shard, unless the node lacks the feature iteration_restore.
 	IterationViews []*IterationView `protobuf:"bytes,17,rep,name=iteration_views,json=iterationViews,proto3" json:"iteration_views,omitempty"`
-	// One per row: the float64 distance minus its entry of distances. Empty means 0 for each row.
+	// One per row: an ivf.Hit.Residual, which orders the rows of equal distance. Empty means 0 for each row.
 	DistanceResiduals []float32 `protobuf:"fixed32,14,rep,packed,name=distance_residuals,json=distanceResiduals,proto3" json:"distance_residuals,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -33,5 +34,24 @@ func TestSearchHasFloat32DistancesUnlessItRequiresFloat64Ranking(t *testing.T) {
 		}
 		require.Equal(t, required == 0, slices.Equal(float32Distances, response.GetDistances()))
 		require.Equal(t, required == 0, len(response.GetDistanceResiduals()) == 0)
+	}
+}
+
+func TestRecallHoldsIfDistancesLeaveTheFloat32Range(t *testing.T) {
+	t.Parallel()
+	for _, factor := range []float64{1e-22, 1e-30, 1e22} {
+		for _, metric := range []seguepb.Metric{metricL2, metricInnerProduct} {
+			generator := newClusteredRows(dimension, 100, 0.5)
+			vectors, _ := generator.drawVectors(20_000)
+			queries, _ := generator.drawVectors(20)
+			for _, vector := range slices.Concat(vectors, queries) {
+				scaleVector(vector, factor)
+			}
+			c := newCollection(t, collectionConfig{metric: metric, vectors: vectors})
+			for _, isExact := range []bool{false, true} {
+				result := c.measureSearches(queries, searchCase{adjust: func(search *seguepb.Search) { search.Exact = isExact }})
+				assertRecall(t, result, fmt.Sprintf("%v, factor %v, exact %v", metric, factor, isExact))
+			}
+		}
 	}
 }

@@ -59,10 +59,22 @@ func (e *exactScorer) computeFloat64Distance(row []float32) (distance float64) {
 // splitDistance returns Hit.Distance and Hit.Residual.
 func splitDistance(value float64) (distance, residual float32) {
 	value = math.Float64frombits((math.Float64bits(value) + 1<<(discardedBits-1)) >> discardedBits << discardedBits)
+	// The scales keep the residual in the float32 range if the distance underflows or overflows.
 	if distance = float32(value); !simd.IsFinite(distance) {
-		return distance, 0
+		return distance, float32(value * math.SmallestNonzeroFloat32)
 	}
-	return distance, float32(value - float64(distance))
+	return distance, float32((value - float64(distance)) / max(math.Abs(float64(distance)), math.SmallestNonzeroFloat32))
+}
+
+// hasUnscaledResults reports whether the last result's distance is so small or large that the float32 estimates of the
+// index have underflowed or overflowed.
+func (s *Searcher) hasUnscaledResults() bool {
+	if len(s.results) == 0 {
+		return false
+	}
+	last := s.results[len(s.results)-1]
+	isZero := last.Distance == 0 && last.Residual == 0
+	return !isZero && !simd.IsWellScaled(simd.Abs(last.Distance))
 }
 
 // setDistance computes the distance of hit in float64, unless float32 proves that it is outside [minDistance, limit].

@@ -95,6 +95,11 @@ func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 	} else {
 		s.searchSources(query, sources)
 	}
+	if !query.Exact && !query.UsesFloat32 && s.hasUnscaledResults() {
+		exactQuery := *query
+		exactQuery.Exact, s.hitCount, s.results = true, query.K, s.results[:0]
+		s.searchSources(&exactQuery, sources)
+	}
 	s.scorer, s.isSearching = exactScorer{}, false
 	return s.results
 }

@@ -77,7 +77,7 @@ type Hit struct {
 	Source   uint32
 	Row      uint32
 	Distance float32
-	// Residual is the float64 distance minus Distance. It orders hits of equal Distance.
+	// Residual is the float64 distance minus Distance, relative to the magnitude of that. It orders hits of equal Distance.
 	Residual float32
 }
 
