@@ -36,3 +36,12 @@ decide which rows it misses.
 
 **Experiment.** The argument leaves only searches whose hits are a function of the rows. With every search forced to scan all vectors, the expected failure no longer occurred,
 and four tests of `internal/search/ivf` that specify the use of the index failed, among them that of `probe_count`. The change was not kept. So a fix exists, but none with an approximate search.
+
+**Single triggers.** The argument applies to each change of the index: a trigger disappears only if no first page depends on it. We examined these by the code, and changed none.
+
+| Trigger | What its removal needs |
+| --- | --- |
+| A codebook, also the first one | Exact searches, as above. |
+| A node of another release | The same hits as that release, whose recall is too low ([BUG-207](bug-207-recall-of-correlated-rows.md)). A tester saw 2 to 6 repeats in 200 series beside a replica of a3fa6a5. |
+| A flush, the idle rebuild, a move | A method, a stopping point and a pruning margin that do not depend on how the rows are divided into indexes and nodes. That is possible in principle, but replaces the planner. |
+| A new scalar index or copied field | The same, or a first search that waits for the build. Waiting does not suffice, because a node that is short of memory omits these structures. |

@@ -19,3 +19,7 @@ that token, would silently continue on the current rows.
 **Remaining.** An iterator still expires with its view if a flush or a compaction has dropped one of its rows, which steady upserts make likely. Preventing that needs compaction to know the
 open iterators, which was not attempted. The Go SDK and the first iterator protocol carry no sequences, so they expire with their view after any change of the matching keys or vectors
 (`TestKnownBugIteratorOfTheGoSDKSurvivesALostView`).
+
+**A longer token for the Go SDK.** We looked for one that a3fa6a5 still understands. Its `findHandle` passes all text after the prefix to `strconv.ParseUint`, which admits only leading zeros and the
+letter case beside the 64 bits. That cannot hold a sequence for each shard. Issuing the long token only while `Routing.proxy_features` shows no released proxy would still give an iterator other rows,
+instead of an error, if a rollback began between its pages. Neither was built.
