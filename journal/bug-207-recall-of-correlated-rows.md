@@ -84,6 +84,17 @@ have (`TestRoutingHasTheFeaturesThatAllProxiesShare`). And equal scores were no 
 **Cost.** `BenchmarkCase` of `test/searchbench`, median CPU µs of three alternated runs on an idle host: a default search of 6 shards went from 914 to 919, k = 100 from 1,699 to 1,737, a filter
 of 0.1% from 566 to 605, and 768 dimensions from 1,731 to 1,743. A response has 4 more bytes per hit.
 
+## Clustered product variants
+
+An independent tester (a model) once measured 0.93 on such rows, but its script is lost. We did not reproduce that, and left the stopping rule unchanged. We tried 103 seeded shapes of categories,
+products and 3 to 150 variants, with 50,000 to 400,000 rows of 16 to 384 dimensions, in every metric. The queries were new products and new variants, also with a filter on the product.
+
+| Shapes | Lowest mean recall@10 |
+| --- | --- |
+| 68 in package tests, in 1 to 6 shards | 0.981 |
+| 29 imported into clusters of 1 to 4 query nodes | 0.990 |
+| 6 inserted in the order of their categories | 0.990 |
+
 ## What remains
 
 - A search iterator returns each row once, but in the order of float32 scores.

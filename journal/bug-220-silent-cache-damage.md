@@ -37,3 +37,17 @@ A load copies the list offsets to the heap, and verifies what it has derived reg
 
 **Tests:** `TestApproximateSearchFailsIfDamageHidesARow`, `TestSearchFailsIfADamagedKeyLosesATie`, `TestMergeOfDamagedCodesFailsItsReplica`, `TestCopyOfADamagedColumnFailsItsReplica`.
 `TestHitsDependOnlyOnRecordedBytes` erases every byte that a search has not recorded, and expects the same hits and work. The checks at a load have no test.
+
+**Cost.** Each reranked row costs the checksum of a 4 KiB block. `BenchmarkCase` of `test/searchbench`, median CPU µs of all shards in four alternated runs on an overloaded host, which
+raises the price of memory reads:
+
+| Search | Before | After |
+| --- | --- | --- |
+| A million rows in 6 shards | 1,090 | 1,760 |
+| k = 100 | 1,860 | 4,040 |
+| Filter of 0.1% | 880 | 2,370 |
+| Filter of 1% | 1,680 | 1,870 |
+| Filter of 10% | 3,230 | 3,830 |
+| 4,000 rows | 300 | 560 |
+
+A load under the inner product, or with regions, reads the vectors once more. That and the cost of a merge were not measured.
