@@ -10,6 +10,9 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
+// creationFlushTimeout bounds the delay of a sweep by a collection that cannot be flushed.
+const creationFlushTimeout = 10 * time.Second
+
 // RequestSweep restarts the sweeps at their shortest interval.
 func (a *Auditor) RequestSweep() { syncutil.Notify(a.sweepWake) }
 
@@ -56,7 +59,26 @@ func (a *Auditor) sweepBucket(ctx context.Context) error {
 		a.cluster.IsReconciled = true
 		return true, nil
 	})
-	return errors.Join(clusterError, err)
+	return errors.Join(clusterError, err, a.purgeInterruptedCreations(ctx))
+}
+
+// purgeInterruptedCreations flushes each collection first. A client can write as soon as the directory lists it, and
+// that directory may have been lost since.
+func (a *Auditor) purgeInterruptedCreations(ctx context.Context) (result error) {
+	mirror := a.cluster.Mirror
+	for _, dropped := range catalog.ListDroppedCollections(mirror.GetDirectory()) {
+		if !mirror.IsCreationInterrupted(mirror.GetDirectory(), dropped.ID) {
+			continue
+		}
+		flushContext, cancel := context.WithTimeout(ctx, creationFlushTimeout)
+		err := a.cluster.WaitForFlush(flushContext, dropped.ID)
+		cancel()
+		if err == nil {
+			err = mirror.PurgeInterruptedCreation(ctx, dropped.ID)
+		}
+		result = errors.Join(result, ignoreDamage(err))
+	}
+	return result
 }
 
 // auditClusterRecord also updates the record's shadow.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -178,7 +177,6 @@ func TestInheritedOrphansAreDeletedOnlyAfterASecondAudit(t *testing.T) {
 				c.failOverWithoutShadows(manifestKey, oldManifest)
 				// No compaction of the new leader reads the input first.
 				c.change(func() { c.nodes["data-1"].draining, c.nodes["data-2"].draining = true, true })
-				c.setResources(node.CapabilityCompact, collectionID, &seguepb.NodeReport{DrainRequested: true})
 				time.Sleep(5 * time.Second)
 				require.Empty(t, c.listDamagedKeys(), "the old manifest is still complete")
 				if hasStaleListings {

@@ -225,7 +225,7 @@ func (c *testCluster) ListNodes() (nodes []state.Node) {
 		if !member.pausedAt.IsZero() {
 			reportTime = member.pausedAt
 		}
-		report := &seguepb.NodeReport{WriteGeneration: member.writeGeneration}
+		report := &seguepb.NodeReport{WriteGeneration: member.writeGeneration, DrainRequested: member.draining}
 		proto.Merge(report, member.resources)
 		nodes = append(nodes, state.Node{
 			Registration: member.registration, Report: report,

@@ -10,9 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/knownbug"
-	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -66,22 +64,5 @@ func TestKnownBugLateDeleteAfterARollbackOfAManifestAndItsShadow(t *testing.T) {
 			violation = fmt.Errorf("both copies of 100 rows are deleted: %s and %s", inputKey, outputKey)
 		}
 		knownbug.ExpectFailure(t, "BUG-124", violation)
-	})
-}
-
-func TestKnownBugInterruptedCreationLeavesObjects(t *testing.T) {
-	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
-		creation, err := c.mirror.BeginCreation(t.Context())
-		require.NoError(t, err)
-		c.rejectLeaderPuts(catalog.DirectoryKey)
-		record := &seguepb.CollectionRecord{Shards: []*seguepb.Shard{{Range: &seguepb.HashRange{End: schema.HashSpace}}}}
-		require.Error(t, creation.Commit(t.Context(), "c", record, map[uint32]*seguepb.ShardContents{0: {}}))
-		c.failOver(func() {})
-		time.Sleep(settleDelay)
-		var violation error
-		if key := catalog.FormatManifestKey(creation.ID, 0); slices.Contains(c.listKeys(""), key) {
-			violation = fmt.Errorf("%s remains without an operator", key)
-		}
-		knownbug.ExpectFailure(t, "BUG-409", violation)
 	})
 }

@@ -41,6 +41,7 @@ func TestCollectionWhoseRecordHasNoCopyCanBeDroppedAndPurged(t *testing.T) {
 		c.startNodes(1, 2)
 		items := c.createCollection("items", 1)
 		require.NoError(c, c.store.Delete(c.ctx, catalog.FormatCollectionKey(items)))
+		require.NoError(c, c.store.Delete(c.ctx, catalog.ShadowsPrefix+catalog.FormatCollectionKey(items)))
 		c.stopNode(c.getTerm().registration.GetId())
 		time.Sleep(time.Minute)
 		require.Equal(c, codes.FailedPrecondition,

@@ -58,6 +58,7 @@ func (c *Creation) Commit(
 	}
 	startSequences := c.holdTrimPoints(record.GetShards())
 	record.Id, record.Header = c.ID, nil
+	c.setMark(record, contents)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(recordConcurrency)
 	group.Go(func() error { return c.createRecord(groupContext, locateCollection(c.ID), record) })
@@ -73,7 +74,10 @@ func (c *Creation) Commit(
 	_, err := c.mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		return SetCollectionName(directory, c.ID, name)
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return c.clearMark(ctx)
 }
 
 func (c *Creation) holdTrimPoints(shards []*seguepb.Shard) map[uint32]uint64 {

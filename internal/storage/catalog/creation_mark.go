@@ -1,0 +1,71 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// creationMarkAttribute is in a collection's record until its creation is about to be acknowledged. It is a digest of
+// the collection's ID, the creating leader's epoch and the files that the collection began with. So it has no effect
+// in a copy of the record, after a flush of rows, or once a leader that ignores it may have acknowledged a repetition.
+const creationMarkAttribute = "catalog.creating"
+
+func computeCreationMark(collectionID, epoch uint64, contents map[uint32]*seguepb.ShardContents) []byte {
+	digest := sha256.New()
+	fmt.Fprintln(digest, collectionID, epoch)
+	for _, shardID := range slices.Sorted(maps.Keys(contents)) {
+		for _, file := range ListFiles(contents[shardID]) {
+			fmt.Fprintln(digest, file.GetKey())
+		}
+	}
+	return digest.Sum(nil)
+}
+
+func (c *Creation) setMark(record *seguepb.CollectionRecord, contents map[uint32]*seguepb.ShardContents) {
+	if record.Attributes == nil {
+		record.Attributes = map[string][]byte{}
+	}
+	record.Attributes[creationMarkAttribute] = computeCreationMark(c.ID, c.mirror.Epoch(), contents)
+}
+
+func (c *Creation) clearMark(ctx context.Context) error {
+	_, err := c.mirror.UpdateCollection(ctx, c.ID, func(record *seguepb.CollectionRecord) error {
+		delete(record.Attributes, creationMarkAttribute)
+		return nil
+	})
+	return err
+}
+
+// IsCreationInterrupted reports whether the previous leader began a collection that the directory had lost, did not
+// acknowledge it, and whether the collection still has only its first files. The log may have rows of it.
+func (m *Mirror) IsCreationInterrupted(directory *seguepb.Directory, collectionID uint64) bool {
+	record, contents := m.GetCollection(collectionID), map[uint32]*seguepb.ShardContents{}
+	for _, shard := range record.GetShards() {
+		manifest := m.GetManifest(collectionID, shard.GetId())
+		if manifest == nil || len(manifest.GetSnapshots()) > 0 {
+			return false
+		}
+		contents[shard.GetId()] = manifest.GetContents()
+	}
+	return directory.GetCollections()[FormatReservedName(collectionID, "")] == collectionID && !HasUndropMark(record) &&
+		bytes.Equal(record.GetAttributes()[creationMarkAttribute], computeCreationMark(collectionID, m.Epoch()-1, contents))
+}
+
+// PurgeInterruptedCreation hands a collection to garbage collection if IsCreationInterrupted. The caller has flushed it.
+func (m *Mirror) PurgeInterruptedCreation(ctx context.Context, collectionID uint64) error {
+	_, err := m.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		if !m.IsCreationInterrupted(directory, collectionID) {
+			return ErrUnchanged
+		}
+		delete(directory.Collections, FormatReservedName(collectionID, ""))
+		directory.DroppedCollectionIds = append(directory.DroppedCollectionIds, collectionID)
+		return nil
+	})
+	return err
+}
