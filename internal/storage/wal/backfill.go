@@ -54,7 +54,7 @@ func (t *term) backfillTail() error {
 	ctx, cancel := context.WithTimeout(t.ctx, backfillTimeout)
 	defer cancel()
 	t.mutex.Lock()
-	end, hasEvicted, freeBytes := t.fenceSequence, t.tail.start != t.fenceSequence, t.config.Limits.TailBytes-t.tail.byteCount
+	end, hasEvicted, freeBytes := t.fenceSequence, t.tail.start != t.fenceSequence, t.server.getTailLimitBytes()-t.tail.byteCount
 	t.mutex.Unlock()
 	from := max(t.getInheritedStart(), end-min(end, maxBackfillChunkCount))
 	if hasEvicted || from >= end {

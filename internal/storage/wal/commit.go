@@ -29,7 +29,7 @@ func (t *term) isAdmittingLocked() bool {
 
 // checkBackpressureLocked reports whether a limit, scaled to percent, is reached.
 func (t *term) checkBackpressureLocked(percent int) bool {
-	if t.usage.totalBytes*100 >= t.config.Limits.UnflushedBytes*percent {
+	if t.usage.totalBytes*100 >= t.config.Limits.UnflushedBytes*percent || t.exceedsMemoryLocked(percent) {
 		t.refusedForUnflushed = true
 		return true
 	}

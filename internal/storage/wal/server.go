@@ -95,6 +95,11 @@ type Server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	putAverage putAverage
+	// memoryLimitBytes is the last result of readMemoryLimit, which is readOwnerLimitBytes except in tests.
+	memoryLimitBytes atomic.Int64
+	readMemoryLimit  func() int64
+	// currentOwnerships has those of ownerships that have not ended.
+	currentOwnerships atomic.Pointer[[]*ownership]
 
 	mutex sync.Mutex
 	// ownerships has the latest ownership of each log, which may have ended.
@@ -110,6 +115,8 @@ type ownership struct {
 	done   chan struct{}
 	// backpressureEndTime is the clock value at which the last RequestBackpressure expires.
 	backpressureEndTime atomic.Int64
+	// unflushedBytes is the log's volume at its last check for backpressure.
+	unflushedBytes atomic.Int64
 	// handoverContext ends when the log needs a release chunk: no successor is known, or it accepts no handover.
 	handoverContext context.Context
 	requireRelease  context.CancelFunc
@@ -141,10 +148,13 @@ func NewServer(config ServerConfig) (*Server, error) {
 		config.NotifyChange = func() {}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{
+	server := &Server{
 		config: config, directory: newDirectoryView(ctx, config.Catalog, config.CheckGate), ctx: ctx, cancel: cancel,
-		ownerships: map[uint32]*ownership{},
-	}, nil
+		ownerships: map[uint32]*ownership{}, readMemoryLimit: readOwnerLimitBytes,
+	}
+	server.memoryLimitBytes.Store(server.readMemoryLimit())
+	server.currentOwnerships.Store(new([]*ownership))
+	return server, nil
 }
 
 // SetAssignments acquires the logs that are assigned to this node and releases the other listed
@@ -152,6 +162,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 func (s *Server) SetAssignments(assignments []*seguepb.LogAssignment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.publishOwnershipsLocked()
 	for _, assignment := range assignments {
 		current := s.ownerships[assignment.GetLog()]
 		switch {

@@ -199,7 +199,7 @@ func (t *term) isClosed() bool {
 
 // advanceEndLocked publishes the chunk at the end, after its PUT.
 func (t *term) advanceEndLocked(records []*seguepb.LogRecord) {
-	t.tail.addChunk(records, t.config.Clock(), t.config.Limits.TailBytes)
+	t.tail.addChunk(records, t.config.Clock(), t.server.getTailLimitBytes())
 	close(t.appended)
 	t.appended = make(chan struct{})
 }
@@ -232,6 +232,7 @@ func (t *term) readSelected(ctx context.Context, selector *seguepb.LogSelector, 
 func (t *term) runHousekeeping(mustWriteKey bool) {
 	for delay := time.Duration(0); syncutil.Sleep(t.ctx, delay); {
 		delay = housekeepingInterval
+		t.server.memoryLimitBytes.Store(t.server.readMemoryLimit())
 		if err := t.confirmKey(mustWriteKey); err != nil {
 			t.logger.Debug("could not confirm the ownership key", "error", err)
 			delay = housekeepingInterval / 4

@@ -1,0 +1,46 @@
+package wal
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/segue-db/segue/internal/base/memory"
+)
+
+// The unflushed records of all logs of an owner may take 1/unflushedMemoryDivisor of its heap's limit, and its tails
+// as much. The node that owns a log also flushes it, with about five copies of the records.
+const unflushedMemoryDivisor = 12
+
+func readOwnerLimitBytes() int64 {
+	return int64(memory.GetUsableBytes(memoryMonitor.GetUsage().LimitBytes) / unflushedMemoryDivisor)
+}
+
+// publishOwnershipsLocked lets a term read the other logs' volumes without the server's mutex.
+func (s *Server) publishOwnershipsLocked() {
+	isReleased := func(owned *ownership) bool { return owned.ctx.Err() != nil }
+	current := slices.DeleteFunc(slices.Collect(maps.Values(s.ownerships)), isReleased)
+	s.currentOwnerships.Store(&current)
+}
+
+// getMemoryShareBytes returns an equal share of the owner's limit for each of its logs.
+func (s *Server) getMemoryShareBytes() int64 {
+	return s.memoryLimitBytes.Load() / int64(max(len(*s.currentOwnerships.Load()), 1))
+}
+
+// getTailLimitBytes lets a log that is alone in taking writes keep most of its unflushed records.
+func (s *Server) getTailLimitBytes() int {
+	return int(min(int64(s.config.Limits.TailBytes), s.memoryLimitBytes.Load(), 2*s.getMemoryShareBytes()))
+}
+
+// exceedsMemoryLocked reports whether the owner has reached its limit, and the log its share, both scaled to percent.
+func (t *term) exceedsMemoryLocked(percent int) bool {
+	t.owned.unflushedBytes.Store(int64(t.usage.totalBytes))
+	if int64(t.usage.totalBytes)*100/int64(percent) < t.server.getMemoryShareBytes() {
+		return false
+	}
+	var totalBytes int64
+	for _, owned := range *t.server.currentOwnerships.Load() {
+		totalBytes += owned.unflushedBytes.Load()
+	}
+	return totalBytes*100/int64(percent) >= t.server.memoryLimitBytes.Load()
+}
