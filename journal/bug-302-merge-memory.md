@@ -22,4 +22,4 @@ at 8 dimensions. Its worker still crashed at 600 MiB. The conversion's earlier 9
 
 **Cost.** A worker with little memory runs fewer tasks at a time. A host with under 128 MiB of available memory runs none, which ends in refused writes.
 
-**Remaining.** A flush does not wait for memory, and holds all its records. The estimate of a training was not compared with a capped process.
+**Remaining.** A flush does not wait for memory; [its log's owner bounds it](bug-732-log-owner-memory.md). The estimate of a training was not compared with a capped process.

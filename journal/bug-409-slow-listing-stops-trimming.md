@@ -12,6 +12,18 @@
 
 **Cost.** While full scans time out, a chunk that a lagging listing or an interrupted trim has missed stays in the bucket. No reader uses it.
 
-**Remains.** If the leader fails between a new collection's records and its directory entry, the objects stay until an operator purges them
-(`TestKnownBugInterruptedCreationLeavesObjects`). An outdated directory leaves the same objects. A "being created" mark in the record was considered, and not built: a leader of an
-earlier release would not clear it, and one outdated directory would then delete a collection with rows.
+## An interrupted creation
+
+**Symptom.** If the leader failed between a new collection's records and its directory entry, the objects stayed until an operator purged them.
+
+**Cause.** An outdated directory leaves the same objects, so the next leader kept them.
+
+**Fix.** The record has a mark until just before the acknowledgement: a digest of the ID, the leader's epoch and the first files. The next leader flushes such a collection, and purges it if the digest
+still matches. A plain mark was rejected: a leader of an earlier release would not clear it, and a client can write as soon as the directory lists the collection. The epoch covers the first case, and the flush the second.
+
+**Tests.** `TestNextLeaderDeletesTheObjectsOfAnInterruptedCreation` and `TestOutdatedDirectoryIsNotTakenForAnInterruptedCreation`. A creation now stores its record's shadow at once, so
+`TestCollectionWhoseRecordHasNoCopyCanBeDroppedAndPurged` also deletes that.
+
+**Cost.** Two more PUTs for each creation and restore.
+
+**Remains.** The collection is listed as dropped, as before, if the next leader is of an earlier release, stops before the purge, or first compacts the restored files.

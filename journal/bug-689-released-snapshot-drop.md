@@ -11,4 +11,8 @@ references as damage and keeps its files. This was reproduced in the simulation,
 would then delete a backup. The message now names an interrupted drop as a cause. `seguectl repair` lists the snapshot as `recovered-ID`, and
 `snapshot drop` removes it.
 
+**Why no mark helps.** Take two histories under one leader of fe14de3. In the first, a snapshot is created and dropped, in three swaps of the directory. In the second, three other swaps leave the same
+contents, a snapshot is created, and the directory is rolled back to before that. The manifests record no revision of the directory, and fe14de3 stores no shadow, so the buckets have the same records.
+A later release can only treat both alike, and it keeps the backup.
+
 **Test.** `TestKnownBugSnapshotDroppedByTheFirstReleaseIsReportedAsDamage`.
