@@ -11,19 +11,22 @@
 - Each large allocation of a load is admitted against the measured heap, so retained memory needs no accounting.
 - Merged and scalar indexes only save time. They are omitted above 40% of the heap's limit, and dropped when a load needs their memory.
 - A load that does not fit below 65% changes nothing, reports the error and is repeated. The replica serves its earlier manifest and the log meanwhile.
-- Writes are refused once the manifests' estimated demand exceeds half of that, so a restarted node can load all that is stored.
 - Pushed records have one limit per process. A consumer beyond it reads the gap. Fetched records count until they are delivered.
 - A replica that waits for memory ends its `Follow`, and holds no records.
 
 **Failed attempt.** With 45% and 70%, and unflushed rows admitted up to the latter, a node crashed at 10 million rows. It had 350 MiB resident, and had mapped all 600 MiB, because the
 runtime never unmaps a fragmented heap. Garbage now leaves room for the runtime's own mappings, and a large optional allocation must fit into what is unmapped.
 
-**Result.** In the last run, writes were refused at 9.8 million rows, and none of 695 searches failed. The nodes mapped 504 and 532 MiB. Both were then killed, and served all rows under the same limit.
+**Withdrawn attempt.** Writes were refused once the manifests' estimated demand exceeded half of the 65%, so that a restarted node could load all that was stored. An independent tester (a model) of capacity showed
+that a cluster which a3fa6a5 serves became read-only, and that tombstones which no trigger merges kept the refusal up. It also refused deletes, because a route has one flag for all writes.
+
+**Result.** In a run with that refusal, the nodes took 9.8 million rows, and none of 695 searches failed. The nodes mapped 504 and 532 MiB. Both were then killed, and served all rows under the same limit.
 
 **Tests.** `internal/query/shard/budget_test.go`, `internal/storage/wal/pending_memory_test.go`, `TestLoadWaitsForMemoryWhileReadsContinue`,
-`TestWritesAreRefusedBeforeTheStoredRowsExceedTheMemory` and `TestBudgetCollectsGarbageWaitsAndRefuses`.
+`TestStoredRowsThatFitCauseNoBackpressure` and `TestBudgetCollectsGarbageWaitsAndRefuses`.
 
-**Cost.** Without its indexes, the search p99 in that run was 63 ms. A refusal includes deletes. A node near its limit collects garbage more often. Throughput was not measured.
+**Cost.** Without its indexes, the search p99 in that run was 63 ms. A node near its limit collects garbage more often. Throughput was not measured.
 
-**Remaining.** The demands are estimates. Decoded columns that a full disk cannot hold, and the regions of an index, count only from the next allocation on.
+**Remaining.** A first load needs more memory than a flush's, so a node can take more rows than it can load after a restart (`TestKnownBugWritesContinueBeyondWhatARestartCanLoad`). It then reports that, and does not crash.
+A load that merges its tombstones in parts would close most of that gap. The demands are estimates. Decoded columns that a full disk cannot hold, and the regions of an index, count only from the next allocation on.
 Files in memory are outside the heap, and have their own limit of half the memory.

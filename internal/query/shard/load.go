@@ -30,6 +30,9 @@ import (
 // if Apply is never idle, and then the last replay blocks Apply.
 const maxReplayRounds = 8
 
+// segmentRowBytes is the memory of a segment's row in its deletes and its vector indexes.
+const segmentRowBytes = 5
+
 // LoadManifest replaces the replica's segments with those of manifest, and indexes the unflushed
 // rows with the active codebooks of collection. Call it when either record changes; a record older
 // than the loaded one is ignored. Neither may be modified afterwards.

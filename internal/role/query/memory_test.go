@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/format/record/recordv1"
@@ -211,22 +213,42 @@ func TestLoadWaitsForMemoryWhileReadsContinue(t *testing.T) {
 	})
 }
 
-func TestWritesAreRefusedBeforeTheStoredRowsExceedTheMemory(t *testing.T) {
-	runWithMemory(t, func(f *fixture, m *testMemory) {
-		const rowCount = 100
-		for range rowCount {
-			f.appendChunk(recordv1.Codec{})
-		}
-		m.limitBytes.Store(100 * rowCount)
-		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
-		f.requireRowCount(true, rowCount)
-		report := f.getReplica().buildReport()
-		require.True(f.t, report.GetServing() && report.GetLagging())
-		require.Contains(f.t, report.GetError(), "not enough memory for more writes")
+// loadStoredRows returns the manifest of 100 flushed rows, which the replica has loaded.
+func (f *fixture) loadStoredRows() *seguepb.Manifest {
+	const rowCount = 100
+	for range rowCount {
+		f.appendChunk(recordv1.Codec{})
+	}
+	manifest := f.commitManifest(segmentv1.Codec{})
+	f.assignManifest(manifest)
+	f.requireRowCount(true, rowCount)
+	return manifest
+}
 
-		m.limitBytes.Store(1 << 30)
-		time.Sleep(time.Second)
+func TestStoredRowsThatFitCauseNoBackpressure(t *testing.T) {
+	runWithMemory(t, func(f *fixture, m *testMemory) {
+		// The heap may have 32 bytes per row.
+		m.limitBytes.Store(10_000)
+		f.loadStoredRows()
 		require.False(f.t, f.getReplica().buildReport().GetLagging())
-		require.Empty(f.t, f.getReplica().buildReport().GetError())
+		require.Zero(f.t, m.refusedLogsCount.Load())
 	})
+}
+
+func TestKnownBugWritesContinueBeyondWhatARestartCanLoad(t *testing.T) {
+	var violation error
+	runWithMemory(t, func(f *fixture, m *testMemory) {
+		manifest := f.loadStoredRows()
+		// The lower limit stands for growth by flushes, each of which needs less memory than a first load.
+		m.limitBytes.Store(1000)
+		f.assignManifest(manifest)
+		acceptsWrites := !f.getReplica().buildReport().GetLagging()
+		f.component.ApplyDirective(&seguepb.NodeDirective{})
+		f.assignManifest(manifest)
+		if report := f.getReplica().buildReport(); acceptsWrites && !report.GetServing() {
+			require.Contains(f.t, report.GetError(), memory.ErrExhausted.Error())
+			violation = errors.New("the node took writes, and cannot load its rows again: " + report.GetError())
+		}
+	})
+	knownbug.ExpectFailure(t, "BUG-302", violation)
 }

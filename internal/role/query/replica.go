@@ -55,9 +55,8 @@ type replica struct {
 	caughtUp atomic.Bool
 	// reportedLagging is the value in the latest report.
 	reportedLagging atomic.Bool
-	// isFull is set while unflushed wants the shard's writes refused. storedError is the cause, unless a flush ends it.
-	isFull      atomic.Bool
-	storedError atomic.Pointer[error]
+	// isFull is set while unflushed wants the shard's writes refused.
+	isFull atomic.Bool
 	// awaitedBytes is the size of the batch that unflushed keeps the replica from applying, or 0.
 	awaitedBytes atomic.Int64
 	// loadError and followError are the failures of the latest attempts, or nil.
@@ -66,8 +65,6 @@ type replica struct {
 
 	mutex  sync.Mutex
 	target target
-	// memoryDemand is that of target.
-	memoryDemand shard.MemoryDemand
 	// loadMutex serializes loads, and guards loaded.
 	loadMutex sync.Mutex
 	loaded    target
@@ -117,25 +114,8 @@ func (r *replica) offerTarget(collection *seguepb.CollectionRecord, manifest *se
 		syncutil.Notify(r.targetChanges)
 	}
 	if manifest.GetHeader().GetRevision() > r.target.getRevision() {
-		r.target.manifest, r.memoryDemand = manifest, shard.EstimateMemoryDemand(manifest)
+		r.target.manifest = manifest
 		syncutil.Notify(r.targetChanges)
-	}
-}
-
-func (r *replica) getMemoryDemand() shard.MemoryDemand {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.memoryDemand
-}
-
-func (r *replica) setFull(isFull bool, storedError error) {
-	if storedError == nil {
-		r.storedError.Store(nil)
-	} else if r.storedError.Swap(&storedError) == nil {
-		r.logger.Warn("the replica asks for its writes to be refused", "error", storedError)
-	}
-	if r.isFull.Swap(isFull) != isFull {
-		r.env.NotifyChange()
 	}
 }
 
@@ -345,7 +325,7 @@ func (r *replica) buildReport() *seguepb.ReplicaReport {
 	r.shard.FillReport(report)
 	report.ShardId, report.Lagging = r.shardID, r.isLagging()
 	r.reportedLagging.Store(report.Lagging)
-	for _, err := range []*error{r.storedError.Load(), r.followError.Load(), r.loadError.Load()} {
+	for _, err := range []*error{r.followError.Load(), r.loadError.Load()} {
 		if err != nil {
 			report.Error = (*err).Error()
 		}

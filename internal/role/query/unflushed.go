@@ -165,19 +165,17 @@ func (l *unflushedLimiter) applyLimits() (isNearLimit bool) {
 	if isNearLimit = totalBytes > limitBytes/4*3; isNearLimit {
 		l.flushLargestCollections(bytesByCollection, totalBytes-limitBytes/2)
 	}
-	storedErrors := checkStoredRows(replicas, l.budget)
 	for key, held := range replicas {
-		needsFlush := held.awaitedBytes.Load() > 0 ||
+		isFull := held.awaitedBytes.Load() > 0 ||
 			totalBytes > limitBytes && held.shard.CountUnflushedBytes()*int64(len(replicas)) > limitBytes
-		if needsFlush {
+		if isFull {
 			// The flushes of the largest collections may fail.
 			l.startFlush(key.collectionID)
-		}
-		isFull := needsFlush || storedErrors[key] != nil
-		if isFull {
 			l.refuseWrites(held.selector.Log)
 		}
-		held.setFull(isFull, storedErrors[key])
+		if held.isFull.Swap(isFull) != isFull {
+			held.env.NotifyChange()
+		}
 		isNearLimit = isNearLimit || isFull
 	}
 	return isNearLimit

@@ -99,8 +99,8 @@ func (s *Set) ReplaceMembers(members []Member, checkpoint *preempt.Checkpoint) (
 	return next, nil
 }
 
-// SetRowBytes is the memory of a Set for each live row, rounded up.
-const SetRowBytes = 7
+// setRowBytes is the memory of a Set for each live row, rounded up.
+const setRowBytes = 7
 
 // EstimateGrowthBytes returns the memory that ReplaceMembers takes, which is none while the hash table has room.
 func (s *Set) EstimateGrowthBytes(members []Member) int {
@@ -114,7 +114,7 @@ func (s *Set) EstimateGrowthBytes(members []Member) int {
 	if s.hasRoom(addedRowCount, addedLiveRowCount) {
 		return 0
 	}
-	return liveRowCount * SetRowBytes
+	return liveRowCount * setRowBytes
 }
 
 // findSpan returns the index of member in spans, or -1.

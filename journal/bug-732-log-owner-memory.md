@@ -1,0 +1,18 @@
+# BUG-732: an import exhausted the memory of the stream nodes
+
+**Finder.** A developer (a model), while looking for the cause of BUG-302 in other roles.
+
+**Symptom.** With `RLIMIT_DATA` at 600 MiB, an import of 200,000 rows of 768 dimensions ended both stream nodes, one of them in a flush.
+
+**Cause.** Each log could have 1 GiB unflushed and a tail of 512 MiB on any node, and a flush holds about five copies of its records.
+
+**Fix.** An owner's unflushed records may take a twelfth of its heap's limit. Above that, each log with more than an equal share refuses writes, and is flushed at once. The tails follow the same limit.
+A flush itself does not wait for memory, because nothing else would free any.
+
+**Result.** That import, one of 3 million rows of 8 dimensions and one into a single shard completed, once each. The nodes mapped at most 548 MiB.
+
+**Test.** `TestOwnerBoundsItsUnflushedRecordsAndItsTailByItsMemory`.
+
+**Cost.** An owner with less than 12 GiB per log refuses writes before 1 GiB is unflushed, so it outlasts a shorter outage of the flushes. A collection that cannot be flushed fills that limit sooner. Throughput was not measured.
+
+**Remaining.** Queued requests still have 128 MiB per log. A node that takes over, or flushes, the logs of a larger node can get more records than it can flush.
