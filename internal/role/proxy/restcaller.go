@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -19,7 +20,8 @@ const minStallDuration = 400 * time.Millisecond
 
 // requestArrival describes the current request of one REST connection. Only its handler uses it.
 type requestArrival struct {
-	connection *prefixedConnection
+	// socket is below TLS, which returns only whole records. It is nil for a connection without a descriptor.
+	socket *rawsocket.Conn
 	// acceptTime is zero after the first request. A pause between requests cannot be told from idleness.
 	acceptTime time.Time
 	// stallTime is the start of the request's first stall, or zero.
@@ -31,28 +33,22 @@ type requestArrivalKey struct{}
 // newRESTConnectionContext is the ConnContext of the REST server.
 func newRESTConnectionContext(ctx context.Context, connection net.Conn) context.Context {
 	accepted := connection.(*prefixedConnection)
-	if socket, hasDescriptor := getSocket(accepted.Conn).(*rawsocket.Conn); hasDescriptor {
+	socket, hasDescriptor := getSocket(accepted.Conn).(*rawsocket.Conn)
+	if hasDescriptor {
 		ctx = unary.WithCallerCheck(ctx, socket.CheckPeerOpen)
 	}
-	return context.WithValue(ctx, requestArrivalKey{}, &requestArrival{connection: accepted, acceptTime: accepted.acceptTime})
-}
-
-// observeRESTConnectionState is the ConnState of the REST server.
-func observeRESTConnectionState(connection net.Conn, state http.ConnState) {
-	if state == http.StateIdle {
-		connection.(*prefixedConnection).firstByteTime.Store(nil)
-	}
+	return context.WithValue(ctx, requestArrivalKey{}, &requestArrival{socket: socket, acceptTime: accepted.acceptTime})
 }
 
 // observeArrival returns a copy of request whose stalls getStallTime reports.
 func observeArrival(request *http.Request) *http.Request {
 	arrival := request.Context().Value(requestArrivalKey{}).(*requestArrival)
 	acceptTime := arrival.acceptTime
-	*arrival = requestArrival{connection: arrival.connection}
+	*arrival = requestArrival{socket: arrival.socket}
 	if !acceptTime.IsZero() {
 		arrival.recordWait(acceptTime)
-	} else if firstByteTime := arrival.connection.firstByteTime.Load(); firstByteTime != nil {
-		arrival.recordWait(*firstByteTime)
+	} else if arrival.socket != nil && arrival.socket.GetFirstByteTime() != nil {
+		arrival.recordWait(*arrival.socket.GetFirstByteTime())
 	}
 	observed := *request
 	observed.Body = observedBody{request.Body, arrival}
@@ -72,7 +68,12 @@ type observedBody struct {
 
 func (b observedBody) Read(buffer []byte) (int, error) {
 	defer b.arrival.recordWait(time.Now())
-	return b.ReadCloser.Read(buffer)
+	byteCount, err := b.ReadCloser.Read(buffer)
+	// This precedes the response, and so the next request. After an unread body, that request counts as older.
+	if errors.Is(err, io.EOF) && b.arrival.socket != nil {
+		b.arrival.socket.ResetFirstByteTime()
+	}
+	return byteCount, err
 }
 
 // getStallTime returns the time since which the REST client of ctx may have abandoned its request, or zero.

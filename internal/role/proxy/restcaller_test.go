@@ -3,6 +3,7 @@ package proxy
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/certificates"
 	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
@@ -25,11 +27,13 @@ const restRequest = "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\n{
 
 // connectREST returns a connection to a server that calls handle after it has read a request.
 func connectREST(t *testing.T, handle func(context.Context)) net.Conn {
+	return connectWrappedREST(t, func(listener net.Listener) net.Listener { return listener }, handle)
+}
+
+func connectWrappedREST(t *testing.T, wrap func(net.Listener) net.Listener, handle func(context.Context)) net.Conn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := &http.Server{
-		ConnContext: newRESTConnectionContext, ConnState: observeRESTConnectionState, ReadHeaderTimeout: time.Minute,
-	}
+	server := &http.Server{ConnContext: newRESTConnectionContext, ReadHeaderTimeout: time.Minute}
 	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		_, err := io.ReadAll(observeArrival(request).Body)
 		assert.NoError(t, err)
@@ -37,7 +41,7 @@ func connectREST(t *testing.T, handle func(context.Context)) net.Conn {
 	})
 	queue := newConnectionQueue(listener.Addr())
 	go func() { _ = server.Serve(queue) }()
-	go splitConnections(rawsocket.WrapListener(listener), nil, queue, slog.Default())
+	go splitConnections(wrap(rawsocket.WrapListener(listener)), nil, queue, slog.Default())
 	connection, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = errors.Join(connection.Close(), listener.Close(), server.Close()) })
@@ -82,6 +86,50 @@ func TestStalledRESTWriteDoesNotUndoALaterWrite(t *testing.T) {
 		require.ErrorIs(t, f.delayRESTUpsert(test.earlierCount, test.sentBytes, 7), milvusapi.ErrUnavailable)
 		assert.EqualValues(t, 2, f.readValue(7))
 	}
+}
+
+// splittingConnection pauses within each write while isStalling is set.
+type splittingConnection struct {
+	net.Conn
+	isStalling bool
+}
+
+func (c *splittingConnection) Write(data []byte) (int, error) {
+	if !c.isStalling {
+		return c.Conn.Write(data)
+	}
+	firstCount, firstError := c.Conn.Write(data[:len(data)/2])
+	time.Sleep(3 * minStallDuration)
+	secondCount, secondError := c.Conn.Write(data[len(data)/2:])
+	return firstCount + secondCount, errors.Join(firstError, secondError)
+}
+
+func TestStallWithinATLSRecordOfALaterRequestIsDetected(t *testing.T) {
+	files, err := certificates.Generate(t.TempDir())
+	require.NoError(t, err)
+	serverConfig, err := files.LoadServerConfig()
+	require.NoError(t, err)
+	clientConfig, err := files.LoadClientConfig()
+	require.NoError(t, err)
+	clientConfig.ServerName = "localhost"
+	stallTimes := make(chan time.Time, 1)
+	socket := &splittingConnection{Conn: connectWrappedREST(t,
+		func(listener net.Listener) net.Listener { return tls.NewListener(listener, serverConfig) },
+		func(ctx context.Context) { stallTimes <- getStallTime(ctx) })}
+	connection := tls.Client(socket, clientConfig)
+	sendRequest := func() time.Time {
+		_, err := io.WriteString(connection, restRequest)
+		require.NoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return <-stallTimes
+	}
+	sendRequest()
+	time.Sleep(2 * minStallDuration)
+	socket.isStalling = true
+	sendTime := time.Now()
+	require.True(t, sendRequest().After(sendTime), "the stall begins with the request, and not with the idle time")
 }
 
 func TestStalledRESTWriteSucceedsIfItsKeysAreUnchanged(t *testing.T) {

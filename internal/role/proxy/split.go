@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/internal/transport/rawsocket"
@@ -91,17 +90,11 @@ type prefixedConnection struct {
 	net.Conn
 	prefix     []byte
 	acceptTime time.Time
-	// firstByteTime is nil until a read returns a byte of the connection's current request.
-	firstByteTime atomic.Pointer[time.Time]
 }
 
 func (c *prefixedConnection) Read(buffer []byte) (int, error) {
 	if len(c.prefix) == 0 {
-		byteCount, err := c.Conn.Read(buffer)
-		if byteCount > 0 && c.firstByteTime.Load() == nil {
-			c.firstByteTime.Store(new(time.Now()))
-		}
-		return byteCount, err
+		return c.Conn.Read(buffer)
 	}
 	byteCount := copy(buffer, c.prefix)
 	c.prefix = c.prefix[byteCount:]

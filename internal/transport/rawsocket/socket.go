@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // maxTransferBytes bounds one system call, which the runtime cannot preempt.
@@ -25,6 +26,8 @@ type Conn struct {
 	// backlog is set by EnableBacklog, and reader by Serve.
 	backlog *backlog
 	reader  atomic.Pointer[coroutineReader]
+	// firstByteTime is nil until Read returns a byte.
+	firstByteTime atomic.Pointer[time.Time]
 }
 
 // transfer holds the arguments and results of one direction, so that a call allocates no closure.
@@ -80,8 +83,17 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	case c.read.byteCount == 0:
 		return 0, io.EOF
 	}
+	if c.firstByteTime.Load() == nil {
+		c.firstByteTime.Store(new(time.Now()))
+	}
 	return c.read.byteCount, nil
 }
+
+// GetFirstByteTime returns when Read first returned a byte after ResetFirstByteTime, or nil. Serve sets no time.
+func (c *Conn) GetFirstByteTime() *time.Time { return c.firstByteTime.Load() }
+
+// ResetFirstByteTime makes the next byte the first one.
+func (c *Conn) ResetFirstByteTime() { c.firstByteTime.Store(nil) }
 
 // Write implements io.Writer.
 func (c *Conn) Write(data []byte) (int, error) {
