@@ -16,7 +16,7 @@ undrop, and to 256 MiB at an alteration that adds bytes. Stored collections are 
 
 **Cost.** A restarted replica indexes a path of over 256 bytes only at its first read.
 
-**Not covered.** Splits are never refused, and have room for 4 times the second limit. A snapshot's copy of the record is not counted.
+**Not covered.** Splits are never refused, and have room for 4 times the second limit. Snapshots have [their own limit](bug-724-snapshots-exhaust-leader-memory.md).
 
 ## A collection that an earlier release has stored
 

@@ -19,6 +19,10 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
+// maxSnapshotBytes bounds the snapshots' copies of collection records. The directory holds them, and the leader needs
+// about 12 times its size in memory.
+const maxSnapshotBytes = 32 << 20
+
 var snapshotNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,254}$`)
 
 // Service runs the snapshot calls of one term.
@@ -139,9 +143,21 @@ func (s *Service) createSnapshot(ctx context.Context, request *seguepb.SnapshotR
 			return status.Errorf(codes.Aborted, "snapshot %q was dropped during its creation", name)
 		}
 		directory.Snapshots[name] = snapshot
-		return nil
+		return checkSnapshotBytes(directory)
 	})
 	return snapshot, err
+}
+
+func checkSnapshotBytes(directory *seguepb.Directory) error {
+	totalBytes := 0
+	for _, snapshot := range directory.GetSnapshots() {
+		totalBytes += proto.Size(snapshot)
+	}
+	if totalBytes > maxSnapshotBytes {
+		return status.Errorf(codes.InvalidArgument, "the snapshots would have %d bytes of collection metadata, "+
+			"expected at most %d; drop snapshots", totalBytes, maxSnapshotBytes)
+	}
+	return nil
 }
 
 // addSnapshotReferences stores each manifest's contents under the snapshot's ID, and completes
