@@ -296,8 +296,10 @@ type NodeReport struct {
 	AcceptsSharedRecords bool `protobuf:"varint,52,opt,name=accepts_shared_records,json=acceptsSharedRecords,proto3" json:"accepts_shared_records,omitempty"`
 	// Proxies: the query nodes in the routing to which the proxy has no connection, sorted.
 	DisconnectedQueryAddresses []string `protobuf:"bytes,53,rep,name=disconnected_query_addresses,json=disconnectedQueryAddresses,proto3" json:"disconnected_query_addresses,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// Proxies: the elements of NodeDirective.log_node_addresses whose last probe has failed, or whose first still runs.
+	UnconfirmedAddresses []string `protobuf:"bytes,54,rep,name=unconfirmed_addresses,json=unconfirmedAddresses,proto3" json:"unconfirmed_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -494,6 +496,13 @@ func (x *NodeReport) GetAcceptsSharedRecords() bool {
 func (x *NodeReport) GetDisconnectedQueryAddresses() []string {
 	if x != nil {
 		return x.DisconnectedQueryAddresses
+	}
+	return nil
+}
+
+func (x *NodeReport) GetUnconfirmedAddresses() []string {
+	if x != nil {
+		return x.UnconfirmedAddresses
 	}
 	return nil
 }
@@ -2104,7 +2113,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xf3\t\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xa8\n" +
+	"\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -2133,7 +2143,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x13is_etcd_unreachable\x182 \x01(\bR\x11isEtcdUnreachable\x123\n" +
 	"\x15unreachable_addresses\x183 \x03(\tR\x14unreachableAddresses\x124\n" +
 	"\x16accepts_shared_records\x184 \x01(\bR\x14acceptsSharedRecords\x12@\n" +
-	"\x1cdisconnected_query_addresses\x185 \x03(\tR\x1adisconnectedQueryAddresses\x1aP\n" +
+	"\x1cdisconnected_query_addresses\x185 \x03(\tR\x1adisconnectedQueryAddresses\x123\n" +
+	"\x15unconfirmed_addresses\x186 \x03(\tR\x14unconfirmedAddresses\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +

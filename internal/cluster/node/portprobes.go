@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -26,8 +24,8 @@ const (
 )
 
 // ProbePort reports whether a node answers on its internal port. The first release has no Peer service.
-func ProbePort(ctx context.Context, connection grpc.ClientConnInterface) bool {
-	_, err := seguepb.NewPeerClient(connection).GetIncarnation(ctx, &seguepb.GetIncarnationRequest{})
+func ProbePort(ctx context.Context, connection grpc.ClientConnInterface, options ...grpc.CallOption) bool {
+	_, err := seguepb.NewPeerClient(connection).GetIncarnation(ctx, &seguepb.GetIncarnationRequest{}, options...)
 	return err == nil || status.Code(err) == codes.Unimplemented
 }
 
@@ -56,54 +54,4 @@ func (e *Env) recordLeaderContact(startTime time.Time) {
 func (e *Env) IsLeaderSilent() bool {
 	contactTime := e.leaderContactTime.Load()
 	return contactTime != nil && time.Since(*contactTime) > leaderSilenceTimeout
-}
-
-// logNodeHealth holds the outcomes of a proxy's probes of the log nodes.
-type logNodeHealth struct {
-	mutex sync.Mutex
-	// failureCounts has the number of consecutive failed probes by address.
-	failureCounts map[string]int
-}
-
-func (h *logNodeHealth) probeLogNodes(ctx context.Context, env *Env) {
-	for syncutil.Sleep(ctx, syncutil.GetTickDelay(PortProbeInterval)) {
-		h.probeAddresses(ctx, env.Peers, env.GetDirective().GetLogNodeAddresses())
-	}
-}
-
-// probeAddresses uses the connections that carry the writes. It forgets every other address.
-func (h *logNodeHealth) probeAddresses(ctx context.Context, peers *Peers, addresses []string) {
-	ctx, cancel := context.WithTimeout(ctx, PortProbeInterval)
-	defer cancel()
-	isReachable := make([]bool, len(addresses))
-	var running sync.WaitGroup
-	for index, address := range addresses {
-		running.Go(func() {
-			connection, err := peers.GetConnection(address)
-			isReachable[index] = err == nil && ProbePort(ctx, connection)
-		})
-	}
-	running.Wait()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	failureCounts := map[string]int{}
-	for index, address := range addresses {
-		if !isReachable[index] {
-			failureCounts[address] = h.failureCounts[address] + 1
-		}
-	}
-	h.failureCounts = failureCounts
-}
-
-// listUnreachableAddresses returns the value of NodeReport.unreachable_addresses.
-func (h *logNodeHealth) listUnreachableAddresses() (addresses []string) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for address, failureCount := range h.failureCounts {
-		if failureCount >= MaxPortFailureCount {
-			addresses = append(addresses, address)
-		}
-	}
-	slices.Sort(addresses)
-	return addresses
 }

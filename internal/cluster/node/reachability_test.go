@@ -112,10 +112,21 @@ func TestAProxyReportsALogNodeAfterTwoFailedProbes(t *testing.T) {
 	stoppedAddress, stop := startPeer(t, &Env{})
 	stop()
 	var health logNodeHealth
-	for _, expected := range [][]string{nil, {stoppedAddress}} {
-		health.probeAddresses(t.Context(), env.Peers, []string{runningAddress, stoppedAddress})
-		require.Equal(t, expected, health.listUnreachableAddresses())
+	buildReport := func() *seguepb.NodeReport {
+		report := &seguepb.NodeReport{}
+		health.fillReport(report)
+		return report
 	}
-	health.probeAddresses(t.Context(), env.Peers, []string{runningAddress})
-	require.Empty(t, health.listUnreachableAddresses())
+	startTime := time.Now()
+	health.setAddresses(t.Context(), env, []string{runningAddress, stoppedAddress})
+	require.Contains(t, buildReport().GetUnconfirmedAddresses(), stoppedAddress)
+	require.Eventually(t, func() bool {
+		return len(buildReport().GetUnreachableAddresses()) > 0
+	}, waitTimeout, 10*time.Millisecond)
+	require.GreaterOrEqual(t, time.Since(startTime), MaxPortFailureCount*PortProbeInterval)
+	require.Equal(t, []string{stoppedAddress}, buildReport().GetUnreachableAddresses())
+	require.Equal(t, []string{stoppedAddress}, buildReport().GetUnconfirmedAddresses())
+	health.setAddresses(t.Context(), env, []string{runningAddress})
+	require.Empty(t, buildReport().GetUnreachableAddresses())
+	require.Empty(t, buildReport().GetUnconfirmedAddresses())
 }

@@ -86,7 +86,6 @@ type process struct {
 	drainChanges  chan struct{}
 	components    atomic.Pointer[[]Component]
 	bucketHealth  bucketHealth
-	logNodeHealth logNodeHealth
 }
 
 // Run runs a node until it has drained after drainRequested is closed, or until ctx ends. It returns
@@ -332,15 +331,12 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	coordinatorSession := &session{
 		env: p.env, components: components, gateChecked: &p.gateChecked, leaderChanges: p.leaderChanges,
 		drainChanges: p.drainChanges, getRequestCounts: p.store.GetRequestCounts, resolveDuplicate: p.resolveDuplicate,
-		bucketHealth: &p.bucketHealth, logNodeHealth: &p.logNodeHealth,
+		bucketHealth: &p.bucketHealth,
 	}
 	background.Go(func() { coordinatorSession.run(ctx) })
 	background.Go(func() { p.followPeersWithoutEtcd(ctx) })
 	if p.env.HasCapability(CapabilityLog) {
 		background.Go(func() { p.env.probeLeader(ctx) })
-	}
-	if p.env.HasCapability(CapabilityProxy) {
-		background.Go(func() { p.logNodeHealth.probeLogNodes(ctx, p.env) })
 	}
 	p.env.Logger.Info("node started", "generation", p.config.Generation, "address", p.config.AdvertiseAddress)
 

@@ -31,7 +31,7 @@ type session struct {
 	components    []Component
 	gateChecked   *atomic.Bool
 	bucketHealth  *bucketHealth
-	logNodeHealth *logNodeHealth
+	logNodeHealth logNodeHealth
 	leaderChanges <-chan struct{}
 	// drainChanges is notified after the components have applied a directive.
 	drainChanges     chan<- struct{}
@@ -57,7 +57,7 @@ func (s *session) run(ctx context.Context) {
 		finished := make(chan struct{})
 		go func() {
 			defer close(finished)
-			if err := s.synchronize(streamContext); streamContext.Err() == nil {
+			if err := s.synchronize(streamContext, ctx); streamContext.Err() == nil {
 				s.handleStreamError(streamContext, err)
 			}
 			select {
@@ -94,8 +94,9 @@ func (s *session) handleStreamError(ctx context.Context, err error) {
 	}
 }
 
-// synchronize sends reports and applies directives until the stream fails.
-func (s *session) synchronize(ctx context.Context) error {
+// synchronize sends reports and applies directives until the stream fails. The probes of the log nodes continue until
+// processContext ends.
+func (s *session) synchronize(ctx, processContext context.Context) error {
 	current := s.env.leader.Load()
 	connection, err := s.env.connectLeader(current)
 	if err != nil {
@@ -144,6 +145,7 @@ func (s *session) synchronize(ctx context.Context) error {
 			Address: current.address, Epoch: directive.GetEpoch(), ClusterId: directive.GetCluster().GetClusterId(),
 		})
 		s.env.recordLeaderContact(startTime)
+		s.logNodeHealth.setAddresses(processContext, s.env, directive.GetLogNodeAddresses())
 		s.env.Log.SetAssignments(directive.GetLogs())
 		for _, component := range s.components {
 			component.ApplyDirective(directive)
@@ -199,7 +201,7 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 	}
 	report.AcceptsSharedRecords = true
 	report.IsEtcdUnreachable = !s.env.Membership.IsReachable()
-	report.UnreachableAddresses = s.logNodeHealth.listUnreachableAddresses()
+	s.logNodeHealth.fillReport(report)
 	s.fillHeadroom(report)
 	for _, component := range s.components {
 		component.FillReport(report)

@@ -11,7 +11,9 @@ import (
 type logRoutes struct {
 	// failedProxyIDs are the live proxies that cannot connect to the node.
 	failedProxyIDs []string
-	// hasBetterNode is set if another node could own the logs, and a proper subset of those proxies fails to reach it.
+	// unconfirmedProxyIDs adds those whose first probe still runs, or whose last one alone has failed.
+	unconfirmedProxyIDs []string
+	// hasBetterNode is set if another node could own the logs, and its unconfirmedProxyIDs are a proper subset.
 	hasBetterNode bool
 }
 
@@ -39,14 +41,18 @@ func (s *scheduler) updateLogRoutesLocked() {
 	logNodes := s.listLiveNodesLocked(placement.CapabilityLog)
 	for _, proxy := range s.listLiveNodesLocked(placement.CapabilityProxy) {
 		for _, node := range logNodes {
-			if slices.Contains(proxy.report.GetUnreachableAddresses(), node.registration.GetAddress()) {
-				node.routes.failedProxyIDs = append(node.routes.failedProxyIDs, proxy.registration.GetId())
+			address, routes := node.registration.GetAddress(), &node.routes
+			if slices.Contains(proxy.report.GetUnreachableAddresses(), address) {
+				routes.failedProxyIDs = append(routes.failedProxyIDs, proxy.registration.GetId())
+			}
+			if slices.Contains(proxy.report.GetUnconfirmedAddresses(), address) {
+				routes.unconfirmedProxyIDs = append(routes.unconfirmedProxyIDs, proxy.registration.GetId())
 			}
 		}
 	}
 	for _, node := range logNodes {
 		node.routes.hasBetterNode = slices.ContainsFunc(logNodes, func(other *nodeState) bool {
-			return isProperSubset(other.routes.failedProxyIDs, node.routes.failedProxyIDs) &&
+			return isProperSubset(other.routes.unconfirmedProxyIDs, node.routes.unconfirmedProxyIDs) &&
 				!other.drain.granted && other.describeFault() == "" && !other.report.GetIsEtcdUnreachable()
 		})
 	}

@@ -181,6 +181,9 @@ func (s *scheduler) setLiveLocked(node *nodeState, live bool, now time.Time) {
 		return
 	}
 	node.live, node.downSince = live, now
+	if live && node.hasCapability(placement.CapabilityLog) {
+		node.servingStart = servingStart{revision: s.revision + 1, time: now}
+	}
 	s.recordCoordinatorLivenessLocked(node, now)
 	syncutil.Notify(s.portProbeRequested)
 	s.recordDisruptionLocked(node, now)
@@ -243,6 +246,7 @@ func (s *scheduler) applyReport(sender *session, report *seguepb.NodeReport) {
 	if servingChanged || usesChanged || awaited || !node.adopted || report.GetReady() != previous.GetReady() ||
 		report.GetDrainRequested() != previous.GetDrainRequested() ||
 		!slices.Equal(report.GetDisconnectedQueryAddresses(), previous.GetDisconnectedQueryAddresses()) ||
+		!slices.Equal(report.GetUnconfirmedAddresses(), previous.GetUnconfirmedAddresses()) ||
 		!slices.EqualFunc(report.GetLogs(), previous.GetLogs(), func(left, right *seguepb.LogReport) bool {
 			return left.GetLog() == right.GetLog() && left.GetActive() == right.GetActive()
 		}) {

@@ -6,9 +6,9 @@ import (
 	"github.com/segue-db/segue/internal/control/placement"
 )
 
-// servingStart is when a process began to serve its first replica.
+// servingStart is when a process began to serve its first replica, or became a live log node.
 type servingStart struct {
-	// revision is the first pass whose routing has that replica.
+	// revision is the first pass whose directives tell the proxies so.
 	revision uint64
 	time     time.Time
 }

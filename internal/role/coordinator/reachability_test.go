@@ -68,6 +68,25 @@ func TestLogsMoveOnlyToANodeThatMoreProxiesReach(t *testing.T) {
 	}
 }
 
+func TestRestartedLogNodeCountsOnlyAfterTheProxiesHaveReachedIt(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		c.requestDrain("log-1")
+		c.waitForPermit("log-1")
+		c.stopNode("log-1")
+		c.requestDrain("log-0")
+		time.Sleep(time.Second)
+		c.runLocked(func() { c.nodes["proxy-1"].unconfirmedAddresses, c.nodes["proxy-1"].paused = []string{"log-1"}, true })
+		c.startNode("log-1", 1, node.CapabilityLog)
+		time.Sleep(2 * time.Second)
+		c.runLocked(func() { c.nodes["proxy-1"].paused = false })
+		time.Sleep(time.Minute)
+		require.False(c, c.getDirective("log-0").GetDrainPermitted())
+		c.runLocked(func() { c.nodes["proxy-1"].unconfirmedAddresses = nil })
+		c.waitForPermit("log-0")
+	})
+}
+
 func TestNodeWithoutEtcdGetsNoLog(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 1)

@@ -183,7 +183,8 @@ type testNode struct {
 	unreachableAddresses []string
 	usedCores            float32
 	filterUses           map[uint64]*seguepb.FilterUses
-	// disconnectedQueryAddresses are reported once the node's routing has them.
+	// These addresses are reported once the node's directive has them.
+	unconfirmedAddresses       []string
 	disconnectedQueryAddresses []string
 	maxDirectiveBytes          int
 }
@@ -469,6 +470,11 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(), UsedCores: s.node.usedCores,
 		FilterUses: s.node.filterUses, IsEtcdUnreachable: s.node.isEtcdUnreachable,
 		UnreachableAddresses: s.node.unreachableAddresses, AcceptsSharedRecords: !s.cluster.needsRepeatedRecords,
+	}
+	for _, address := range slices.Concat(s.node.unreachableAddresses, s.node.unconfirmedAddresses) {
+		if slices.Contains(s.node.directive.GetLogNodeAddresses(), address) {
+			report.UnconfirmedAddresses = append(report.UnconfirmedAddresses, address)
+		}
 	}
 	for _, address := range s.node.disconnectedQueryAddresses {
 		for _, route := range s.node.directive.GetRouting().GetCollections() {
