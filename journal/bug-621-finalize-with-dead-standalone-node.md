@@ -16,4 +16,4 @@ The record is lost if etcd is emptied while the survivor is stopped, or if an ea
 ## Follow-up: BUG-657
 
 An independent tester (a model) of failover found that the only standalone node could not finalize after a restart under another ID: its previous ID counted as a lost peer.
-A node that held every replica of the stored assignment, and has not reported in this term, no longer counts (`TestFinalizeAcceptsASingleStandaloneNodeWithANewID`).
+A lost ID now counts only if two query nodes [have run together](bug-726-single-standalone-cannot-finalize.md) (`TestFinalizeAcceptsASingleStandaloneNodeWithANewID`).

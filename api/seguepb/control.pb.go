@@ -1769,8 +1769,10 @@ type Assignment struct {
 	WithdrawnPermitIds []string `protobuf:"bytes,5,rep,name=withdrawn_permit_ids,json=withdrawnPermitIds,proto3" json:"withdrawn_permit_ids,omitempty"`
 	// One of several query nodes was lost without a decommission.
 	HasLostQueryNode bool `protobuf:"varint,6,opt,name=has_lost_query_node,json=hasLostQueryNode,proto3" json:"has_lost_query_node,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Two query nodes have run at the same time. Earlier releases omit it.
+	HasQueryPeer  *bool `protobuf:"varint,7,opt,name=has_query_peer,json=hasQueryPeer,proto3,oneof" json:"has_query_peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -1841,6 +1843,13 @@ func (x *Assignment) GetWithdrawnPermitIds() []string {
 func (x *Assignment) GetHasLostQueryNode() bool {
 	if x != nil {
 		return x.HasLostQueryNode
+	}
+	return false
+}
+
+func (x *Assignment) GetHasQueryPeer() bool {
+	if x != nil && x.HasQueryPeer != nil {
+		return *x.HasQueryPeer
 	}
 	return false
 }
@@ -2281,7 +2290,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x17pending_index_row_count\x18\x02 \x01(\x04R\x14pendingIndexRowCount\x12\x1e\n" +
 	"\n" +
 	"compacting\x18\x03 \x01(\bR\n" +
-	"compacting\"\x83\x02\n" +
+	"compacting\"\xc1\x02\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\tR\anodeIds\x12.\n" +
@@ -2290,7 +2299,9 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"log_owners\x18\x03 \x03(\tR\tlogOwners\x12*\n" +
 	"\x06drains\x18\x04 \x03(\v2\x12.segue.DrainRecordR\x06drains\x120\n" +
 	"\x14withdrawn_permit_ids\x18\x05 \x03(\tR\x12withdrawnPermitIds\x12-\n" +
-	"\x13has_lost_query_node\x18\x06 \x01(\bR\x10hasLostQueryNode\"\xaf\x01\n" +
+	"\x13has_lost_query_node\x18\x06 \x01(\bR\x10hasLostQueryNode\x12)\n" +
+	"\x0ehas_query_peer\x18\a \x01(\bH\x00R\fhasQueryPeer\x88\x01\x01B\x11\n" +
+	"\x0f_has_query_peer\"\xaf\x01\n" +
 	"\n" +
 	"GraceTimes\x12D\n" +
 	"\vcollections\x18\x01 \x03(\v2\".segue.GraceTimes.CollectionsEntryR\vcollections\x1a[\n" +
@@ -2467,6 +2478,7 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_log_proto_init()
 	file_seguepb_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_seguepb_control_proto_msgTypes[5].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

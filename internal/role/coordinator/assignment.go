@@ -47,6 +47,7 @@ type persistence struct {
 // updateAssignmentLocked encodes the state of this pass if it differs from that of the previous one.
 func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 	next := &seguepb.Assignment{LogOwners: s.listLogOwnersLocked(), HasLostQueryNode: s.hasLostQueryNode}
+	next.HasQueryPeer = new(s.hasQueryPeer)
 	for _, id := range s.nodeIDs {
 		if node := s.nodes[id]; node.drain.granted || node.drain.operatorRequested || node.isLeaving {
 			next.Drains = append(next.Drains, &seguepb.DrainRecord{
@@ -60,6 +61,7 @@ func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 		slices.EqualFunc(next.GetDrains(), s.assignment.GetDrains(), func(left, right *seguepb.DrainRecord) bool { return proto.Equal(left, right) }) &&
 		slices.Equal(next.GetWithdrawnPermitIds(), s.assignment.GetWithdrawnPermitIds()) &&
 		next.GetHasLostQueryNode() == s.assignment.GetHasLostQueryNode() &&
+		next.GetHasQueryPeer() == s.assignment.GetHasQueryPeer() &&
 		maps.EqualFunc(s.replicas, s.savedReplicas, slices.Equal) {
 		if s.storedRevision >= s.assignmentRevision {
 			s.storedRevision = s.revision
@@ -109,7 +111,8 @@ func (s *scheduler) restoreAssignment(stored *seguepb.Assignment) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.restored = true
-	s.hadSoleQueryNode, s.hasLostQueryNode = len(stored.GetNodeIds()) <= 1, stored.GetHasLostQueryNode()
+	s.hasLostQueryNode = stored.GetHasLostQueryNode()
+	s.hasQueryPeer = stored.GetHasQueryPeer() || stored.HasQueryPeer == nil && len(stored.GetNodeIds()) > 1
 	for _, id := range stored.GetWithdrawnPermitIds() {
 		s.withdrawnPermits[id] = true
 	}

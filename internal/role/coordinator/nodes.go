@@ -373,18 +373,18 @@ func (s *scheduler) measureDowntime(node *nodeState, now time.Time) time.Duratio
 func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 	nodes := make([]placement.Node, 0, len(s.nodeIDs))
 	var goneIDs []string
-	if !slices.ContainsFunc(s.nodeIDs, func(id string) bool {
-		return s.nodes[id].live && s.nodes[id].hasCapability(placement.CapabilityQuery)
-	}) {
+	queryNodeCount := len(s.listLiveNodesLocked(placement.CapabilityQuery))
+	if queryNodeCount == 0 {
 		s.queryAbsenceTime = now
 	}
+	s.hasQueryPeer = s.hasQueryPeer || queryNodeCount > 1
 	// During an outage, no fault distinguishes one node from another.
 	hasOutage := s.describeOutageLocked() != ""
 	disconnectedProxyIDs := s.listDisconnectedProxiesLocked()
 	for _, id := range s.nodeIDs {
 		node := s.nodes[id]
 		if s.isExpired(node, now) {
-			isReplaced := node.isLeaving || s.hadSoleQueryNode && node.report == nil
+			isReplaced := node.isLeaving || !s.hasQueryPeer
 			s.hasLostQueryNode = s.hasLostQueryNode || node.hasCapability(placement.CapabilityQuery) && !isReplaced
 			if node.session == nil && s.registrations[id] == nil {
 				goneIDs = append(goneIDs, id)

@@ -120,8 +120,8 @@ type scheduler struct {
 	queryAbsenceTime time.Time
 	// hasLostQueryNode is set once placement has stopped waiting for a query node that was not decommissioned.
 	hasLostQueryNode bool
-	// hadSoleQueryNode is set if the predecessor had assigned replicas to at most one node.
-	hadSoleQueryNode bool
+	// hasQueryPeer is set once two query nodes have been live together. Until then, a lost ID is the only node's own.
+	hasQueryPeer bool
 	// hasAdoptedWork is set if a node served before this term, so that the cluster is not starting.
 	hasAdoptedWork bool
 	// capacityWaitTime is since when a drain has waited for capacity without a permit for any query node, or zero.

@@ -34,6 +34,21 @@ func TestRestartedStandaloneNodeDoesNotFinalizeWithoutItsPeer(t *testing.T) {
 	})
 }
 
+func TestSingleStandaloneNodeFinalizesAfterSeveralRestartsWithNewIDs(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		nodeIDs := []string{"standalone-0", "standalone-1", "standalone-2", "standalone-3"}
+		c.startStandaloneNodes(nodeIDs[0])
+		c.createCollection("items", 1)
+		for index, id := range nodeIDs[1:] {
+			c.stopNode(nodeIDs[index])
+			c.startStandaloneNodes(id)
+			time.Sleep(6 * time.Second)
+		}
+		time.Sleep(time.Minute)
+		require.NoError(c, c.finalizeUpgrade(false))
+	})
+}
+
 func TestLogsLeaveAStandaloneLeaderWithoutTheBucketSoonAfterItResigns(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startStandaloneNodes("standalone-0", "standalone-1")
