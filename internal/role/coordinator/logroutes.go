@@ -73,6 +73,9 @@ func (s *scheduler) describeMissingRouteLocked(node *nodeState) string {
 	if proxyIDs := node.routes.failedProxyIDs; len(proxyIDs) > 0 {
 		return strings.Join(proxyIDs, ", ") + " cannot connect to " + node.registration.GetAddress()
 	}
+	if addresses := node.missingAddresses; len(addresses) > 0 {
+		return "cannot connect to " + strings.Join(addresses[:min(len(addresses), maxShardBlockers)], ", ")
+	}
 	if node.live && node.report.GetIsEtcdUnreachable() && !s.isEtcdDownLocked() {
 		return "cannot reach etcd"
 	}

@@ -66,6 +66,8 @@ type nodeState struct {
 	lastReadyTime time.Time
 	port          portState
 	routes        logRoutes
+	// missingAddresses are the nodes that this proxy needs and does not reach, if another proxy lacks fewer of them.
+	missingAddresses []string
 	// hasUsedBucket is set once the process has reported no bucket error in this term.
 	hasUsedBucket bool
 	// adopted is false until the first report of the session has been merged into the assignment.
@@ -411,7 +413,7 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 		}
 		planned.IsLastResort = planned.Faulty && node.report.GetBucketError() == ""
 		planned.DisconnectedProxyIDs = disconnectedProxyIDs[node.registration.GetAddress()]
-		planned.WarmingUp = s.awaitsProxyReportsLocked(node, now) || planned.WarmingUp
+		planned.WarmingUp = s.awaitsProxyReportsLocked(node, now) || planned.WarmingUp || len(node.missingAddresses) > 0
 		planned.Host, _, _ = net.SplitHostPort(node.registration.GetAddress())
 		if node.hasCapability(placement.CapabilityProxy) && now.Sub(node.readySince) < proxyWarmupPeriod {
 			planned.WarmingUp, s.timerPending = true, true

@@ -56,3 +56,38 @@ func TestRestartedReplicaCountsOnlyAfterTheProxiesHaveTriedIt(t *testing.T) {
 		require.False(c, c.getDirective("query-0").GetDrainPermitted())
 	})
 }
+
+func TestProxyWithoutARouteDoesNotReplaceAWorkingOne(t *testing.T) {
+	queryNodes, logNodes := []string{"query-0", "query-1"}, []string{"log-0", "log-1"}
+	for name, test := range map[string]struct {
+		injectFault   func(draining, other *testNode)
+		expectsPermit bool
+	}{
+		"no replica":  {func(_, other *testNode) { other.disconnectedQueryAddresses = queryNodes }, false},
+		"no log node": {func(_, other *testNode) { other.unconfirmedAddresses = logNodes }, false},
+		"one replica": {func(_, other *testNode) { other.disconnectedQueryAddresses = queryNodes[:1] }, true},
+		"both proxies": {func(draining, other *testNode) {
+			draining.disconnectedQueryAddresses, other.disconnectedQueryAddresses = queryNodes, queryNodes
+		}, true},
+		"the draining proxy": {func(draining, _ *testNode) { draining.unconfirmedAddresses = logNodes }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, Config{}, func(c *testCluster) {
+				c.startNodes(1, 2)
+				c.createCollection("items", 1)
+				c.runLocked(func() { test.injectFault(c.nodes["proxy-0"], c.nodes["proxy-1"]) })
+				time.Sleep(time.Second)
+				c.requestDrain("proxy-0")
+				time.Sleep(time.Minute)
+				require.Equal(c, test.expectsPermit, c.getDirective("proxy-0").GetDrainPermitted())
+				if !test.expectsPermit {
+					require.Contains(c, c.getFault("proxy-1"), "cannot connect to")
+				}
+				c.runLocked(func() {
+					c.nodes["proxy-1"].disconnectedQueryAddresses, c.nodes["proxy-1"].unconfirmedAddresses = nil, nil
+				})
+				c.waitForPermit("proxy-0")
+			})
+		})
+	}
+}

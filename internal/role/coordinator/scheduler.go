@@ -240,6 +240,7 @@ func (s *scheduler) runPass() bool {
 	s.adoptReportsLocked(shards, now)
 
 	s.updateLogRoutesLocked()
+	s.updateProxyRoutesLocked()
 	nodes := s.listPlacementNodesLocked(now)
 	s.grantPermitsLocked(nodes, shards, now)
 	previous := s.replicas
