@@ -47,3 +47,11 @@ files in JSON Lines, Parquet and NumPy were each imported three times, before an
 
 **Remains.** Two rows with equal values and one key, in different requests, are stored once: a repeated import finds the same row under that key, and must not add one.
 Two concurrent imports can both read a key before either writes it, because the Milvus protocol has no conditional write.
+
+`TestKnownBugEqualRowsWithOneHashedKeyAreStoredOnce` and `TestKnownBugImportReplacesACollidingRowThatFollowsItsRead` show them. Both need a collision of the hash.
+
+**Proof for the first.** An import keeps no state outside the rows. A collection with row R under key K results from an earlier run of this file, where R must not be added, and from another file whose equal row has that key, where
+it must. The import reads the same in both. There are more pairs of path and row number than keys, so every function of them has such a pair.
+
+**Proof for the second.** With only reads and unconditional writes, one import can pause between its last read of K and its write, while the other runs to its end. The write then erases the other row, and no later read shows that it existed.
+A fix needs a conditional write, which is a new feature of the protocol.

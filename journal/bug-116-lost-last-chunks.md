@@ -21,6 +21,13 @@ The next version overwrote one key for each chunk. In a versioned MinIO bucket, 
 `TestSuccessorAcknowledgesNoChunkOfItsPredecessorUntilTheEndIsStored`, `TestStoredEndsOfALongLogOverwriteNoKeyWithoutBound` and `TestOwnerReplacesADamagedStoredEnd`.
 Four tests of latency on simulated time, in `batch_test.go` and `reservations_test.go`, expect one more PUT. `TestRetriedPutSendsIdenticalBytesAndReadsBack` and `pauseAfterPut` inject their faults only into a chunk's PUT.
 
-**Cost.** Two PUTs for each chunk instead of one, and one more LIST per trim. With simulated PUTs of 25 ms, a write to an idle log takes 50 ms instead of 25.
+**Cost.** Two PUTs for each chunk instead of one, and one more LIST per trim. The table has the median and range of three alternating runs on 32 cores, with a store latency of 15 ms (p50) and 120 ms (p99).
+
+| Load | Before | After |
+| --- | --- | --- |
+| One REST client, 200 sequential upserts: p50 | 22 ms (20 to 22) | 44 ms (44 to 46) |
+| `bench --scenario headline --rows 3000000 --search-rate 1000 --warmup 3s --baseline 15s --tail 2s --until restarted`: write p99 | 256 ms (239 to 265) | 298 ms (290 to 337) |
+
+`bench` marks those runs as not valid, because they end before the conversion.
 
 **Limit.** The loss is silent if the bucket loses the counter too, or if an owner of an earlier release wrote the chunks.

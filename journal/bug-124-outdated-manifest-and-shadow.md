@@ -12,6 +12,16 @@
 
 **Cost.** No request while the shadows are current. Nothing is deleted or trimmed while they cannot be written.
 
-**Remains.** If the manifest and its shadow are both rolled back, and the DELETE takes longer than `--gc-grace-period`, both copies are still deleted
-(`TestKnownBugLateDeleteAfterARollbackOfAManifestAndItsShadow`). The bucket is then identical to that after a failed commit. A third copy would only raise the number of faults, and a leader that
-never deletes such files would leak the outputs of every interrupted task.
+## Both rolled back
+
+If the manifest and its shadow were both rolled back, and the DELETE took longer than `--gc-grace-period`, both copies were still deleted.
+
+**Fix.** Before it checks its epoch and deletes files, a leader creates an immutable list of them under `trim/deletions/`. It deletes the list when every DELETE has succeeded. While such a list has a file that the records need,
+a later leader keeps the unreferenced files of earlier epochs. It deletes a leftover list once its files are gone. Earlier releases ignore the lists.
+
+**Tests.** `TestLateDeleteAfterARollbackOfAManifestAndItsShadowLeavesACopy` fails without the fix. It replaces the expected failure, which removed the file although the leader had sent no DELETE yet, and let the next leader compact again.
+`TestNextLeaderFinishesAnInterruptedDeletion` and `TestOrphansOfARollbackAreDeletedAfterTheNextCompaction` show that nothing leaks.
+
+**Cost.** One PUT and one DELETE for each pass that deletes files, so none are deleted while the bucket refuses PUTs. One more LIST for each listing of a collection.
+
+**Limit.** The late DELETE still damages the rolled-back manifest, and the operator must restore its later version. Leaders of earlier releases write no list.

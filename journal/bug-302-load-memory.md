@@ -21,13 +21,12 @@ runtime never unmaps a fragmented heap. Garbage now leaves room for the runtime'
 that a cluster which a3fa6a5 serves became read-only, and that tombstones which no trigger merges kept the refusal up. It also refused deletes, because a route has one flag for all writes.
 
 **Result.** In a run with that refusal, the nodes took 9.8 million rows, and none of 695 searches failed. The nodes mapped 504 and 532 MiB. Both were then killed, and served all rows under the same limit.
-In one run without it, both nodes took 10 million rows, and one crashed before 12 million. The other had mapped 613 MiB with 347 MiB resident, so fragmentation is the probable cause. No test shows that.
 
 **Tests.** `internal/query/shard/budget_test.go`, `internal/storage/wal/pending_memory_test.go`, `TestLoadWaitsForMemoryWhileReadsContinue`,
 `TestStoredRowsThatFitCauseNoBackpressure` and `TestBudgetCollectsGarbageWaitsAndRefuses`.
 
 **Cost.** Without its indexes, the search p99 in that run was 63 ms. A node near its limit collects garbage more often. Throughput was not measured.
 
-**Remaining.** A first load needs more memory than a flush's, so a node can take more rows than it can load after a restart (`TestKnownBugWritesContinueBeyondWhatARestartCanLoad`). It then reports that.
+**Remaining.** A first load needs more memory than a flush's, so a node can take more rows than it can load after a restart (`TestKnownBugWritesContinueBeyondWhatARestartCanLoad`). It then reports that, and does not crash.
 A load that merges its tombstones in parts would close most of that gap. The demands are estimates. Decoded columns that a full disk cannot hold, and the regions of an index, count only from the next allocation on.
 Files in memory are outside the heap, and have their own limit of half the memory.

@@ -14,6 +14,17 @@ succeeds, and `status` shows the error at the leader. The successor's write to e
 
 **Cost.** The failover of a log takes one write to etcd and one PUT longer; not measured.
 
-**What remains.** If an outage begins between the probe and the successor's fence, the log has no owner until it ends, and its reads
-are refused. The previous owner cannot continue, because its attempt to release the log has an unknown outcome.
-`TestKnownBugOutageAfterTheProbeMovesALog` shows it.
+## An outage after the probe
+
+If an outage began between the probe and the successor's fence, the previous owner gave up after 2 s, and the log's reads were refused until the outage ended.
+
+**Fix.** A reassigned owner that has not begun to write a release states the end for as long as etcd renews its lease. That is as safe as an owner that has missed its reassignment: the successor either gets its confirmation,
+or changes the ownership key and outlasts the lease. After 2 s it no longer asks the successor to wait. Readers ask the previous owner until the new one has answered, instead of for 2 s.
+
+**Tests.** `TestPreviousOwnerStatesTheEndUntilItsSuccessorReachesTheBucket` fails without the fix. `TestOwnerThatWaitsForItsSuccessorStopsAtOnce`.
+
+**Cost.** No request in a normal handover.
+
+**What remains.** An idle owner whose successor does not call within 150 ms, or runs the first release, starts to write a release. It must stop stating the end first: that PUT may be applied, and a successor that
+finds it acknowledges writes at once. `TestKnownBugOutageDuringAReleaseStopsReads` shows it, and replaces `TestKnownBugOutageAfterTheProbeMovesALog`, which required that the log does not move.
+A node that starts during the outage does not know the previous owner, and one that stops states nothing.

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/control/jobs"
@@ -171,6 +169,12 @@ func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error)
 	}
 	plan := collection.collector.Plan(input, time.Now())
 	if s.deletesInheritedOrphan(input, plan) {
+		// An intent is deleted after its files, so the audit must follow this read.
+		if err := s.keepInheritedOrphans(ctx, input, &plan); err != nil {
+			return Plan{}, err
+		}
+	}
+	if s.deletesInheritedOrphan(input, plan) {
 		// A DELETE of an earlier leader may have arrived since the first audit. If that has made an outdated
 		// manifest incomplete, the orphans hold the last copy of its rows.
 		if err := s.auditor.ConfirmCollection(ctx, collection.ID); err != nil {
@@ -179,6 +183,11 @@ func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error)
 	}
 	if err := s.applyPlan(ctx, collection, input, plan); err != nil {
 		return Plan{}, err
+	}
+	if lists {
+		if err := s.deleteFinishedIntents(ctx, input, plan); err != nil {
+			return Plan{}, err
+		}
 	}
 	collection.listing = maps.Clone(plan.Remaining)
 	for _, codebook := range input.Collection.GetCodebooks() {
@@ -269,17 +278,9 @@ func (s *Service) applyPlan(ctx context.Context, collection *collectionState, in
 		if err := s.cluster.Mirror.StoreShadows(ctx, collection.ID); err != nil {
 			return err
 		}
-		if err := s.cluster.Mirror.VerifyEpoch(ctx); err != nil {
+		if err := s.deleteFiles(ctx, collection.ID, plan.DeletedKeys); err != nil {
 			return err
 		}
-	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(deleteConcurrency)
-	for _, key := range plan.DeletedKeys {
-		group.Go(func() error { return objstore.Delete(groupContext, s.cluster.Env.Store, key) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
 	}
 	for shardID, keys := range plan.ReleasedKeys {
 		slices.Sort(keys)

@@ -2,15 +2,12 @@ package maintenance
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -42,27 +39,5 @@ func TestFileThatAShadowNeedsIsNotDeleted(t *testing.T) {
 		c.leaderStore.SetInterceptor(nil)
 		time.Sleep(settleDelay)
 		require.True(t, c.hasNoGarbage(1))
-	})
-}
-
-func TestKnownBugLateDeleteAfterARollbackOfAManifestAndItsShadow(t *testing.T) {
-	config := newTestConfig()
-	config.GracePeriod = 10 * time.Second
-	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
-		inputKey, oldManifest := c.createTwoSegments(), c.readObject(manifestKey)
-		c.compact(1)
-		time.Sleep(2 * time.Second)
-		outputKey := c.getFirstSegmentKey()
-		require.NotEqual(t, inputKey, outputKey)
-		c.change(func() { c.nodes["data-1"].draining, c.nodes["data-2"].draining = true, true })
-		c.failOverWithoutShadows(manifestKey, oldManifest)
-		time.Sleep(settleDelay)
-		// This is the previous leader's DELETE of a retired file.
-		c.replaceObject(inputKey, nil)
-		var violation error
-		if !slices.Contains(c.listKeys(""), outputKey) {
-			violation = fmt.Errorf("both copies of 100 rows are deleted: %s and %s", inputKey, outputKey)
-		}
-		knownbug.ExpectFailure(t, "BUG-124", violation)
 	})
 }

@@ -1,20 +1,14 @@
 package coordinator
 
 import (
-	"context"
-	"errors"
 	"net/http"
-	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/cluster/node"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/ops/admin"
-	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func (c *testCluster) getFault(id string) string { return admin.FindNode(c.getStatus(), id).GetFault() }
@@ -143,30 +137,6 @@ func TestUnreachableLeaderResigns(t *testing.T) {
 		time.Sleep(2 * leaderFaultTimeout)
 		require.Equal(c, leaderID, c.getLeader().registration.GetId())
 	})
-}
-
-func TestKnownBugOutageAfterTheProbeMovesALog(t *testing.T) {
-	var violation error
-	runSimulation(t, Config{}, func(c *testCluster) {
-		c.startNodes(1, 1)
-		time.Sleep(2 * rebalanceDelay)
-		var isDown atomic.Bool
-		failAfterProbe := func(_ context.Context, request objstore.Request, apply func() error) error {
-			if isDown.Load() {
-				return errOutage
-			}
-			isDown.CompareAndSwap(false, request.Method == http.MethodPut)
-			return apply()
-		}
-		c.runLocked(func() { c.nodes[c.leaderID].bucket.SetInterceptor(failAfterProbe) })
-		c.requestDrain("log-0")
-		time.Sleep(time.Second)
-		require.True(c, isDown.Load())
-		if !slices.Contains(c.listLogOwners(), "log-0") {
-			violation = errors.New("a log has left its working owner, and the successor cannot write a fence")
-		}
-	})
-	knownbug.ExpectFailure(t, "BUG-306", violation)
 }
 
 func TestUnreachableReplacementDoesNotCountTowardsAPermit(t *testing.T) {

@@ -97,12 +97,7 @@ func (c *Client) SetAssignments(assignments []*seguepb.LogAssignment) {
 		if previous := log.route.Load(); previous.address != assignment.GetOwnerAddress() {
 			next := newRoute(c.ctx, assignment.GetOwnerAddress())
 			next.indexChannel = c.findIndexChannel(next.address)
-			predecessor := newRoute(next.ctx, previous.address)
-			next.predecessor.Store(predecessor)
-			time.AfterFunc(releaseTimeout, func() {
-				next.predecessor.Store(nil)
-				predecessor.cancel()
-			})
+			next.predecessor.Store(newRoute(next.ctx, previous.address))
 			log.route.Store(next)
 			close(previous.replaced)
 			time.AfterFunc(routeGracePeriod, previous.cancel)
@@ -122,7 +117,7 @@ type route struct {
 	cancel   context.CancelFunc
 	// indexChannel is shared by the routes to one address. It may be nil.
 	indexChannel *indexChannel
-	// predecessor leads to the previous owner while a handover can be in progress, and is then nil.
+	// predecessor leads to the previous owner until this one has stated the end, and is then nil.
 	predecessor atomic.Pointer[route]
 	// unresponsive is set while the bucket answers read indexes before the owner does.
 	unresponsive atomic.Bool

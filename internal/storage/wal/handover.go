@@ -35,13 +35,33 @@ type handoverState struct {
 	// finished is closed when the term has stopped stating the end at a successor's request.
 	finished     chan struct{}
 	markFinished func()
+	// overdue is closed releaseTimeout after the reassignment of an active term.
+	overdue chan struct{}
 }
 
 func newHandoverState() *handoverState {
 	h := &handoverState{offered: make(chan struct{}), accepted: make(chan struct{}), finished: make(chan struct{})}
+	h.overdue = make(chan struct{})
 	h.markAccepted = sync.OnceFunc(func() { close(h.accepted) })
 	h.markFinished = sync.OnceFunc(func() { close(h.finished) })
 	return h
+}
+
+// waitForSuccessor gives a reassigned term releaseTimeout to pass the log on. If the bucket prevents that, the term
+// states the end for as long as it has a lease, like an owner that has missed its reassignment.
+func (t *term) waitForSuccessor() {
+	syncutil.Sleep(t.ctx, releaseTimeout)
+	close(t.handover.overdue)
+	for t.isNeededForReads() && syncutil.Sleep(t.ctx, leaseMargin) {
+	}
+}
+
+// isNeededForReads is false without a lease, and if the server's Close or its next ownership waits for the term.
+func (t *term) isNeededForReads() bool {
+	end, _ := t.getLeasedEnd()
+	t.server.mutex.Lock()
+	defer t.server.mutex.Unlock()
+	return end != 0 && !t.server.closed && t.server.ownerships[t.bucket.log] == t.owned
 }
 
 // passLogOn ends an active term that has no PUT in flight.
@@ -103,7 +123,7 @@ func (s *Server) WaitForRelease(ctx context.Context, request *seguepb.LogRequest
 			return &seguepb.LogEnd{EndSequence: term.getEnd(), HandoverTerm: term.nonce}, nil
 		case <-time.After(releaseProgressDelay):
 			if owned.ctx.Err() != nil && term != nil && term.ctx.Err() == nil {
-				return &seguepb.LogEnd{Releasing: true}, nil
+				return &seguepb.LogEnd{Releasing: !syncutil.IsClosed(term.handover.overdue)}, nil
 			}
 		case <-ctx.Done():
 			return nil, status.FromContextError(ctx.Err()).Err()

@@ -134,7 +134,15 @@ func (l *logClient) callForReadIndex(ctx context.Context, request *seguepb.LogRe
 	}
 	current := l.route.Load()
 	if previous := current.predecessor.Load(); previous != nil && previous.address != "" {
-		return runHedged(ctx, 0, call(current), call(previous))
+		askCurrent := func(ctx context.Context) (*seguepb.LogEnd, error) {
+			response, err := call(current)(ctx)
+			if err == nil {
+				current.predecessor.Store(nil)
+				previous.cancel()
+			}
+			return response, err
+		}
+		return runHedged(ctx, 0, askCurrent, call(previous))
 	}
 	return call(current)(ctx)
 }

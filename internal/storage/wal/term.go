@@ -133,7 +133,7 @@ func (t *term) run() (err error) {
 		case <-t.owned.ctx.Done():
 			// A term that is not active has no write to finish, and must not write a release.
 			if syncutil.IsClosed(t.active) {
-				syncutil.Sleep(t.ctx, releaseTimeout)
+				t.waitForSuccessor()
 			}
 			t.cancel(nil)
 		case <-t.ctx.Done():

@@ -1,0 +1,74 @@
+package maintenance
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+const deletionIntentPrefix = "trim/deletions/"
+
+// compactUntilDelete returns when the leader has sent a DELETE of inputKey, which stays in transit.
+func (c *testCluster) compactUntilDelete(inputKey string) {
+	var isSent atomic.Bool
+	c.leaderStore.SetInterceptor(func(ctx context.Context, request objstore.Request, apply func() error) error {
+		if request.Method != "DELETE" {
+			return apply()
+		}
+		isSent.CompareAndSwap(false, request.Key == inputKey)
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	c.compact(1)
+	require.Eventually(c.t, isSent.Load, time.Minute, 100*time.Millisecond)
+}
+
+func TestLateDeleteAfterARollbackOfAManifestAndItsShadowLeavesACopy(t *testing.T) {
+	config := newTestConfig()
+	config.GracePeriod = 10 * time.Second
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		inputKey, oldManifest := c.createTwoSegments(), c.readObject(manifestKey)
+		c.compactUntilDelete(inputKey)
+		outputKey := c.getFirstSegmentKey()
+		require.NotEqual(t, inputKey, outputKey)
+		// Another compaction would make a third copy.
+		c.change(func() { c.nodes["data-1"].pausedAt, c.nodes["data-2"].pausedAt = time.Now(), time.Now() })
+		c.failOverWithoutShadows(manifestKey, oldManifest)
+		time.Sleep(settleDelay)
+		require.Empty(t, c.listDamagedKeys())
+		require.Equal(t, inputKey, c.getFirstSegmentKey())
+		c.replaceObject(inputKey, nil)
+		time.Sleep(settleDelay)
+		require.Contains(t, c.listKeys(""), outputKey)
+	})
+}
+
+func checkInterruptedDeletion(t *testing.T, failOver func(c *testCluster, oldManifest []byte)) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		inputKey, oldManifest := c.createTwoSegments(), c.readObject(manifestKey)
+		c.compactUntilDelete(inputKey)
+		require.NotEmpty(t, c.listKeys(deletionIntentPrefix))
+		failOver(c, oldManifest)
+		time.Sleep(16 * time.Minute)
+		require.True(t, c.hasNoGarbage(1))
+		require.Empty(t, c.listKeys(deletionIntentPrefix))
+		c.requireExpectedRows(1)
+	})
+}
+
+func TestNextLeaderFinishesAnInterruptedDeletion(t *testing.T) {
+	checkInterruptedDeletion(t, func(c *testCluster, _ []byte) { c.failOver(func() {}) })
+}
+
+func TestOrphansOfARollbackAreDeletedAfterTheNextCompaction(t *testing.T) {
+	checkInterruptedDeletion(t, func(c *testCluster, oldManifest []byte) {
+		c.failOverWithoutShadows(manifestKey, oldManifest)
+		time.Sleep(settleDelay)
+		c.compact(1)
+	})
+}
