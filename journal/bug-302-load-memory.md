@@ -30,3 +30,9 @@ that a cluster which a3fa6a5 serves became read-only, and that tombstones which 
 **Remaining.** A first load needs more memory than a flush's, so a node can take more rows than it can load after a restart (`TestKnownBugWritesContinueBeyondWhatARestartCanLoad`). It then reports that, and does not crash.
 A load that merges its tombstones in parts would close most of that gap. The demands are estimates. Decoded columns that a full disk cannot hold, and the regions of an index, count only from the next allocation on.
 Files in memory are outside the heap, and have their own limit of half the memory.
+
+**Limit of a load.** An independent tester (a model) of this fix found a shard that the second release loads at 400 MiB, and that was refused for good at 65% of the heap's limit.
+A load may now fill 90% (`TestStoredRowsLoadWhenTheHeapHasNoRoomForUnflushedOnes`), so it protects less against a fragmented heap.
+
+**Still open.** The same tester's import ended query nodes under an `RLIMIT_DATA` of 600 MiB (1.5 million rows of 128-d in 16 shards) and of 300 MiB. By reading, the separate limits of
+the waiting log records and of the rows add up to more than the heap. No test shows that crash.

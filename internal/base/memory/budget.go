@@ -21,8 +21,10 @@ type Priority int64
 const (
 	// Optional is for a structure that only saves time.
 	Optional Priority = 40
-	// Required is for a structure without which rows cannot be read.
+	// Required is for rows that can also wait in the log.
 	Required Priority = 65
+	// Essential is for a structure without which stored rows cannot be read. A refusal would not end by itself.
+	Essential Priority = 90
 )
 
 const (

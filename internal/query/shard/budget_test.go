@@ -37,11 +37,18 @@ func TestLoadWithoutMemoryLeavesTheReplicaUnchanged(t *testing.T) {
 	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 1000)})
 	c.applyLog(replica, c.getEndSequence())
 	c.flushLog(c.getEndSequence())
-	ctx := newBudgetContext(t, func() memory.Priority { return memory.Required })
+	ctx := newBudgetContext(t, func() memory.Priority { return memory.Essential })
 	require.ErrorIs(t, c.loadLatestUnder(ctx, replica), memory.ErrExhausted)
 	require.Equal(t, revision, replica.PeekView().GetRevision())
 	c.checkReads(replica)
 	c.loadRecords(replica, c.getLatest())
+	c.checkReads(replica)
+}
+
+func TestStoredRowsLoadWhenTheHeapHasNoRoomForUnflushedOnes(t *testing.T) {
+	c := newSegmentedCluster(t)
+	replica := c.newReplicaWithoutUpdates()
+	require.NoError(t, c.loadLatestUnder(newBudgetContext(t, func() memory.Priority { return memory.Required }), replica))
 	c.checkReads(replica)
 }
 

@@ -291,7 +291,7 @@ func (l *loader) loadSegment(
 ) (result liveSegment, err error) {
 	if result = loaded; loaded.openSegment == nil {
 		demandBytes := int(min(metadata.GetRowCount(), math.MaxInt32)) * segmentRowBytes
-		err = memory.RunAllocation(ctx, memory.Required, demandBytes, func() (err error) {
+		err = memory.RunAllocation(ctx, memory.Essential, demandBytes, func() (err error) {
 			if result.openSegment, err = l.decodeSegment(metadata); err == nil {
 				result.deletes = newDeleteSet(result.reader.RowCount())
 			}
@@ -346,7 +346,7 @@ func (l *loader) indexKeys(ctx context.Context) (err error) {
 	}
 	checkpoint := preempt.NewCheckpoint(ctx)
 	demandBytes := l.next.segmentKeys.EstimateGrowthBytes(members)
-	err = memory.RunAllocation(ctx, memory.Required, demandBytes, func() (err error) {
+	err = memory.RunAllocation(ctx, memory.Essential, demandBytes, func() (err error) {
 		l.next.segmentKeys, err = l.next.segmentKeys.ReplaceMembers(members, &checkpoint)
 		return err
 	})
@@ -366,7 +366,7 @@ func (l *loader) mergeTombstones(ctx context.Context, appliedSequence uint64) (m
 	if err != nil {
 		return nil, err
 	}
-	err = memory.RunAllocation(ctx, memory.Required, keyindex.EstimateMergeBytes(streams), func() error {
+	err = memory.RunAllocation(ctx, memory.Essential, keyindex.EstimateMergeBytes(streams), func() error {
 		merged = keyindex.MergeStreams(streams, column.MaxDataBytes)
 		return nil
 	})

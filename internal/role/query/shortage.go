@@ -15,7 +15,7 @@ const indexRetryDelay = 30 * time.Second
 // observeRefusal implements memory.Budget.ObserveRefusal. A load takes precedence over the node indexes, so they are
 // dropped for its next attempt.
 func (c *component) observeRefusal(priority memory.Priority, err error) {
-	if priority == memory.Required && !c.isDroppingIndexes.Swap(true) {
+	if priority != memory.Optional && !c.isDroppingIndexes.Swap(true) {
 		go func() {
 			defer c.isDroppingIndexes.Store(false)
 			for _, index := range c.listIndexes() {
