@@ -34,3 +34,10 @@ so without any fault it would refuse a write beside an equal one that takes over
 
 **Remains.** Java, and Node's inserts with automatic keys and deletes by filter (`TestKnownBugResendOfJavaAppliesTwice`). pymilvus, if it does not reconnect, as with version 2 and with the `Collection` API of version 3, if the interrupted attempt had itself opened
 its connection, if another thread's `DescribeCollection` precedes the resend, or if a balancer separates it from its `Connect`.
+
+An independent tester (a model) of the fix for Go found two more cases. No fix has been attempted.
+
+| Case | Cause | Test |
+| --- | --- | --- |
+| Another client completes an equal write before the resend. | The lookup gets only the latest ID with the hash, which has a notice. The owner needs an index of those without one. | `TestKnownBugDeliveredEqualWriteHidesAnUndeliveredOne` |
+| A pymilvus client deletes within its first 10 s, before any rows. | Such a write logs no hash, so that a repeated script is not refused. | `TestKnownBugResendOfTheFirstDeleteOfPymilvusAppliesTwice` |

@@ -29,17 +29,17 @@ The first fix still sent a resend to the new target in five cases.
 
 | Case | Fix | Test |
 | --- | --- | --- |
-| The proxy started after the change. | The leader stores the last 8 former targets in the record of the new one. A proxy uses them for 5 minutes after its start or an observed change, so no clocks are compared. | `TestProxyThatStartsAfterAnAliasChangeFindsTheFormerTargetInTheRecord`, which replaces the expected failure |
+| The proxy started after the change. | The leader stores the last 8 former targets in the record of the new one. A proxy always looks in those. A first version did so for 5 minutes after its start or an observed change, and a tester (a model) showed that a paused proxy can miss a change. | `TestProxyThatStartsAfterAnAliasChangeFindsTheFormerTargetInTheRecord`, which replaces the expected failure, and `TestOldProxyFindsAFormerTargetThatItsTablesNeverHad` |
 | A rename gave the name to another collection. | Names have a history like aliases. | `TestRenamedCollectionIsAFormerTargetOfItsPreviousName` |
 | Only some logs had the first attempt. | The resend writes nothing, and its outcome is unknown. | `TestFindWriteRequiresEveryPartAndWritesNothing`, which expected "not found" |
 | The first attempt was still in transit. | The lookup has the former name. An owner that would still accept that name first reads the directory. | `TestLookupUnderAFormerNameMakesTheOwnerReadTheDirectory` |
-| Node's resend had the ID of an equal call to the former target's own name, so the fix of BUG-664 exempted it. | That ID also depends on the alias. | `TestNodeCallThroughAnAliasIsNoResendOfOneToItsFormerTarget` |
 
 `TestKeyedResendFollowsNeitherARenameNorAnAliasChangeBeforeTheProxyStarted` checks the rows on a cluster. Each of these tests fails without its fix.
 
-**Cost.** Node's resend through an alias is not recognized if only one of its two proxies runs an earlier release. Each alias change also writes the new target's record. The lookups also run for 5 minutes after a proxy's start.
+**Cost.** Each alias change also writes the new target's record. Each keyed write makes those lookups until the former targets are dropped.
 
 **Remains.** Leaders of earlier releases store no former targets, and their owners revoke no token. [BUG-702](bug-702-resend-after-release-or-drop.md) has the case of a dropped target.
 
-Node's resend without a key still follows a rename (`TestKnownBugUnkeyedResendOfNodeFollowsARename`). Its ID equals that of a call to the target's new name in the same millisecond, which
-[BUG-664](bug-664-node-write-through-a-changed-alias.md) shows to be frequent. An ID that depends on every name would fix it, but then no resend of Node would be recognized between a released proxy and a new one.
+Node's resend without a key still follows a rename or an alias change (`TestKnownBugUnkeyedResendOfNodeFollowsARename`). Its ID equals that of a call to the target's new name in the same millisecond, which
+[BUG-664](bug-664-node-write-through-a-changed-alias.md) shows to be frequent. An ID that depended on the alias fixed that case, and was undone: a tester (a model) showed that a resend between a released proxy and a new one
+then applied twice, without any alias change (`TestResendIDOfNodeDoesNotDependOnTheAlias`).

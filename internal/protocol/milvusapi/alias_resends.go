@@ -16,7 +16,7 @@ var ErrWriteNotFound = errors.New("no earlier attempt of the write is logged")
 type ResendBackend interface {
 	Backend
 	// ListFormerTargets returns, under their own names, the other collections that the requested name of collection
-	// has had within the time for which logs remember a request.
+	// has had. They include those of the time for which logs remember a request.
 	ListFormerTargets(collection *Collection) []*Collection
 	// FindWrite writes nothing. It returns what Write returns for a logged resend, or else ErrWriteNotFound. No
 	// attempt under formerName is logged afterwards.
@@ -57,15 +57,6 @@ func (s *Server) isLookup() bool {
 	return isLookup
 }
 
-// getRequestedAlias returns the alias that the client has used, or "". Node's calls within a millisecond share their
-// key, so only the alias distinguishes a call through it from an equal one to its former target.
-func (s *Server) getRequestedAlias(collection *Collection) string {
-	if lookup, isLookup := s.backend.(*lookupBackend); isLookup {
-		return lookup.formerName
-	}
-	return collection.GetAlias()
-}
-
 // checkFormerTargets fails for a resend whose first attempt went to a former target of the name of collection.
 // A request ID depends on the collection and its schema, so call runs for each target.
 func (s *Server) checkFormerTargets(
@@ -76,9 +67,8 @@ func (s *Server) checkFormerTargets(
 		return nil
 	}
 	for _, target := range backend.ListFormerTargets(collection) {
-		// Without an alias, Node's ID is also that of a concurrent call to the target's current name.
-		hasNodeID := findNodeCallKey(ctx) != "" && collection.GetAlias() != ""
-		if findIdempotencyKey(ctx, target) == "" && !hasNodeID {
+		// The Node SDK's key cannot tell a resend from an equal write to the former target's own name.
+		if findIdempotencyKey(ctx, target) == "" {
 			continue
 		}
 		lookup := &lookupBackend{ResendBackend: backend, target: target, formerName: GetRequestedName(collection)}

@@ -44,24 +44,21 @@ func (b *movedAliasBackend) FindWrite(_ context.Context, request *WriteRequest, 
 	return WriteResult{}, nil
 }
 
-func TestNodeCallThroughAnAliasIsNoResendOfOneToItsFormerTarget(t *testing.T) {
+// Released proxies derive Node's ID without the alias.
+func TestResendIDOfNodeDoesNotDependOnTheAlias(t *testing.T) {
 	_, memory := newTestServer(t, makeSchema())
-	former, err := memory.FindCachedCollection(t.Context(), testCollectionName)
+	target, err := memory.FindCachedCollection(t.Context(), testCollectionName)
 	require.NoError(t, err)
-	for firstName, expectedWriteCount := range map[string]int{"former": 2, "live": 1} {
-		aliased := proto.CloneOf(former)
-		aliased.Alias = "live"
-		byName := map[string]*Collection{"former": former, "live": aliased}
-		backend := &movedAliasBackend{memory, byName, map[chunk.RequestID]bool{}}
-		ctx := addHeaders(t, nodeHeaders+"1")
-		for _, name := range []string{firstName, "live"} {
-			_, err := NewServer(backend).Delete(ctx, &milvuspb.DeleteRequest{CollectionName: name, Expr: "id in [1]"})
-			isResend := firstName == "live" && aliased.Collection.Id != former.Collection.Id
-			require.Equal(t, isResend, errors.Is(err, ErrOutcomeUnknown), err)
-			aliased.Collection.Id++
-		}
-		require.Len(t, backend.isLogged, expectedWriteCount, firstName)
+	aliased := proto.CloneOf(target)
+	aliased.Alias = "live"
+	byName := map[string]*Collection{"former": target, "live": aliased}
+	backend := &movedAliasBackend{memory, byName, map[chunk.RequestID]bool{}}
+	for name := range byName {
+		request := &milvuspb.DeleteRequest{CollectionName: name, Expr: "id in [1]"}
+		_, err := NewServer(backend).Delete(addHeaders(t, nodeHeaders+"1"), request)
+		require.NoError(t, err)
 	}
+	require.Len(t, backend.isLogged, 1)
 }
 
 // repeatDeleteAfterRename returns the number of writes after a delete, a move of its name, and its resend.

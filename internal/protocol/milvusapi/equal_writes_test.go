@@ -284,6 +284,14 @@ func TestKnownBugResendOfJavaAppliesTwice(t *testing.T) {
 	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
 }
 
+func TestKnownBugResendOfTheFirstDeleteOfPymilvusAppliesTwice(t *testing.T) {
+	server, backend := newRowServer(t, true)
+	require.NoError(t, reconnectSDK(t, server, "grpc-python").deleteRows("id > 0"))
+	require.NoError(t, startSDK(t, server, "grpc-go").insertRow(1))
+	_ = dialForResend(t, server, "grpc-python").deleteRows("id > 0")
+	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
+}
+
 func TestEqualCallsOnTheFirstConnectionOfAnSDKAllApply(t *testing.T) {
 	for _, userAgent := range []string{"grpc-go", "grpc-java", "grpc-node-js"} {
 		server, backend := newRowServer(t, true)

@@ -64,7 +64,7 @@ func (s *Server) writeResendable(ctx context.Context, collection *Collection, mu
 	if callKey := findIdempotencyKey(ctx, collection); callKey != "" {
 		request.ResendID = deriveResendID(callKey, collection, mutation)
 	} else if callKey := findNodeCallKey(ctx); callKey != "" {
-		return s.writeForNode(ctx, callKey+s.getRequestedAlias(collection), request)
+		return s.writeForNode(ctx, callKey, request)
 	}
 	_, err := s.writeUnlessEqual(ctx, *request, mutation)
 	if !errors.Is(err, ErrEqualWrite) {

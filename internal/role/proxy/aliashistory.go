@@ -22,8 +22,7 @@ type aliasTarget struct {
 
 // aliasHistory has the targets that this proxy has seen each alias or name leave within wal.ResendWindow.
 type aliasHistory struct {
-	routes    *router
-	startTime time.Time
+	routes *router
 
 	mutex sync.Mutex
 	// observed is the last table that has been compared with its predecessor.
@@ -35,7 +34,7 @@ type aliasHistory struct {
 
 func newAliasHistory(routes *router) *aliasHistory {
 	return &aliasHistory{
-		routes: routes, startTime: time.Now(), observed: routes.table.Load(), changeTimes: map[aliasTarget]time.Time{},
+		routes: routes, observed: routes.table.Load(), changeTimes: map[aliasTarget]time.Time{},
 		dropped: map[uint64]*route{},
 	}
 }
@@ -93,10 +92,8 @@ func (h *aliasHistory) ListFormerTargets(collection *milvusapi.Collection) (targ
 			collectionIDs = append(collectionIDs, former.collectionID)
 		}
 	}
-	// The record also has the changes before this proxy's start, and between two of its tables.
-	if len(collectionIDs) > 0 || time.Since(h.startTime) <= wal.ResendWindow {
-		collectionIDs = append(collectionIDs, catalog.ListFormerTargets(collection.GetCollection(), name)...)
-	}
+	// The record also has the changes that this proxy has not seen. Their time is unknown, so they do not expire.
+	collectionIDs = append(collectionIDs, catalog.ListFormerTargets(collection.GetCollection(), name)...)
 	slices.Sort(collectionIDs)
 	for _, collectionID := range slices.Compact(collectionIDs) {
 		target := cmp.Or(table.byID[collectionID], h.dropped[collectionID])

@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -53,8 +54,17 @@ func TestProxyThatStartsAfterAnAliasChangeFindsTheFormerTargetInTheRecord(t *tes
 	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 1}}))
 	require.Len(t, history.ListFormerTargets(current), 1)
 	assert.Equal(t, "first", history.ListFormerTargets(current)[0].GetName())
-	history.startTime = time.Now().Add(-2 * wal.ResendWindow)
-	assert.Empty(t, history.ListFormerTargets(current))
+}
+
+func TestOldProxyFindsAFormerTargetThatItsTablesNeverHad(t *testing.T) {
+	f := newNameFixture(t)
+	current := &milvusapi.Collection{Name: "first", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 1}}
+	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 2}}))
+	synctest.Test(t, func(t *testing.T) {
+		history := newAliasHistory(f.source.router)
+		time.Sleep(2 * wal.ResendWindow)
+		require.Len(t, history.ListFormerTargets(current), 1)
+	})
 }
 
 func TestKnownBugProxyThatStartsAfterTheDropOfAFormerTargetSendsAResendToTheNewOne(t *testing.T) {

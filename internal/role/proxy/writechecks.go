@@ -144,26 +144,31 @@ func (o *writeOperation) deleteAfterRead(ctx context.Context) error {
 	}
 }
 
-// forgetContentAfterDelivery withdraws the content hash of an unkeyed write once no resend can follow. The first
-// calls of a new connection can look like resends, and must not be refused for an equal write that has ended.
-func (o *writeOperation) forgetContentAfterDelivery(ctx context.Context) {
+// forgetContentAfterDelivery withdraws the content hash of an unkeyed write once no resend can follow: its client has
+// received the response, or has reset the call. The first calls of a new connection can look like resends, and must
+// not be refused for an equal write that has ended. It precedes the write, and finishWrite must follow that.
+func (o *writeOperation) forgetContentAfterDelivery(ctx context.Context) (finishWrite func()) {
 	if !o.request.NeedsDeliveryNotice || o.request.ContentHash == 0 {
-		return
+		return func() {}
 	}
 	// The callback retains no rows.
-	logs, requests := o.logs, []wal.Request(nil)
-	for _, part := range o.parts {
-		if part.isLogged {
-			requests = append(requests, wal.Request{
-				Log: part.request.Log, ID: o.template.ID, CollectionID: o.template.CollectionID,
-			})
-		}
-	}
+	logs, written := o.logs, make(chan []wal.Request, 1)
 	unary.RunAfterDelivery(ctx, func() {
-		for index := range requests {
-			logs.ForgetRequestPrefix(&requests[index])
+		for _, request := range <-written {
+			logs.ForgetRequestPrefix(&request)
 		}
 	})
+	return func() {
+		var requests []wal.Request
+		for _, part := range o.parts {
+			if part.isLogged || part.request.MayBeLogged {
+				requests = append(requests, wal.Request{
+					Log: part.request.Log, ID: o.template.ID, CollectionID: o.template.CollectionID,
+				})
+			}
+		}
+		written <- requests
+	}
 }
 
 // FindWrite implements milvusapi.ResendBackend.

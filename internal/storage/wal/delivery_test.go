@@ -144,3 +144,20 @@ func TestLookupUnderAFormerNameMakesTheOwnerReadTheDirectory(t *testing.T) {
 		require.ErrorIs(c, c.appendIf(delayed), ErrCollectionDropped)
 	})
 }
+
+func TestKnownBugDeliveredEqualWriteHidesAnUndeliveredOne(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.startOwner("a", Limits{})
+		undelivered, delivered := makeBlindWrite("1", "x"), makeBlindWrite("2", "x")
+		copy(delivered.ID[:RequestIDPrefixBytes], undelivered.ID[:])
+		c.requireLogged(undelivered)
+		c.requireLogged(delivered)
+		c.client.ForgetRequestPrefix(delivered)
+		time.Sleep(time.Second)
+		var violation error
+		if !c.hasRequestPrefix(undelivered) {
+			violation = errors.New("a resend does not find its first attempt")
+		}
+		knownbug.ExpectFailure(c, "BUG-111", violation)
+	})
+}
