@@ -11,6 +11,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
@@ -101,7 +102,15 @@ func mergeSettings(routed, stored *seguepb.CollectionRecord) *seguepb.Collection
 	return merged
 }
 
-func hasSameSettings(left, right *seguepb.CollectionRecord) bool {
+// hasSameSettings compares what a request that uses name can depend on.
+func hasSameSettings(left, right *seguepb.CollectionRecord, name string) bool {
+	selectAttributes := func(record *seguepb.CollectionRecord) map[string][]byte {
+		attributes := maps.Clone(record.GetAttributes())
+		maps.DeleteFunc(attributes, func(attribute string, _ []byte) bool {
+			return catalog.IsAttributeOfOtherName(attribute, name)
+		})
+		return attributes
+	}
 	return left == right || proto.Equal(left.GetSchema(), right.GetSchema()) &&
-		maps.EqualFunc(left.GetAttributes(), right.GetAttributes(), bytes.Equal)
+		maps.EqualFunc(selectAttributes(left), selectAttributes(right), bytes.Equal)
 }

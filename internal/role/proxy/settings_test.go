@@ -12,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // storeLoadState changes every record and the directory in the bucket, and sends no routing.
@@ -64,4 +65,21 @@ func TestListWithAnUnroutedNameIsUnavailable(t *testing.T) {
 	f.storeDirectory(2, map[string]uint64{"first": 1, "second": 2, "third": 3}, 1)
 	_, err := f.ShowCollections(t.Context(), &milvuspb.ShowCollectionsRequest{})
 	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+}
+
+func TestMoveOfAnotherNameToACollectionDoesNotInterruptItsRequests(t *testing.T) {
+	f := newNameFixture(t)
+	collection := f.source.router.table.Load().byName["first"]
+	for index, movedName := range []string{"live", "first"} {
+		revision := uint64(2 + index)
+		f.source.router.readRecord = func(context.Context, uint64) (*seguepb.CollectionRecord, error) {
+			record := proto.CloneOf(collection.GetCollection())
+			record.Header = &seguepb.RecordHeader{Epoch: 1, Revision: revision}
+			predecessors := []*seguepb.CollectionRecord{f.routing.GetCollections()[1].GetCollection()}
+			return record, catalog.AddPredecessors(record, movedName, predecessors)
+		}
+		f.storeDirectory(revision, map[string]uint64{"first": 1, "second": 2}, 1)
+		require.NoError(t, f.source.ReadNames(t.Context()))
+		require.Equal(t, movedName == "first", errors.Is(f.source.router.checkName(collection), milvusapi.ErrStaleName))
+	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,8 @@ const (
 	// formerTargetsPrefix precedes a name in the attribute that has the IDs of its earlier collections, latest first.
 	formerTargetsPrefix  = "catalog.former_targets."
 	maxFormerTargetCount = 8
+	// maxFormerTargetNameCount bounds these attributes of one record, since a dropped alias leaves its own behind.
+	maxFormerTargetNameCount = 128
 )
 
 // ListFormerTargets returns the last collections that had name before that of record.
@@ -48,5 +51,11 @@ func setFormerTargets(
 		record.Attributes = map[string][]byte{}
 	}
 	record.Attributes[formerTargetsPrefix+name] = []byte(value)
+	otherAttributes := slices.DeleteFunc(slices.Sorted(maps.Keys(record.Attributes)), func(attribute string) bool {
+		return !strings.HasPrefix(attribute, formerTargetsPrefix) || attribute == formerTargetsPrefix+name
+	})
+	if len(otherAttributes) >= maxFormerTargetNameCount {
+		delete(record.Attributes, otherAttributes[0])
+	}
 	return true
 }

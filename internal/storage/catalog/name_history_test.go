@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -32,4 +33,14 @@ func TestNameReleasePassesOnTheKeysOfEarlierCollections(t *testing.T) {
 		predecessors = []*seguepb.CollectionRecord{newNameRelease("items", record).GetCollection()}
 	}
 	require.Equal(t, []string{"id", "sku"}, ListPreviousKeys(record, "items"))
+}
+
+func TestRecordKeepsTheFormerTargetsOfALimitedNumberOfNames(t *testing.T) {
+	record := &seguepb.CollectionRecord{Id: 2}
+	for index := range 2 * maxFormerTargetNameCount {
+		name := fmt.Sprint("alias_", index)
+		require.NoError(t, AddPredecessors(record, name, []*seguepb.CollectionRecord{{Id: 1}}))
+		require.Equal(t, []uint64{1}, ListFormerTargets(record, name))
+	}
+	require.Len(t, record.GetAttributes(), maxFormerTargetNameCount)
 }

@@ -27,6 +27,16 @@ func ListAddedFields(record *seguepb.CollectionRecord, name string) []string {
 	return strings.Fields(string(record.GetAttributes()[addedFieldsPrefix+name]))
 }
 
+// IsAttributeOfOtherName reports whether attribute describes the earlier collections of a name other than name.
+func IsAttributeOfOtherName(attribute, name string) bool {
+	for _, prefix := range []string{previousKeysPrefix, addedFieldsPrefix, formerTargetsPrefix} {
+		if describedName, hasPrefix := strings.CutPrefix(attribute, prefix); hasPrefix {
+			return describedName != name
+		}
+	}
+	return false
+}
+
 // AddPredecessors stores in record that it takes name after predecessors. It returns ErrUnchanged if that adds nothing.
 func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors []*seguepb.CollectionRecord) error {
 	var keyNames, addedNames []string
