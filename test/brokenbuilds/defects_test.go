@@ -96,6 +96,13 @@ var defects = []defect{
 		original:        "minGeneration > generation {",
 		replacement:     "minGeneration > generation+1 {",
 		expectedRules:   []history.Rule{history.RuleRollback},
+		expectedMessage: "does not name the commit",
+	},
+	{
+		name: "old-binary-skips-gate-and-lower-bound", path: "internal/cluster/gate/gate.go",
+		original:        "minGeneration > generation {",
+		replacement:     "minGeneration > generation+1 {",
+		expectedRules:   []history.Rule{history.RuleRollback},
 		expectedMessage: "the old node .* after the commit",
 		nextChange: &defect{
 			path:     "internal/cluster/gate/bound.go",
@@ -164,6 +171,16 @@ var defects = []defect{
 	},
 	{
 		name: "delete-by-filter-has-no-condition", path: "internal/storage/wal/admission.go",
+		original: "	admitted, response := t.enqueueRequest(request, candidate, conflict)\n",
+		replacement: `	if request.DependsOnRead && len(request.Append.Records) > 0 {
+		conflict = nil
+	}
+	admitted, response := t.enqueueRequest(request, candidate, conflict)
+`,
+		expectedRules: []history.Rule{history.RuleCallOrder},
+	},
+	{
+		name: "delete-by-filter-ignores-its-token", path: "internal/storage/wal/admission.go",
 		original:      "isTokenValid := request.Token.Term == t.nonce",
 		replacement:   "isTokenValid := request.DependsOnRead || request.Token.Term == t.nonce",
 		expectedRules: []history.Rule{history.RuleCallOrder},

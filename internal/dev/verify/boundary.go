@@ -118,6 +118,10 @@ func (r *run) addOldNode(ctx context.Context, role string) (id string, err error
 	id, err = r.cluster.AddNode(ctx, role, localcluster.NodeOptions{Generation: localcluster.OldGeneration})
 	if exit, exited := errors.AsType[*localcluster.ExitError](err); exited && exit.ExitCode == refusedExitCode {
 		r.addEvent("an old %s node was refused", role)
+		// The check of the lower bound also refuses an old binary, and would mask a defect of the gate.
+		if !strings.Contains(exit.Output, "the cluster has committed to generation") {
+			r.addViolation(history.RuleRollback, "the refusal of an old %s node does not name the commit: %v", role, exit)
+		}
 		return "", nil
 	} else if err != nil {
 		return "", fmt.Errorf("add an old %s node: %w", role, err)
