@@ -2,7 +2,7 @@
 
 **Finder.** The developers' own benchmark runs.
 
-**State.** Open. No fix was attempted after [BUG-603](bug-603-retries-sustain-an-overload.md).
+**State.** Open. One cause, in `bench`, was changed. No fix of the servers was attempted after [BUG-603](bug-603-retries-sustain-an-overload.md).
 
 **Symptom.** One run each of bc8222b, on an otherwise idle 32-core AMD EPYC virtual machine, with `--dir` on tmpfs. Neither had a violation.
 
@@ -16,10 +16,26 @@
 
 `pangolin` exceeded the host before its upgrade began, and did not convert within the 150 s. [Earlier runs](overload.md) took 1.8 to 2.0 ms per search.
 
-**Probable causes.** None was confirmed on a cluster.
+**Beside the previous release.** `pangolin --seed 1 --warmup 3s --baseline 20s --tail 1s --until restarted --timeout 45s`, alternated. Three of the six runs timed out during the initial indexing,
+and the restart of some others was cut short.
 
-- Searches cost more since the recall fix ([performance.md](../docs/performance.md)), and the work for a read that another shard refuses is wasted.
-- A shedding node chooses by rank among the reads of the last 10 ms. Nodes that get a processor at different times therefore answer different reads, and a search needs all shards.
-  `TestKnownBugDescheduledNodesAnswerDifferentReads` simulates an extreme case, with a goodput of 1% of the capacity.
-- Most of the write stall is in `bench` itself: that figure covers acknowledged writes, and a request times out after 10 s. Each write twice takes the model's `RWMutex` exclusively, and then
-  waits for all checks of searches, in a process that lacks processors. Beyond 30,000 waiting writes, `bench` counts a write as failed without sending it. The runs do not show how many failed in the servers.
+| | a3fa6a5, two runs | f22e908, one run |
+| --- | --- | --- |
+| Failed searches | 24,229 and 9,052 | 252,313 |
+| Failed writes | 2,777 and 265 | 9,293 |
+| `write_stall_seconds` | 9.6 and 17.5 | 28.7 |
+| Server CPU ms per search, before the restart | 2.2 and 2.3 | 3.7 |
+
+So a3fa6a5 fails too, but only once the restart begins.
+
+**Causes.** The figures are from six runs of `pangolin --generation 2 --search-rate 11000 --seed 1 --warmup 3s --baseline 25s`, three of them without the rule of
+[BUG-742](bug-742-refused-read-skips-a-replica.md). They answered 5,732 to 7,354 searches/s.
+
+| Suspect | Finding |
+| --- | --- |
+| The cost of a search | The main cause. An answer took 3.7 to 4.9 CPU ms, so 32 cores cannot answer 9,000 per second. Searches cost more since the recall fix ([performance.md](../docs/performance.md)). |
+| Nodes that shed different reads | Not a cause here. Nodes refused at most 4,796 calls in a run, and the proxies refused 177,398 to 324,449 searches. `TestKnownBugDescheduledNodesAnswerDifferentReads` still shows that weakness in a simulation. |
+| The lock of `bench`'s model | Each write twice took an `RWMutex` exclusively, and so waited until all blocked checks had got a processor. It is now a `Mutex`. No write failed in these runs, and the longest stall was 11 to 15 s. They have no upgrade, so they do not measure the change alone. |
+| Hedges | 177,345 to 223,373 in a run, about one per answered search of 15 calls. |
+
+The remaining stall was not divided between the servers and `bench`, whose own loopback echo had a p99 of up to 2.5 s.

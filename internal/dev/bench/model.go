@@ -87,7 +87,8 @@ type model struct {
 	firstProductsOnce sync.Once
 	firstProducts     []product
 
-	mutex    sync.RWMutex
+	// With an RWMutex, each write would wait until every check that the previous write has blocked gets a processor.
+	mutex    sync.Mutex
 	keys     pagedSlice[keyState]
 	events   pagedSlice[event]
 	liveKeys pagedSlice[int32]
@@ -247,8 +248,8 @@ func (m *model) getKeyLocked(version int64) (key int64, isPut bool) {
 
 // listBucket returns every key that the bucket has had.
 func (m *model) listBucket(bucket int64) (keys []int64) {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	for key := bucket; key < int64(m.keys.length); key += m.bucketCount {
 		keys = append(keys, key)
 	}
@@ -257,8 +258,8 @@ func (m *model) listBucket(bucket int64) (keys []int64) {
 
 // sampleRecentKeys returns distinct keys of the last recentCount events, the newest most often.
 func (m *model) sampleRecentKeys(count, recentCount int, random *rand.Rand) (keys []int64) {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	seen := map[int32]bool{}
 	for range min(count, m.events.length) {
 		age := int(math.Pow(random.Float64(), 3) * float64(min(recentCount, m.events.length)))
@@ -272,12 +273,12 @@ func (m *model) sampleRecentKeys(count, recentCount int, random *rand.Rand) (key
 
 // beginCount is called before a strong count. The result, called after it, returns the count's bounds.
 func (m *model) beginCount() (getBounds func() (low, high int64)) {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	acknowledged := m.acknowledgedRows
 	return func() (low, high int64) {
-		m.mutex.RLock()
-		defer m.mutex.RUnlock()
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
 		return m.loadedCount + acknowledged[insertWrite] - m.sentRows[deleteWrite], m.loadedCount + m.sentRows[insertWrite] - acknowledged[deleteWrite]
 	}
 }

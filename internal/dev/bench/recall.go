@@ -46,8 +46,8 @@ func computeRecall(ctx context.Context, m *model, samples []*recallSample) {
 	if len(samples) == 0 {
 		return
 	}
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	// The loaded rows come first and bound the distances, so that few later versions need a test for liveness.
 	lifetimes := listLifetimes(m)
 	nearestBySample := make([][]float32, len(samples))
