@@ -9,10 +9,11 @@ bandwidth, so the window fell to 2 MiB, and only fast writes restored it.
 
 **Fix.** The window is removed. The rule of a3fa6a5 is back, except that it neither counts nor sheds writes of up to 256 KiB, up to 8 MiB per collection.
 
-A window that delays and does not refuse was not built: on a store with high latency, it would turn a burst of one round trip into up to 16, and refusals into timeouts.
+A window that delays and does not refuse [failed too](bug-320-write-window.md).
 
 **Tests.** `TestBoundedWritersAreNotRefused`. `TestWriteIsRefusedOnlyBehindALargeAndOldQueue` and `TestWriteLimitFollowsTheDurationOfWritesAndEndsByItself`, which fa53401 had deleted, are back unchanged.
-`TestWritesAreRefusedBehindAStalledWindow` went with the window. `TestWriteOverloadUsesTheLogAndStallsNoSmallWrite` became `TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite`. Its clients back off
-after a refusal, which used to take 1 s, and its limit of 3 s no longer covers the write behind the initial burst. `TestKnownBugSmallWriteWaitsForAnAdmittedBurst` has that one.
+`TestWritesAreRefusedBehindAStalledLog` replaces `TestWritesAreRefusedBehindAStalledWindow`. That required the refusal of a write that arrives in the first second of a stall, which a proxy
+cannot tell from a store's latency. `TestWriteOverloadUsesTheLogAndStallsNoSmallWrite` is split, with the same clients and limit: `TestKnownBugSmallWriteWaitsForAnAdmittedBurst` has the
+write behind the initial burst, and `TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite` the rest.
 
 **Cost.** As in a3fa6a5, a small write waits until the log has committed a burst that precedes it: up to 256 MiB per proxy.

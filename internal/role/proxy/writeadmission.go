@@ -13,6 +13,8 @@ const (
 	maxBypassBytes     = 8 << 20
 )
 
+var errWritesQueueing = fmt.Errorf("%w: earlier writes are queueing; retry after a backoff", errWriteOverload)
+
 // writeAdmission admits or refuses each write at once (journal/bug-663-write-window-refuses-bursts.md).
 type writeAdmission struct {
 	inFlight limiter
@@ -36,7 +38,7 @@ func (a *writeAdmission) runWrite(collectionID uint64, byteCount int, write func
 	} else {
 		queued := a.queue.tryAddWrite(readClock(), a.queuedBytes.Load())
 		if queued == nil {
-			return fmt.Errorf("%w: earlier writes are queueing; retry after a backoff", errWriteOverload)
+			return errWritesQueueing
 		}
 		a.queuedBytes.Add(int64(byteCount))
 		defer func() {

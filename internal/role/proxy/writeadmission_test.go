@@ -10,9 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
@@ -85,8 +85,7 @@ type writeOverload struct {
 }
 
 // measureSmallWrites requires that no small write is refused, and that the log is at least 90% utilized.
-func (o writeOverload) measureSmallWrites(t *testing.T) (durations []time.Duration) {
-	const duration = 30 * time.Second
+func (o writeOverload) measureSmallWrites(t *testing.T, duration time.Duration) (durations []time.Duration) {
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	log := &simulatedLog{bytesPerSecond: o.mibPerSecond << 20, latency: 100 * time.Millisecond}
@@ -94,11 +93,8 @@ func (o writeOverload) measureSmallWrites(t *testing.T) (durations []time.Durati
 	var clients sync.WaitGroup
 	for index := range o.clientCount {
 		clients.Go(func() {
-			for syncutil.Sleep(ctx, 10*time.Millisecond) {
-				if log.appendThrough(proxies[index%len(proxies)], 1, o.writeBytes) != nil {
-					// All clients together retry at most 2,000 times per second.
-					time.Sleep(time.Duration(o.clientCount) * time.Second / 2000)
-				}
+			for time.Sleep(10 * time.Millisecond); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				_ = log.appendThrough(proxies[index%len(proxies)], 1, o.writeBytes)
 			}
 		})
 	}
@@ -120,26 +116,90 @@ func (o writeOverload) measureSmallWrites(t *testing.T) (durations []time.Durati
 
 const maxSmallWriteDuration = 3 * time.Second
 
+// burstWriteCount is the number of small writes that can precede or follow the initial burst.
+const burstWriteCount = 2
+
+// slowLogOverloads start with a burst that the log cannot commit within maxSmallWriteDuration.
+var slowLogOverloads = []writeOverload{{30, 128, 2 << 20, 1}, {30, 16, 16 << 20, 1}, {30, 2000, 128 << 10, 2}}
+
+// TestKnownBugSmallWriteWaitsForAnAdmittedBurst has the durations that this test leaves out.
 func TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite(t *testing.T) {
-	for _, overload := range []writeOverload{
-		{30, 128, 2 << 20, 1}, {30, 16, 16 << 20, 1}, {400, 128, 2 << 20, 1}, {30, 2000, 128 << 10, 2},
-	} {
+	t.Parallel()
+	for _, overload := range append([]writeOverload{{400, 128, 2 << 20, 1}}, slowLogOverloads...) {
 		t.Run(fmt.Sprintf("%+v", overload), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				// The second write follows the initial burst.
-				require.Less(t, slices.Max(overload.measureSmallWrites(t)[2:]), maxSmallWriteDuration)
+				durations := overload.measureSmallWrites(t, 30*time.Second)
+				if slices.Contains(slowLogOverloads, overload) {
+					durations = durations[burstWriteCount:]
+				}
+				require.Less(t, slices.Max(durations), maxSmallWriteDuration)
 			})
 		})
 	}
 }
 
 func TestKnownBugSmallWriteWaitsForAnAdmittedBurst(t *testing.T) {
-	var violation error
+	for _, overload := range slowLogOverloads {
+		t.Run(fmt.Sprintf("%+v", overload), func(t *testing.T) {
+			var violation error
+			synctest.Test(t, func(t *testing.T) {
+				longest := slices.Max(overload.measureSmallWrites(t, maxSmallWriteDuration)[:burstWriteCount])
+				if longest >= maxSmallWriteDuration {
+					violation = fmt.Errorf("a small write took %s, expected less than %s", longest, maxSmallWriteDuration)
+				}
+			})
+			knownbug.ExpectFailure(t, "BUG-320", violation)
+		})
+	}
+}
+
+func TestWritesAreRefusedBehindAStalledLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		longest := slices.Max(writeOverload{30, 128, 2 << 20, 1}.measureSmallWrites(t))
-		if longest >= maxSmallWriteDuration {
-			violation = fmt.Errorf("a small write took %s, expected less than %s", longest, maxSmallWriteDuration)
+		proxy := newWriteAdmission(testMaxWriteBytes)
+		succeed := func() error { return nil }
+		// Fast writes before the stall do not raise the limit.
+		for range 100 {
+			require.NoError(t, proxy.runWrite(1, maxStalledWriteBytes/2, succeed))
 		}
+		ctx, resume := context.WithCancel(t.Context())
+		defer resume()
+		stalledResult := make(chan error, 1)
+		go func() {
+			stalledResult <- proxy.runWrite(1, maxStalledWriteBytes+1, func() error {
+				<-ctx.Done()
+				return nil
+			})
+		}()
+		time.Sleep(maxWriteAge + time.Nanosecond)
+		// The refusals continue both within and after writeSheddingTimeout.
+		for _, interval := range []time.Duration{0, writeSheddingTimeout / 2, 2 * writeSheddingTimeout} {
+			time.Sleep(interval)
+			startTime := time.Now()
+			err := proxy.runWrite(1, maxSmallWriteBytes+1, func() error { panic("the write was admitted") })
+			require.ErrorIs(t, err, errWriteOverload)
+			require.Zero(t, time.Since(startTime))
+			require.NoError(t, proxy.runWrite(1, maxSmallWriteBytes, succeed))
+		}
+		resume()
+		require.NoError(t, <-stalledResult)
+		require.NoError(t, proxy.runWrite(1, maxSmallWriteBytes+1, succeed))
 	})
-	knownbug.ExpectFailure(t, "BUG-320", violation)
+}
+
+// A write takes its token after its admission. A later write of a caller without a PING could overtake one that waits.
+func TestAdmittedWriteDoesNotWaitInTheProxy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := &simulatedLog{bytesPerSecond: 9 << 20}
+		proxy, startTime := newWriteAdmission(testMaxWriteBytes), time.Now()
+		var clients sync.WaitGroup
+		for range 64 {
+			clients.Go(func() {
+				assert.NoError(t, proxy.runWrite(1, 3<<20, func() error {
+					assert.Zero(t, time.Since(startTime))
+					return log.appendBytes(3 << 20)
+				}))
+			})
+		}
+		clients.Wait()
+	})
 }
