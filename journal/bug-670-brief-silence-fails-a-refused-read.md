@@ -10,7 +10,7 @@
 
 **Test.** `TestRefusedReadWaitsForABrieflySilentReplica`, which failed without the fix.
 
-`TestNoReadIsRefusedWhileOneReplicaIsIdle` failed now and then on a loaded host. It also had a race of its own: a refusal of its first phase could arrive during the second, and
-the proxy then skipped that replica, as documented. The test now waits for those responses, and asserts the same.
+`TestNoReadIsRefusedWhileOneReplicaIsIdle` failed now and then on a loaded host. ca5dec1 took that for a race of the test, and made it wait. It was
+[BUG-740](bug-740-late-refusal-excludes-idle-replica.md).
 
 **Cost.** During the first second of a node's pause, such reads wait in the proxy instead of failing.

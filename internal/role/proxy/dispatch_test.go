@@ -23,14 +23,6 @@ func TestNoReadIsRefusedWhileOneReplicaIsIdle(t *testing.T) {
 		_, err := r.Count(t.Context(), collection, milvusapi.ReadOptions{})
 		require.ErrorIs(t, err, errReadOverload)
 	}
-	// A read ends when one shard is refused. The other shard's refusal must not arrive after the node has become idle.
-	idleNode := r.router.table.Load().byID[1].shards[0].nodes[2]
-	require.Equal(t, nodes[2].address, idleNode.address)
-	require.Eventually(t, func() bool {
-		idleNode.mutex.Lock()
-		defer idleNode.mutex.Unlock()
-		return idleNode.calls.countCalls() == 0
-	}, testTimeout, time.Millisecond)
 	nodes[2].hook.Store(nil)
 	for range 200 {
 		requireExactCount(t, r, collection)

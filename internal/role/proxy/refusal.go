@@ -30,9 +30,13 @@ func (r *read) findRefusedCall(shardIndex int) *call {
 	return nil
 }
 
-func (n *queryNode) recordRefusal(now time.Duration) { n.refusalTime.Store(int64(now)) }
+// recordRefusal takes the time at which the proxy admitted the refused read. A refusal can arrive after the node's
+// overload has ended, so its own time says nothing about a later read.
+func (n *queryNode) recordRefusal(readStartTime time.Duration) {
+	n.refusalTime.Store(int64(readStartTime))
+}
 
-// hasRefusedSince reports whether the node has refused any read for overload at or after startTime.
+// hasRefusedSince reports whether the node's last refusal for overload was of a read admitted at or after startTime.
 func (n *queryNode) hasRefusedSince(startTime time.Duration) bool {
 	return time.Duration(n.refusalTime.Load()) >= startTime
 }

@@ -2,13 +2,16 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -100,4 +103,42 @@ func TestRefusedReadWaitsForABrieflySilentReplica(t *testing.T) {
 	require.NoError(t, err)
 	_, err = r.dispatchCalls(startTime + 1100*time.Millisecond)
 	require.ErrorIs(t, err, errReadOverload)
+}
+
+func TestLateRefusalOfAnEarlierReadExcludesNoReplica(t *testing.T) {
+	nodes := startNodes(t, 2)
+	collection := makeCollection(nodes)
+	target := newTestReader(t, Config{}, collection).router.table.Load().byID[1]
+	busyNode, idleNode := target.shards[0].nodes[0], target.shards[0].nodes[1]
+	earlier := &read{admission: admission{startTime: readClock()}}
+	earlier.referenceCount.Store(2)
+
+	refused := &call{node: busyNode, startTime: earlier.startTime + 1, shardIndexes: []uint32{0}, state: callFailed}
+	refused.getResponse().Error = seguepb.ReadError_READ_ERROR_OVERLOADED
+	r := &read{route: target}
+	r.calls = []*call{refused}
+
+	frame, err := proto.Marshal(&seguepb.ReadResponse{Error: seguepb.ReadError_READ_ERROR_OVERLOADED})
+	require.NoError(t, err)
+	require.NoError(t, idleNode.finishCall(&call{read: earlier, node: idleNode}, frame, refused.startTime+1))
+	require.Same(t, idleNode, r.chooseNode(0, readClock()))
+}
+
+func TestKnownBugRefusedReadFailsWithoutAskingEveryReplica(t *testing.T) {
+	reader := newTestReader(t, Config{}, makeCollection(startNodes(t, 2)))
+	now := readClock()
+	r := &read{reader: reader, deadline: now + time.Minute}
+	r.resetShards(reader.router.table.Load().byID[1])
+	nodes := r.route.shards[0].nodes
+	r.calls = []*call{{node: nodes[0], startTime: now, shardIndexes: []uint32{0}, state: callFailed}}
+	r.calls[0].getResponse().Error = seguepb.ReadError_READ_ERROR_OVERLOADED
+	require.Same(t, nodes[1], r.chooseNode(0, now))
+
+	// That later read can belong to another collection, and so to another queue.
+	nodes[1].recordRefusal(now + 1)
+	var violation error
+	if r.chooseNode(0, now+2) == nil {
+		violation = errors.New("the read does not ask the second replica, which has refused only another read")
+	}
+	knownbug.ExpectFailure(t, "BUG-742", violation)
 }
