@@ -26,7 +26,8 @@ and the restart of some others was cut short.
 | `write_stall_seconds` | 9.6 and 17.5 | 28.7 |
 | Server CPU ms per search, before the restart | 2.2 and 2.3 | 3.7 |
 
-So a3fa6a5 fails too, but only once the restart begins.
+So a3fa6a5 fails too, but only once the restart begins. On a4df15f, `headline` also saturates the host, and [fails searches](../docs/performance.md) where a3fa6a5 fails none.
+The first error of each such run came from a query node, so the findings below may not hold for it.
 
 **Causes.** The figures are from six runs of `pangolin --generation 2 --search-rate 11000 --seed 1 --warmup 3s --baseline 25s`, three of them without the rule of
 [BUG-742](bug-742-refused-read-skips-a-replica.md). They answered 5,732 to 7,354 searches/s.
