@@ -11,3 +11,15 @@
 **Test.** `TestNewLeaderCountsItsPredecessorAsLostUnlessThatHandedOver`. The partition was also run on real processes, before and after the fix.
 
 **Cost.** One more read of etcd per election. Reads now also fail in a bucket outage that begins within a minute after a leader's crash, unless that coordinator has restarted (BUG-655).
+
+## Follow-ups
+
+An independent tester (a model) of roles and permits found two gaps in the listing of etcd.
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| Reads failed in a bucket outage after a crashed leader had been replaced at once under a new ID (BUG-728). | The replacement was in the listing, so it did not count as new. | `TestReplacementThatRegistersBeforeTheElectionReplacesTheLostLeader` |
+| A second election forgot a lost coordinator. That was shown in the simulation only. | Its registration had expired. | `TestLostCoordinatorIsRememberedAcrossAnElection` |
+
+The assignment now names the coordinators that are live or count as lost, and a new leader expects those. The listing serves only after a leader of an earlier release, or on an empty etcd.
+An election starts the minute again.

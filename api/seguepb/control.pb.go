@@ -1770,9 +1770,11 @@ type Assignment struct {
 	// One of several query nodes was lost without a decommission.
 	HasLostQueryNode bool `protobuf:"varint,6,opt,name=has_lost_query_node,json=hasLostQueryNode,proto3" json:"has_lost_query_node,omitempty"`
 	// Two query nodes have run at the same time. Earlier releases omit it.
-	HasQueryPeer  *bool `protobuf:"varint,7,opt,name=has_query_peer,json=hasQueryPeer,proto3,oneof" json:"has_query_peer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasQueryPeer *bool `protobuf:"varint,7,opt,name=has_query_peer,json=hasQueryPeer,proto3,oneof" json:"has_query_peer,omitempty"`
+	// The coordinators that are live or count as lost, sorted. Earlier releases omit them.
+	CoordinatorIds []string `protobuf:"bytes,8,rep,name=coordinator_ids,json=coordinatorIds,proto3" json:"coordinator_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -1852,6 +1854,13 @@ func (x *Assignment) GetHasQueryPeer() bool {
 		return *x.HasQueryPeer
 	}
 	return false
+}
+
+func (x *Assignment) GetCoordinatorIds() []string {
+	if x != nil {
+		return x.CoordinatorIds
+	}
+	return nil
 }
 
 // When the running grace periods of garbage collection began. The leader keeps them in etcd for its successor.
@@ -2290,7 +2299,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x17pending_index_row_count\x18\x02 \x01(\x04R\x14pendingIndexRowCount\x12\x1e\n" +
 	"\n" +
 	"compacting\x18\x03 \x01(\bR\n" +
-	"compacting\"\xc1\x02\n" +
+	"compacting\"\xea\x02\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\tR\anodeIds\x12.\n" +
@@ -2300,7 +2309,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x06drains\x18\x04 \x03(\v2\x12.segue.DrainRecordR\x06drains\x120\n" +
 	"\x14withdrawn_permit_ids\x18\x05 \x03(\tR\x12withdrawnPermitIds\x12-\n" +
 	"\x13has_lost_query_node\x18\x06 \x01(\bR\x10hasLostQueryNode\x12)\n" +
-	"\x0ehas_query_peer\x18\a \x01(\bH\x00R\fhasQueryPeer\x88\x01\x01B\x11\n" +
+	"\x0ehas_query_peer\x18\a \x01(\bH\x00R\fhasQueryPeer\x88\x01\x01\x12'\n" +
+	"\x0fcoordinator_ids\x18\b \x03(\tR\x0ecoordinatorIdsB\x11\n" +
 	"\x0f_has_query_peer\"\xaf\x01\n" +
 	"\n" +
 	"GraceTimes\x12D\n" +

@@ -38,13 +38,16 @@ func (p *process) discoverLeader(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryInterval)
 	defer cancel()
 	addresses := listOtherAddresses(p.env.GetDirective(), p.env.Registration.GetAddress())
+	previous := p.env.leader.Load()
 	var running sync.WaitGroup
 	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), discoveryPeerCount)] {
 		running.Go(func() {
 			peer := seguepb.NewPeerClient(p.env.Peers.GetTransientConnection(addresses[index]))
 			sender, err := peer.GetLeader(ctx, &seguepb.GetLeaderRequest{})
 			known := p.env.directiveSender.Load()
-			if err == nil && sender.GetClusterId() == known.GetClusterId() && sender.GetEpoch() > known.GetEpoch() {
+			isLater := err == nil && sender.GetClusterId() == known.GetClusterId() && sender.GetEpoch() > known.GetEpoch()
+			// etcd or another peer may have named a newer leader during the call.
+			if isLater && p.env.leader.Load() == previous {
 				p.setLeader(sender.GetAddress())
 			}
 		})

@@ -15,12 +15,15 @@ import (
 
 // A paused process and a dead host are both silent, so only a later event decides whether the node starts.
 func TestTheDuplicateOfAPausedNodeDoesNotStart(t *testing.T) {
-	for _, event := range []string{"it resumes", "it exits", "its registration expires"} {
+	for event, features := range map[string]feature.Set{
+		"it resumes": feature.PeerService, "it resumes in the first release": 0, "it exits": 0,
+		"its registration expires": feature.PeerService,
+	} {
 		t.Run(event, func(t *testing.T) {
 			f := newFixture(t)
 			registrationContext, endRegistration := context.WithCancel(t.Context())
 			defer endRegistration()
-			listener := f.registerPeerUntil(registrationContext, f.config.ID, feature.Set(0))
+			listener := f.registerPeerUntil(registrationContext, f.config.ID, features)
 			f.startNode()
 			require.Eventually(t, func() bool {
 				nodes, _ := f.registry.ListNodes(t.Context())
@@ -31,6 +34,15 @@ func TestTheDuplicateOfAPausedNodeDoesNotStart(t *testing.T) {
 			f.requireNotStarted()
 			switch event {
 			case "it resumes":
+				nodes, err := f.registry.ListNodesInRegistrationOrder(t.Context())
+				require.NoError(t, err)
+				server := NewServer()
+				seguepb.RegisterPeerServer(server, peerService{env: &Env{Registration: nodes[0]}})
+				defer server.Stop()
+				go func() { _ = server.Serve(listener) }()
+				require.ErrorIs(t, f.waitForExit(), ErrDuplicateID)
+				f.requireNotStarted()
+			case "it resumes in the first release":
 				servePeer(t, listener, nil)
 				require.ErrorIs(t, f.waitForExit(), ErrDuplicateID)
 				f.requireNotStarted()

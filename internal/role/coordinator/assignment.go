@@ -47,7 +47,7 @@ type persistence struct {
 // updateAssignmentLocked encodes the state of this pass if it differs from that of the previous one.
 func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 	next := &seguepb.Assignment{LogOwners: s.listLogOwnersLocked(), HasLostQueryNode: s.hasLostQueryNode}
-	next.HasQueryPeer = new(s.hasQueryPeer)
+	next.HasQueryPeer, next.CoordinatorIds = new(s.hasQueryPeer), s.listKnownCoordinatorsLocked()
 	for _, id := range s.nodeIDs {
 		if node := s.nodes[id]; node.drain.granted || node.drain.operatorRequested || node.isLeaving {
 			next.Drains = append(next.Drains, &seguepb.DrainRecord{
@@ -62,6 +62,7 @@ func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 		slices.Equal(next.GetWithdrawnPermitIds(), s.assignment.GetWithdrawnPermitIds()) &&
 		next.GetHasLostQueryNode() == s.assignment.GetHasLostQueryNode() &&
 		next.GetHasQueryPeer() == s.assignment.GetHasQueryPeer() &&
+		slices.Equal(next.GetCoordinatorIds(), s.assignment.GetCoordinatorIds()) &&
 		maps.EqualFunc(s.replicas, s.savedReplicas, slices.Equal) {
 		if s.storedRevision >= s.assignmentRevision {
 			s.storedRevision = s.revision
@@ -111,7 +112,7 @@ func (s *scheduler) restoreAssignment(stored *seguepb.Assignment) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.restored = true
-	s.hasLostQueryNode = stored.GetHasLostQueryNode()
+	s.hasLostQueryNode, s.storedCoordinatorIDs = stored.GetHasLostQueryNode(), stored.GetCoordinatorIds()
 	s.hasQueryPeer = stored.GetHasQueryPeer() || stored.HasQueryPeer == nil && len(stored.GetNodeIds()) > 1
 	for _, id := range stored.GetWithdrawnPermitIds() {
 		s.withdrawnPermits[id] = true

@@ -14,18 +14,27 @@ import (
 )
 
 func TestPermitDoesNotCountANodeThatHasBecomeUnreachable(t *testing.T) {
+	t.Run("refused", func(t *testing.T) {
+		checkUnreachableNodeBlocksPermit(t, func(c *testCluster, address string) { c.unreachableAddress = address })
+	})
+	t.Run("silent", func(t *testing.T) {
+		checkUnreachableNodeBlocksPermit(t, func(c *testCluster, address string) { c.silentAddress = address })
+	})
+}
+
+func checkUnreachableNodeBlocksPermit(t *testing.T, setFaultyAddress func(c *testCluster, address string)) {
 	for _, role := range []string{node.CapabilityQuery, node.CapabilityLog, node.CapabilityCompact} {
 		runSimulation(t, Config{}, func(c *testCluster) {
 			c.startNodes(1, 2)
 			c.startNode("compact-0", 1, node.CapabilityCompact)
 			c.startNode("compact-1", 1, node.CapabilityCompact)
 			c.createCollection("items", 1)
-			c.runLocked(func() { c.silentAddress = role + "-1" })
+			c.runLocked(func() { setFaultyAddress(c, role+"-1") })
 			c.requestDrain(role + "-0")
 			time.Sleep(time.Minute)
 			require.False(c, c.getDirective(role+"-0").GetDrainPermitted(), role)
 			require.Contains(c, c.getFault(role+"-1"), "cannot connect")
-			c.runLocked(func() { c.silentAddress = "" })
+			c.runLocked(func() { setFaultyAddress(c, "") })
 			c.waitForPermit(role + "-0")
 		})
 	}

@@ -105,6 +105,10 @@ type scheduler struct {
 	coordinatorLossTimes map[string]time.Time
 	// seenCoordinatorIDs has each coordinator that has been live in this term.
 	seenCoordinatorIDs map[string]bool
+	// storedCoordinatorIDs are those that the predecessor knew.
+	storedCoordinatorIDs []string
+	// replacementTimes has, by the ID of a lost coordinator, when one with a new ID replaced it.
+	replacementTimes map[string]time.Time
 
 	replicas placement.Replicas
 	// logs has a constant length, which may be read without the mutex.
@@ -152,6 +156,7 @@ func newScheduler(config Config, logger *slog.Logger, leaderID string, mirror *c
 
 		coordinatorLossTimes: map[string]time.Time{},
 		seenCoordinatorIDs:   map[string]bool{},
+		replacementTimes:     map[string]time.Time{},
 		portProbeRequested:   make(chan struct{}, 1),
 		withdrawnPermits:     map[string]bool{},
 		writeProbeRequested:  make(chan struct{}, 1),

@@ -15,16 +15,44 @@ const lostCoordinatorRetention = time.Minute
 // bucketSilenceTimeout is less than the 4 s for which the bucket shows the claim of another etcd before it succeeds.
 const bucketSilenceTimeout = 3500 * time.Millisecond
 
-// expectCoordinators counts each coordinator of registrations without a drain permit as lost until it reports.
-// The previous leader is one of them, and may only be cut off. Call it before the first session.
+// expectCoordinators counts each coordinator that the previous leader knew as lost until it reports, unless it has a
+// drain permit. That leader is one of them, and may only be cut off. If it has stored no IDs, those of registrations
+// count. Call it before the first session.
 func (s *scheduler) expectCoordinators(registrations []*seguepb.NodeRegistration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, registration := range registrations {
-		id := registration.GetId()
-		isPermitted := s.nodes[id] != nil && s.nodes[id].drain.granted
-		if slices.Contains(registration.GetCapabilities(), placement.CapabilityCoordinate) && !isPermitted {
+	nodeIDs := s.storedCoordinatorIDs
+	if len(nodeIDs) == 0 {
+		for _, registration := range registrations {
+			if slices.Contains(registration.GetCapabilities(), placement.CapabilityCoordinate) {
+				nodeIDs = append(nodeIDs, registration.GetId())
+			}
+		}
+	}
+	for _, id := range nodeIDs {
+		if s.nodes[id] == nil || !s.nodes[id].drain.granted {
 			s.coordinatorLossTimes[id], s.seenCoordinatorIDs[id] = time.Now(), true
+		}
+	}
+}
+
+// listKnownCoordinatorsLocked returns the value of Assignment.coordinator_ids.
+func (s *scheduler) listKnownCoordinatorsLocked() []string {
+	nodeIDs := slices.Collect(maps.Keys(s.coordinatorLossTimes))
+	for _, node := range s.listLiveNodesLocked(placement.CapabilityCoordinate) {
+		nodeIDs = append(nodeIDs, node.registration.GetId())
+	}
+	slices.Sort(nodeIDs)
+	return nodeIDs
+}
+
+// replaceLostCoordinatorLocked forgets one coordinator that was lost at replacementTime.
+func (s *scheduler) replaceLostCoordinatorLocked(replacementTime time.Time) {
+	for _, id := range slices.Sorted(maps.Keys(s.coordinatorLossTimes)) {
+		if !s.coordinatorLossTimes[id].After(replacementTime) {
+			delete(s.coordinatorLossTimes, id)
+			s.replacementTimes[id] = replacementTime
+			return
 		}
 	}
 }
@@ -35,11 +63,15 @@ func (s *scheduler) recordCoordinatorLivenessLocked(node *nodeState, now time.Ti
 	switch {
 	case !node.hasCapability(placement.CapabilityCoordinate):
 	case node.live:
-		// A coordinator with a new ID replaces a lost one. It needs the bucket to start, so no isolated zone has one.
-		if !s.seenCoordinatorIDs[id] && s.bucketReachable && len(s.coordinatorLossTimes) > 0 {
-			delete(s.coordinatorLossTimes, slices.Min(slices.Collect(maps.Keys(s.coordinatorLossTimes))))
-		}
 		delete(s.coordinatorLossTimes, id)
+		if replacementTime, wasReplaced := s.replacementTimes[id]; wasReplaced {
+			// This coordinator has only reported late, so its replacement is that of another.
+			delete(s.replacementTimes, id)
+			s.replaceLostCoordinatorLocked(replacementTime)
+		} else if !s.seenCoordinatorIDs[id] && s.bucketReachable {
+			// A coordinator with a new ID replaces a lost one. It needs the bucket to start, so no isolated zone has one.
+			s.replaceLostCoordinatorLocked(now)
+		}
 		s.seenCoordinatorIDs[id] = true
 	case !node.drain.delivered:
 		s.coordinatorLossTimes[id] = now

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -71,6 +72,46 @@ func TestNewLeaderCountsItsPredecessorAsLostUnlessThatHandedOver(t *testing.T) {
 			require.Equal(c, !isHandover, c.getDirective("log-0").GetMayBeSuperseded())
 		})
 	}
+}
+
+func TestReplacementThatRegistersBeforeTheElectionReplacesTheLostLeader(t *testing.T) {
+	// The ID decides which loss the replacement takes first.
+	for _, leaderID := range []string{"coordinate-0", "coordinate-1"} {
+		runSimulation(t, Config{}, func(c *testCluster) {
+			c.nextWinnerID = leaderID
+			c.startNodes(1, 1)
+			time.Sleep(time.Second)
+			_, standbyID := c.getCoordinatorIDs()
+			c.runLocked(func() {
+				c.extraRegistrations = append(c.extraRegistrations, c.nodes[leaderID].registration)
+				c.nextWinnerID, c.nodes[standbyID].paused = standbyID, true
+			})
+			c.stopNode(leaderID)
+			c.startNode("coordinate-2", 1, node.CapabilityCoordinate)
+			time.Sleep(3 * time.Second)
+			c.runLocked(func() { c.extraRegistrations, c.nodes[standbyID].paused = nil, false })
+			time.Sleep(2 * time.Second)
+			c.failLeaderRequests("")
+			time.Sleep(10 * time.Second)
+			require.False(c, c.getDirective("log-0").GetMayBeSuperseded())
+		})
+	}
+}
+
+func TestLostCoordinatorIsRememberedAcrossAnElection(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		leaderID, standbyID := c.getCoordinatorIDs()
+		c.stopNode(standbyID)
+		time.Sleep(10 * time.Second)
+		c.stopNode(leaderID)
+		time.Sleep(time.Second)
+		c.startNode(leaderID, 1, node.CapabilityCoordinate)
+		time.Sleep(5 * time.Second)
+		c.failLeaderRequests("")
+		time.Sleep(10 * time.Second)
+		require.True(c, c.getDirective("log-0").GetMayBeSuperseded())
+	})
 }
 
 func TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd(t *testing.T) {
