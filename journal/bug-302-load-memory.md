@@ -35,4 +35,5 @@ Files in memory are outside the heap, and have their own limit of half the memor
 A load may now fill 90% (`TestStoredRowsLoadWhenTheHeapHasNoRoomForUnflushedOnes`), so it protects less against a fragmented heap.
 
 **Still open.** The same tester's import ended query nodes under an `RLIMIT_DATA` of 600 MiB (1.5 million rows of 128-d in 16 shards) and of 300 MiB. By reading, the separate limits of
-the waiting log records and of the rows add up to more than the heap. No test shows that crash.
+the waiting log records and of the rows add up to more than the heap. It did so in 4 of 5 runs at 600 MiB, also with the higher limit of a load,
+and five of six crashes were in `readTail`, whose limit is per log. No test shows that crash.

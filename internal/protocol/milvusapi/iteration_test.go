@@ -156,15 +156,19 @@ func TestKnownBugIteratorOfTheGoSDKSurvivesALostView(t *testing.T) {
 func TestIteratorsWithTheSameRadiusHaveTheirOwnIDs(t *testing.T) {
 	backend, _ := startIterator(t.Context(), t)
 	request := makeSearch(t, []float32{1, 0}, "topk", "1", "metric_type", "L2", "iterator", "True", "radius", "5")
-	ids := map[uint64]bool{}
-	for range 20 {
-		// Iterators over the same rows may share a view.
-		backend.fingerprint = rand.Uint32()
-		response, err := NewServer(backend).Search(t.Context(), request)
-		require.NoError(t, err)
-		ids[response.GetSessionTs()>>fingerprintBits] = true
+	countIDs := func(iteratorCount int, getFingerprint func() uint32) int {
+		ids := map[uint64]bool{}
+		for range iteratorCount {
+			backend.fingerprint = getFingerprint()
+			response, err := NewServer(backend).Search(t.Context(), request)
+			require.NoError(t, err)
+			ids[response.GetSessionTs()>>fingerprintBits] = true
+		}
+		return len(ids)
 	}
-	require.Greater(t, len(ids), 10)
+	require.Greater(t, countIDs(20, rand.Uint32), 10)
+	// Iterators over the same rows may share a view, but each must have a choice if its ID is in use.
+	require.Equal(t, radiusIDChoices, countIDs(500, func() uint32 { return 7 }))
 }
 
 func TestRowFilterIsNotSplitWithinAStringLiteral(t *testing.T) {
