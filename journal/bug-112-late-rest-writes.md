@@ -23,5 +23,4 @@ exists without the client. Stalls under 400 ms and stalled catalog calls are not
 the client writes B, then sends A on the idle connection, and waits. The servers receive the same bytes at the same times. The row must end as B in 1, and as A in 2. A refusal in 2 would refuse every write on a
 reused connection, and the same pair exists for a new connection that is delayed with its request. An exchange with the client would tell them apart, but HTTP/1 obliges a client to none. This proof does not cover stalls that the proxy can observe.
 
-**A false stall.** An HTTP client can open a spare connection and use it later, which the proxy takes for a stall. One insert of 68 ms in a run of `verify` under heavy load got an unknown outcome, probably for that
-reason; it was not reproduced. The proxy sees the same for a request that a relay holds after the connection, so without that refusal the tester's case would undo later writes again.
+**A false stall** is [BUG-721](bug-721-spare-rest-connection.md).

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -30,9 +29,20 @@ type requestArrival struct {
 
 type requestArrivalKey struct{}
 
+// restConnection makes the first byte after a response the start of the next request.
+type restConnection struct{ *prefixedConnection }
+
+// Write follows the last byte of a request, since the HTTP server discards an unread body before it responds.
+func (c restConnection) Write(data []byte) (int, error) {
+	if socket, hasDescriptor := getSocket(c.Conn).(*rawsocket.Conn); hasDescriptor {
+		socket.ResetFirstByteTime()
+	}
+	return c.Conn.Write(data)
+}
+
 // newRESTConnectionContext is the ConnContext of the REST server.
 func newRESTConnectionContext(ctx context.Context, connection net.Conn) context.Context {
-	accepted := connection.(*prefixedConnection)
+	accepted := connection.(restConnection)
 	socket, hasDescriptor := getSocket(accepted.Conn).(*rawsocket.Conn)
 	if hasDescriptor {
 		ctx = unary.WithCallerCheck(ctx, socket.CheckPeerOpen)
@@ -68,12 +78,7 @@ type observedBody struct {
 
 func (b observedBody) Read(buffer []byte) (int, error) {
 	defer b.arrival.recordWait(time.Now())
-	byteCount, err := b.ReadCloser.Read(buffer)
-	// This precedes the response, and so the next request. After an unread body, that request counts as older.
-	if errors.Is(err, io.EOF) && b.arrival.socket != nil {
-		b.arrival.socket.ResetFirstByteTime()
-	}
-	return byteCount, err
+	return b.ReadCloser.Read(buffer)
 }
 
 // getStallTime returns the time since which the REST client of ctx may have abandoned its request, or zero.

@@ -26,6 +26,7 @@ import (
 const restRequest = "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\n{}"
 
 // connectREST returns a connection to a server that calls handle after it has read a request.
+// It leaves the body of the path /unread to the HTTP server.
 func connectREST(t *testing.T, handle func(context.Context)) net.Conn {
 	return connectWrappedREST(t, func(listener net.Listener) net.Listener { return listener }, handle)
 }
@@ -35,8 +36,10 @@ func connectWrappedREST(t *testing.T, wrap func(net.Listener) net.Listener, hand
 	require.NoError(t, err)
 	server := &http.Server{ConnContext: newRESTConnectionContext, ReadHeaderTimeout: time.Minute}
 	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		_, err := io.ReadAll(observeArrival(request).Body)
-		assert.NoError(t, err)
+		if request = observeArrival(request); request.URL.Path != "/unread" {
+			_, err := io.ReadAll(request.Body)
+			assert.NoError(t, err)
+		}
 		handle(request.Context())
 	})
 	queue := newConnectionQueue(listener.Addr())
@@ -46,6 +49,15 @@ func connectWrappedREST(t *testing.T, wrap func(net.Listener) net.Listener, hand
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = errors.Join(connection.Close(), listener.Close(), server.Close()) })
 	return connection
+}
+
+// sendRESTRequest returns after the response.
+func sendRESTRequest(t *testing.T, connection net.Conn, request string) {
+	_, err := io.WriteString(connection, request)
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
 }
 
 // delayRESTUpsert upserts the value 1 for key 7 over REST, after earlierCount such requests on the same connection.
@@ -118,11 +130,7 @@ func TestStallWithinATLSRecordOfALaterRequestIsDetected(t *testing.T) {
 		func(ctx context.Context) { stallTimes <- getStallTime(ctx) })}
 	connection := tls.Client(socket, clientConfig)
 	sendRequest := func() time.Time {
-		_, err := io.WriteString(connection, restRequest)
-		require.NoError(t, err)
-		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
+		sendRESTRequest(t, connection, restRequest)
 		return <-stallTimes
 	}
 	sendRequest()
@@ -130,6 +138,31 @@ func TestStallWithinATLSRecordOfALaterRequestIsDetected(t *testing.T) {
 	socket.isStalling = true
 	sendTime := time.Now()
 	require.True(t, sendRequest().After(sendTime), "the stall begins with the request, and not with the idle time")
+}
+
+func TestIdleTimeAfterAnUnreadBodyIsNoStall(t *testing.T) {
+	for _, unreadRequest := range []string{
+		"POST /unread HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\n{}",
+		"GET /unread HTTP/1.1\r\nHost: test\r\n\r\n",
+	} {
+		stallTimes := make(chan time.Time, 1)
+		connection := connectREST(t, func(ctx context.Context) { stallTimes <- getStallTime(ctx) })
+		sendRESTRequest(t, connection, unreadRequest)
+		<-stallTimes
+		time.Sleep(2 * minStallDuration)
+		sendTime := time.Now()
+		sendRESTRequest(t, connection, restRequest)
+		stallTime := <-stallTimes
+		assert.True(t, stallTime.IsZero() || stallTime.After(sendTime), "a stall precedes its request, after %q", unreadRequest)
+	}
+}
+
+func TestKnownBugFirstRESTWriteOnASpareConnectionIsRefused(t *testing.T) {
+	err := startLogFixture(t).delayRESTUpsert(0, 0, 7)
+	if err != nil {
+		require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+	}
+	knownbug.ExpectFailure(t, "BUG-721", err)
 }
 
 func TestStalledRESTWriteSucceedsIfItsKeysAreUnchanged(t *testing.T) {

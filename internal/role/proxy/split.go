@@ -72,7 +72,7 @@ func splitConnections(listener net.Listener, http2 *unary.Server, http1 *connect
 		case string(prefix) == http2Prefix:
 			http2.ServeConnection(getSocket(connection), unread)
 		default:
-			http1.addConnection(unread)
+			http1.addConnection(restConnection{unread})
 		}
 	})
 }
