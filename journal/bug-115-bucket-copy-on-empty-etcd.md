@@ -19,8 +19,29 @@ store changes only the first, and a restore in place only the second. A node wit
 
 **Cost.** One listing per start, and one object per name and per location, which released nodes ignore.
 
-**Rejected.** Refusing every unknown endpoint would stop a cluster whose store has only changed its address.
+## A replica with equal modification times
 
-**What remains.** While no other node runs, three kinds of copy pass. One that was taken before a node of this release had started has no trace of its origin.
-One at the same endpoint equals a restore in place. A replica with the same name and modification times answers every request as another endpoint of the original
-does, and a stopped cluster has no node that could compare the two. `TestKnownBugCopyWithTheSameNameAndModificationTimesIsAccepted` shows the last.
+On an empty etcd, a cluster started on a `cp --archive` of its store at another endpoint, and answered with 3 of 6 acknowledged rows. The modification time now identifies the bucket only if etcd has
+the bucket's name. All ten nodes of that case exit with 77, and a cluster that keeps its etcd still starts through a new address of its store.
+
+A starting node could also be the witness of another on the same copy, just before its own refusal. Only a witness that has passed its checks now admits an unknown name or location. That was shown only in a package test.
+
+**Tests.** `TestUnknownEndpointWithEqualModificationTimesNeedsTheClustersEtcd` and `TestStartingWitnessDoesNotAdmitACopyOfTheBucket`.
+
+**Cost.** An operator who changes the store's address and empties etcd in one stop must delete `bucket-names/`.
+
+## What remains
+
+While no other node runs, three kinds of copy pass. Each gives a node the same responses as a correct start, so no check can separate them.
+
+| Copy | The correct start that it equals |
+| --- | --- |
+| Taken before a node of this release had started | The first start of this release |
+| At the same endpoint | A restore in place |
+| With the same name and modification times, used with the cluster's own etcd | A new address of the store, after a crash at the time of the copy |
+
+A counter that the leader stores in both etcd and the bucket would expose a copy that is older than its last update. It cannot cover each write, since writes must continue without etcd, so it was not built.
+
+**A failed attempt.** Refusing every unknown endpoint refused the last kind, and also a cluster whose store had only changed its address:
+`TestBucketIsAcceptedAfterARestoreInPlaceAndThroughAnotherEndpoint` failed. A standalone node never has a witness, so each such change would stop it.
+`TestKnownBugCopyWithTheSameNameAndModificationTimesIsAccepted` shows the last kind.

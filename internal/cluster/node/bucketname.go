@@ -14,14 +14,14 @@ import (
 
 // recordBucketName stores the bucket's name and location in the bucket. Unless hasWitness is set, it returns
 // ErrBucketCopy if the bucket has only other names, or only other locations.
-func (p *process) recordBucketName(ctx context.Context, hasWitness bool) error {
+func (p *process) recordBucketName(ctx context.Context, hasWitness, isEtcdEmpty bool) error {
 	objects, err := objstore.List(ctx, p.store, catalog.BucketNamesPrefix, "", 0)
 	if err != nil {
 		return err
 	}
 	key := catalog.BucketNamesPrefix + p.config.S3.Bucket
 	if index := slices.IndexFunc(objects, func(object objstore.ObjectInfo) bool { return object.Key == key }); index >= 0 {
-		return p.recordBucketLocation(ctx, objects[index], objects, hasWitness)
+		return p.recordBucketLocation(ctx, objects[index], objects, hasWitness, isEtcdEmpty)
 	}
 	if len(objects) > 0 && !hasWitness {
 		return newBucketCopyError(fmt.Sprintf("--s3-bucket is %q", p.config.S3.Bucket), objects[0].Key)
@@ -35,13 +35,14 @@ func (p *process) recordBucketName(ctx context.Context, hasWitness bool) error {
 	} else if len(objects) == 0 {
 		return fmt.Errorf("the listing lacks the new object %q", key)
 	}
-	return p.recordBucketLocation(ctx, objects[0], nil, hasWitness)
+	return p.recordBucketLocation(ctx, objects[0], nil, hasWitness, isEtcdEmpty)
 }
 
 // recordBucketLocation stores the endpoint together with the modification time of nameObject. Another endpoint of the
 // same store changes only the former, and a restore in place only the latter. A copy at another endpoint changes both.
+// Replication keeps modification times, so they identify the bucket only if etcd has already been used with its name.
 func (p *process) recordBucketLocation(
-	ctx context.Context, nameObject objstore.ObjectInfo, objects []objstore.ObjectInfo, hasWitness bool,
+	ctx context.Context, nameObject objstore.ObjectInfo, objects []objstore.ObjectInfo, hasWitness, isEtcdEmpty bool,
 ) error {
 	endpointPrefix := fmt.Sprintf("%s=%.8x=", nameObject.Key, sha256.Sum256([]byte(p.config.S3.Endpoint)))
 	timeSuffix := fmt.Sprintf("=%d", nameObject.ModifiedUnixSeconds)
@@ -52,7 +53,7 @@ func (p *process) recordBucketLocation(
 		}
 	}
 	isRelated := func(key string) bool {
-		return strings.HasPrefix(key, endpointPrefix) || strings.HasSuffix(key, timeSuffix)
+		return strings.HasPrefix(key, endpointPrefix) || !isEtcdEmpty && strings.HasSuffix(key, timeSuffix)
 	}
 	if len(locationKeys) > 0 && !hasWitness && !slices.ContainsFunc(locationKeys, isRelated) {
 		return newBucketCopyError("no node has used this --s3-endpoint", locationKeys[0])

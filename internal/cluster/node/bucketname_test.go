@@ -41,7 +41,7 @@ func (s *markerStore) connect() *objstore.S3 {
 }
 
 func (s *markerStore) recordBucketName(hasWitness bool) error {
-	return (&process{config: Config{S3: s.config}, store: s.connect()}).recordBucketName(s.t.Context(), hasWitness)
+	return (&process{config: Config{S3: s.config}, store: s.connect()}).recordBucketName(s.t.Context(), hasWitness, false)
 }
 
 func (s *markerStore) readMarkers() (markers []bucketMarker) {

@@ -5,8 +5,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,6 +58,13 @@ func (f *fixture) registerPeer(id string, features feature.Set) net.Listener {
 
 // registerPeerUntil is registerPeer with a registration that ends with ctx.
 func (f *fixture) registerPeerUntil(ctx context.Context, id string, features feature.Set) net.Listener {
+	return f.keepPeerRegistered(ctx, id, features, false)
+}
+
+// keepPeerRegistered is registerPeerUntil. If isStarting is set, the peer's checks never finish.
+func (f *fixture) keepPeerRegistered(
+	ctx context.Context, id string, features feature.Set, isStarting bool,
+) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = listener.Close() })
@@ -65,13 +74,21 @@ func (f *fixture) registerPeerUntil(ctx context.Context, id string, features fea
 		Id: id, Incarnation: rand.Uint64(), Address: listener.Addr().String(), Features: uint64(features),
 	}
 	checked := make(chan struct{})
+	notifyRegistered := sync.OnceFunc(func() { close(checked) })
 	var running sync.WaitGroup
 	f.t.Cleanup(running.Wait)
 	running.Go(func() {
 		defer client.Close()
 		_ = client.KeepRegistered(ctx, registration, membership.RegistrationHooks{
-			Check:     func(context.Context) error { return nil },
-			OnChecked: sync.OnceFunc(func() { close(checked) }),
+			Check: func(ctx context.Context) error {
+				if !isStarting {
+					return nil
+				}
+				notifyRegistered()
+				<-ctx.Done()
+				return ctx.Err()
+			},
+			OnChecked: notifyRegistered,
 			SetLeader: func(string) {},
 		})
 	})
@@ -187,4 +204,29 @@ func TestACopyOfTheBucketIsRefusedOnAnEmptyEtcdUntilItsNameIsDeleted(t *testing.
 	f.waitForStart()
 	_, _, err = store.Get(t.Context(), "bucket-names/segue")
 	require.NoError(t, err)
+}
+
+func TestUnknownEndpointWithEqualModificationTimesNeedsTheClustersEtcd(t *testing.T) {
+	f := newFixture(t)
+	// A replica with the same modification times has the same markers as this store.
+	original := &markerStore{t: t, config: f.config.S3}
+	original.config.Endpoint = strings.Replace(original.config.Endpoint, "127.0.0.1", "localhost", 1)
+	require.NoError(t, original.recordBucketName(false))
+	f.requireRefusal(ErrBucketCopy, "no node has used this --s3-endpoint")
+
+	require.NoError(t, f.registry.PutValue(t.Context(), bucketNameValue, []byte(f.config.S3.Bucket)))
+	f.startNode()
+	f.waitForStart()
+}
+
+func TestStartingWitnessDoesNotAdmitACopyOfTheBucket(t *testing.T) {
+	f := newFixture(t)
+	store, err := objstore.NewS3(f.config.S3)
+	require.NoError(t, err)
+	require.NoError(t, objstore.Create(t.Context(), store, "bucket-names/original", []byte("original"), nil))
+	// The witness uses the same copy, and exits at its own check.
+	witnessContext, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	servePeer(t, f.keepPeerRegistered(witnessContext, "witness", feature.PeerService, true), store)
+	f.requireRefusal(ErrBucketCopy, `it has the object "bucket-names/original"`)
 }

@@ -42,7 +42,16 @@ func (p *process) checkBucket(ctx context.Context, others []*seguepb.NodeRegistr
 	if err != nil {
 		return err
 	}
-	if err := p.recordBucketName(ctx, len(witnesses) > 0); err != nil {
+	knownName, err := p.env.Membership.GetValue(ctx, bucketNameValue)
+	if err != nil {
+		return err
+	}
+	hasCheckedWitness := slices.ContainsFunc(witnesses, (*seguepb.NodeRegistration).GetGateChecked)
+	err = p.recordBucketName(ctx, hasCheckedWitness, knownName == nil)
+	if errors.Is(err, ErrBucketCopy) && len(witnesses) > 0 {
+		// The caller retries until the starting witness has passed its own check, or has exited.
+		return fmt.Errorf("node %s has not finished its check of the bucket", witnesses[0].GetId())
+	} else if err != nil {
 		return err
 	}
 	storedName, err := p.storeBucketName(ctx)
