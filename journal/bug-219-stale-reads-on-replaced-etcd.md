@@ -47,3 +47,6 @@ belongs to the remainder above at once instead of after a minute. A replacement 
 That refusal cannot be removed safely. In one execution, one of three coordinators crashes, and then the bucket fails. In another, that coordinator is cut off, the leader's zone then loses the bucket, and the
 coordinator leads on a new etcd. The zone receives the same messages in both, and must refuse in the second.
 The same holds for a standby that crashes during the outage, or in the minute before it, without a replacement. A closed port is no proof of a crash, since a firewall can reset connections.
+
+**A failed attempt.** A coordinator that had joined in the last minute cleared the next loss. Reads then continued after an early replacement, but the owners also renewed their leases while the lost
+coordinator led on a new etcd, which permits stale Strong reads. `TestAddedCoordinatorDoesNotReplaceOneThatIsLostLater` failed with it. That test and the expected failure above differ only in a write that the leader cannot see.

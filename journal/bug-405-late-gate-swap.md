@@ -21,4 +21,5 @@ acknowledgement is sent. The bucket and etcd are equal in both, and an old binar
 Likewise, a cluster record that is lost between its commit and the update of its shadow leaves the same shadow as one that is lost while armed.
 
 A proxy asks each log for backpressure, damage and an owner before it commits the gate, so those refusals keep the rollback. A write that a log refuses after that check, or that fails, does not.
-The owner could commit the gate later, after its admission. That would narrow the interval without closing it, and was not tried.
+The owner could commit the gate later, after its admission. That would narrow the interval without closing it, by the argument above, and was not built.
+An owner of a released binary would not commit it, and in a cluster with data, conversion commits the gate right after `finalize` unless it is paused.

@@ -129,3 +129,21 @@ func TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "BUG-219", violation)
 }
+
+// The leader receives the same messages as after an early replacement of a crashed standby.
+func TestAddedCoordinatorDoesNotReplaceOneThatIsLostLater(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		_, standbyID := c.getCoordinatorIDs()
+		c.startNode("coordinate-2", 1, node.CapabilityCoordinate)
+		time.Sleep(time.Second)
+		c.stopNode(standbyID)
+		time.Sleep(5 * time.Second)
+		c.failLeaderRequests("")
+		// The standby was only cut off, and begins to lead on a new etcd.
+		_, err := catalog.New(c.store).AcquireEpoch(c.ctx)
+		require.NoError(c, err)
+		time.Sleep(time.Minute)
+		require.True(c, c.getDirective("log-0").GetMayBeSuperseded())
+	})
+}
