@@ -72,6 +72,7 @@ func (p *Pool) refresh(nodes []state.Node, current *seguepb.Gate, now time.Time)
 		p.Nodes[registration.GetId()] = candidate
 		if candidate.HasCapability(node.CapabilityFlush, node.CapabilityCompact, node.CapabilityIndex) && registration.GetGateChecked() &&
 			(!candidate.Draining || !candidate.Report.GetDrainRequested()) && p.isResponsive(candidate) &&
+			!candidate.IsUnreachable &&
 			gate.CanWriteGeneration(registration, generation) && gate.CanReadGeneration(registration, generation) {
 			p.workers = append(p.workers, candidate)
 		}

@@ -73,6 +73,7 @@ type testNode struct {
 	// pausedAt is when the node stopped reporting and answering, or zero.
 	pausedAt        time.Time
 	draining        bool
+	isUnreachable   bool
 	writeGeneration uint32
 	// resources, if set, has the other fields of the node's report.
 	resources *seguepb.NodeReport
@@ -229,7 +230,7 @@ func (c *testCluster) ListNodes() (nodes []state.Node) {
 		proto.Merge(report, member.resources)
 		nodes = append(nodes, state.Node{
 			Registration: member.registration, Report: report,
-			ReportTime: reportTime, Draining: member.draining,
+			ReportTime: reportTime, Draining: member.draining, IsUnreachable: member.isUnreachable,
 		})
 	}
 	return nodes

@@ -16,6 +16,8 @@ type Node struct {
 	ReportTime time.Time
 	// Draining is set while the node holds a drain permit.
 	Draining bool
+	// IsUnreachable is set while the leader cannot connect to the node's internal port.
+	IsUnreachable bool
 }
 
 // HasCapability reports whether the node has one of capabilities.

@@ -230,12 +230,21 @@ func (s *scheduler) finishSplitsLocked(now time.Time) (released []*shardState) {
 func (s *scheduler) countServingLocked(key placement.ShardKey) int {
 	count := 0
 	for _, id := range s.replicas[key] {
-		node := s.nodes[id]
-		if node != nil && node.live && !node.drain.granted && node.serving[key] && !node.port.isUnreachable() {
+		if s.isReplicaServingLocked(key, id) && !s.nodes[id].drain.granted {
 			count++
 		}
 	}
 	return count
+}
+
+// hasServingReplicaLocked includes a node with a drain permit, which the proxies call if no other replica answers.
+func (s *scheduler) hasServingReplicaLocked(key placement.ShardKey) bool {
+	return slices.ContainsFunc(s.replicas[key], func(id string) bool { return s.isReplicaServingLocked(key, id) })
+}
+
+func (s *scheduler) isReplicaServingLocked(key placement.ShardKey, nodeID string) bool {
+	node := s.nodes[nodeID]
+	return node != nil && node.live && node.serving[key] && !node.port.isUnreachable()
 }
 
 func (s *scheduler) getReplicaCount(collection *collectionState) int {

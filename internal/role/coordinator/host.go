@@ -39,6 +39,7 @@ func (s *scheduler) ListNodes() []state.Node {
 	for _, node := range s.listMembersLocked() {
 		nodes = append(nodes, state.Node{
 			Registration: node.registration, Report: node.report, ReportTime: node.reportTime, Draining: node.drain.granted,
+			IsUnreachable: node.port.isUnreachable(),
 		})
 	}
 	return nodes

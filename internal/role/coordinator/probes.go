@@ -95,8 +95,11 @@ func (p portState) isAnswering() bool { return p.isConfirmed && p.failureCount =
 
 // acceptsCalls reports whether other nodes depend on this one's internal port.
 func (n *nodeState) acceptsCalls() bool {
-	return n.hasCapability(placement.CapabilityQuery) || n.canOwnRole() ||
-		n.hasCapability(node.CapabilityCompact) || n.hasCapability(node.CapabilityIndex)
+	return n.hasCapability(placement.CapabilityQuery) || n.canOwnRole() || n.isWorker()
+}
+
+func (n *nodeState) isWorker() bool {
+	return n.hasCapability(node.CapabilityCompact) || n.hasCapability(node.CapabilityIndex)
 }
 
 // canOwnRole reports whether the node can be the only one that a request can use.
@@ -143,13 +146,17 @@ func (t *term) probePorts() {
 }
 
 // beginPortProbes returns the address of each node whose probe is due. Query nodes, of which there can be a
-// thousand, and workers are probed only until they answer, and before a permit.
+// thousand, are probed only until they answer, before a permit, and while no proxy is connected to them.
 func (s *scheduler) beginPortProbes() map[*nodeState]string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	addresses := map[*nodeState]string{}
+	disconnectedProxyIDs := s.listDisconnectedProxiesLocked()
+	proxyCount := len(s.listLiveNodesLocked(placement.CapabilityProxy))
 	for _, node := range s.nodes {
-		needsProbe := node.canOwnRole() || node.acceptsCalls() && !node.port.isAnswering()
+		isDisconnected := proxyCount > 0 && len(disconnectedProxyIDs[node.registration.GetAddress()]) == proxyCount
+		needsProbe := node.canOwnRole() || node.isWorker() ||
+			node.acceptsCalls() && (isDisconnected || !node.port.isAnswering())
 		isDue := node.port.isProbeRequested || needsProbe && time.Since(node.port.probeTime) >= portProbeInterval
 		if isDue && node.live && !node.port.isProbing {
 			node.port.isProbing, node.port.isProbeRequested, node.port.probeTime = true, false, time.Now()

@@ -108,8 +108,8 @@ func (t *term) applyLogRemedies(ctx context.Context, log uint32, plan audit.Plan
 func (s *scheduler) waitForRecovery(ctx context.Context) error {
 	err := s.waitUntil(ctx, func() bool {
 		isServing := s.areLogsActiveLocked()
-		s.visitRoutedShardsLocked(func(key placement.ShardKey, servingCount, _ int) {
-			isServing = isServing && (servingCount > 0 || s.mirror.CheckIntact(key.CollectionID) != nil)
+		s.visitRoutedShardsLocked(func(key placement.ShardKey, _, _ int) {
+			isServing = isServing && (s.hasServingReplicaLocked(key) || s.mirror.CheckIntact(key.CollectionID) != nil)
 		})
 		return isServing
 	})

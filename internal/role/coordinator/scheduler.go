@@ -472,7 +472,7 @@ func (s *scheduler) waitForServing(ctx context.Context, collectionID uint64) err
 	return s.waitUntil(ctx, func() bool {
 		collection := s.collections[collectionID]
 		return collection == nil || !slices.ContainsFunc(collection.routedShards, func(shard *shardState) bool {
-			return len(s.replicas[shard.key]) > 0 && s.countServingLocked(shard.key) == 0
+			return len(s.replicas[shard.key]) > 0 && !s.hasServingReplicaLocked(shard.key)
 		})
 	})
 }

@@ -66,7 +66,7 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 		})
 	}
 	s.visitRoutedShardsLocked(func(key placement.ShardKey, servingCount, expectedCount int) {
-		result.Serving = result.Serving && servingCount > 0
+		result.Serving = result.Serving && s.hasServingReplicaLocked(key)
 		if servingCount < s.getReplicaCount(s.collections[key.CollectionID]) {
 			result.IncompleteShardCount++
 		}
