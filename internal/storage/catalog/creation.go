@@ -77,7 +77,7 @@ func (c *Creation) Commit(
 	if err != nil {
 		return err
 	}
-	return c.clearMark(ctx)
+	return c.mirror.clearCreationMark(ctx, c.ID)
 }
 
 func (c *Creation) holdTrimPoints(shards []*seguepb.Shard) map[uint32]uint64 {

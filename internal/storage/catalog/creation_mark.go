@@ -11,7 +11,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-// creationMarkAttribute is in a collection's record until its creation is about to be acknowledged. It is a digest of
+// creationMarkAttribute is in a collection's record until the directory has the collection's name. It is a digest of
 // the collection's ID, the creating leader's epoch and the files that the collection began with. So it has no effect
 // in a copy of the record, after a flush of rows, or once a leader that ignores it may have acknowledged a repetition.
 const creationMarkAttribute = "catalog.creating"
@@ -34,8 +34,29 @@ func (c *Creation) setMark(record *seguepb.CollectionRecord, contents map[uint32
 	record.Attributes[creationMarkAttribute] = computeCreationMark(c.ID, c.mirror.Epoch(), contents)
 }
 
-func (c *Creation) clearMark(ctx context.Context) error {
-	_, err := c.mirror.UpdateCollection(ctx, c.ID, func(record *seguepb.CollectionRecord) error {
+// ClearCreationMarks completes each creation that has failed after the directory had got its name. Clients can use
+// such a collection, so no later leader may purge it.
+func (m *Mirror) ClearCreationMarks(ctx context.Context) error {
+	for name, collectionID := range m.GetDirectory().GetCollections() {
+		if IsReservedName(name) || !hasCreationMark(m.GetCollection(collectionID)) || m.CheckIntact(collectionID) != nil {
+			continue
+		}
+		if err := m.clearCreationMark(ctx, collectionID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasCreationMark(record *seguepb.CollectionRecord) bool {
+	return record.GetAttributes()[creationMarkAttribute] != nil
+}
+
+func (m *Mirror) clearCreationMark(ctx context.Context, collectionID uint64) error {
+	_, err := m.UpdateCollection(ctx, collectionID, func(record *seguepb.CollectionRecord) error {
+		if !hasCreationMark(record) {
+			return ErrUnchanged
+		}
 		delete(record.Attributes, creationMarkAttribute)
 		return nil
 	})
