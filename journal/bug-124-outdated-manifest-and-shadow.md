@@ -22,6 +22,6 @@ a later leader keeps the unreferenced files of earlier epochs. It deletes a left
 **Tests.** `TestLateDeleteAfterARollbackOfAManifestAndItsShadowLeavesACopy` fails without the fix. It replaces the expected failure, which removed the file although the leader had sent no DELETE yet, and let the next leader compact again.
 `TestNextLeaderFinishesAnInterruptedDeletion` and `TestOrphansOfARollbackAreDeletedAfterTheNextCompaction` show that nothing leaks.
 
-**Cost.** One PUT and one DELETE for each pass that deletes files, so none are deleted while the bucket refuses PUTs. One more LIST for each listing of a collection.
+**Cost.** One PUT and one DELETE for each pass that finds new garbage ([BUG-761](bug-761-garbage-in-a-full-bucket.md)). One more LIST for each listing of a collection.
 
 **Limit.** The late DELETE still damages the rolled-back manifest, and the operator must restore its later version. Leaders of earlier releases write no list.

@@ -30,10 +30,12 @@ const (
 
 type collectionState struct {
 	*state.Collection
-	// The collection's operation slot guards these two fields.
+	// The collection's operation slot guards these three fields.
 	collector *Collector
 	// listing has the files that the last pass could not delete yet.
 	listing map[string]uint64
+	// intents has the file keys of this term's deletion intents, by the intent's key.
+	intents map[string][]string
 
 	// changeCount is the ChangeCount at the last step.
 	changeCount        uint64
@@ -173,8 +175,6 @@ func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error)
 		if err := s.keepInheritedOrphans(ctx, input, &plan); err != nil {
 			return Plan{}, err
 		}
-	}
-	if s.deletesInheritedOrphan(input, plan) {
 		// A DELETE of an earlier leader may have arrived since the first audit. If that has made an outdated
 		// manifest incomplete, the orphans hold the last copy of its rows.
 		if err := s.auditor.ConfirmCollection(ctx, collection.ID); err != nil {
@@ -182,6 +182,9 @@ func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error)
 		}
 	}
 	if err := s.applyPlan(ctx, collection, input, plan); err != nil {
+		return Plan{}, err
+	}
+	if err := s.deleteIntents(ctx, collection.intents, plan.isRemaining); err != nil {
 		return Plan{}, err
 	}
 	if lists {
@@ -271,16 +274,9 @@ func (s *Service) readCollectionState(ctx context.Context, collection *collectio
 }
 
 func (s *Service) applyPlan(ctx context.Context, collection *collectionState, input Input, plan Plan) error {
-	// Some stores accept If-Match on a missing key, so a deposed leader's swap can recreate a manifest that
-	// its successor deleted, and retire files that a split's children use (journal/conditional-writes.md).
-	if len(plan.DeletedKeys) > 0 {
-		// A manifest that is rolled back, or restored from its shadow, must then not need the files.
-		if err := s.cluster.Mirror.StoreShadows(ctx, collection.ID); err != nil {
-			return err
-		}
-		if err := s.deleteFiles(ctx, collection.ID, plan.DeletedKeys); err != nil {
-			return err
-		}
+	deletedKeys, intentError := s.storeIntent(ctx, collection, input, plan)
+	if err := errors.Join(intentError, s.deleteFiles(ctx, collection.ID, deletedKeys)); err != nil {
+		return err
 	}
 	for shardID, keys := range plan.ReleasedKeys {
 		slices.Sort(keys)

@@ -41,6 +41,7 @@ func (s *Service) RefreshLocked() {
 		return &collectionState{
 			Collection: collection, collector: &Collector{GracePeriod: s.gracePeriod}, listing: map[string]uint64{},
 			cleanGeneration: s.cluster.Record.GetConvertedGeneration(), listDelay: jobs.OrphanListingDelay,
+			intents: map[string][]string{},
 		}
 	})
 }

@@ -1,0 +1,17 @@
+# BUG-761: a full bucket kept its garbage
+
+**Finder.** An independent tester (a model) of the operator's tools.
+
+**Symptom.** At its quota, a bucket kept 3 MiB of retired files, and every write failed for the 74 s of the run. On a3fa6a5, writes resumed after 7 s.
+
+**Cause.** Since [BUG-124](bug-124-outdated-manifest-and-shadow.md), every DELETE waited for the PUT of a deletion intent.
+
+**Fix.** The intent is stored by the first pass that finds the garbage, before its grace period. A file that no record names, such as a failed task's output, needs none.
+
+**Rejected.** Deleting without an intent after a refused PUT would bring BUG-124's loss back.
+
+**Tests.** `TestRetiredFileIsDeletedFromABucketThatHasBecomeFull` and `TestOutputOfAFailedTaskIsDeletedFromAFullBucket`.
+
+**Cost.** A rollback of a manifest within the grace period now also keeps the later files until the next compaction, and each pass audits that collection meanwhile.
+
+**Limit.** If the bucket fills between a commit and the next pass, about 1 s later, the files of that commit stay until a PUT succeeds. That was already so before the PUT of the commit's shadow.
