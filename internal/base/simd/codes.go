@@ -94,6 +94,9 @@ func (s *CodeSlice) SetRows(codes []byte, rowSize int, start, end uint32) {
 	s.start, s.end = start, end
 }
 
+// GetRange returns the positions that SetRows has selected.
+func (s *CodeSlice) GetRange() (start, end uint32) { return s.start, s.end }
+
 // ScanOutput holds the rows that have passed a Scan. The kernels depend on the offsets of its fields.
 type ScanOutput struct {
 	// The padding lets a kernel store whole vectors, and MaskAtMost read whole masks.

@@ -33,8 +33,8 @@ func (s *RowSet) RecordRead(log *filecache.ReadLog, data []byte, checkpoint *pre
 	if s.segment == nil {
 		return
 	}
-	if blockCount := log.AddRead(&s.segment.verifier, data); blockCount > 0 {
-		checkpoint.ShouldStop(time.Duration(blockCount * filecache.BlockBytes / verifiedBytesPerNanosecond))
+	if byteCount := log.AddRead(&s.segment.verifier, data); byteCount > 0 {
+		checkpoint.ShouldStop(time.Duration(byteCount / verifiedBytesPerNanosecond))
 	}
 }
 

@@ -46,6 +46,17 @@ func (s *Source) recordCodes(start, end uint32) {
 	s.recordRead(0, layout.Codes[groupStart*rowSize:groupEnd*rowSize])
 }
 
+// recordSlices records the codes of the queued slices, after their scan has loaded them into the CPU cache.
+func (s *Searcher) recordSlices(p *plan) {
+	recordsCodes := false
+	for index := range p.sources {
+		recordsCodes = recordsCodes || s.sources[p.sources[index].source].recordsCodes()
+	}
+	for index := 0; recordsCodes && index < s.sliceCount; index++ {
+		s.sources[s.slices[index].Source].recordCodes(s.slices[index].GetRange())
+	}
+}
+
 // verifyScaleRanges checks the codes from which the index has measured its scale ranges, before a search uses those.
 // Concurrent searches do not wait for each other, because the Recorder may yield.
 func (s *Source) verifyScaleRanges() {

@@ -32,7 +32,6 @@ type listSlice struct {
 
 // addSlice queues the rows of slice, which may be empty. scanSlices must follow the last call.
 func (s *Searcher) addSlice(p *plan, slice *listSlice) {
-	s.sources[slice.source].recordCodes(slice.start, slice.end)
 	s.statistics.ScannedCodes += int(slice.end - slice.start)
 	for start := slice.start; start < slice.end; {
 		if s.sliceCount == slicesPerBatch || s.queuedRows == simd.MaxScanRows {
@@ -53,6 +52,7 @@ func (s *Searcher) scanSlices(p *plan) {
 	scanTime := time.Duration(s.queuedRows * p.codebook.CodeDimension / 64)
 	if s.sliceCount > 0 && !s.query.Checkpoint.ShouldStop(scanTime) {
 		s.scanBatch(p)
+		s.recordSlices(p)
 	}
 	clear(s.slices[:s.sliceCount])
 	s.sliceCount, s.queuedRows = 0, 0

@@ -5,44 +5,85 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/model/column"
 )
 
-// BlockBytes is the unit of a BlockVerifier. It is the size of a page, so a check reads nothing more from the disk.
-const BlockBytes = 4 << 10
+const (
+	// BlockBytes is the usual unit of a BlockVerifier. It is about the size of a vector, so a check loads little more
+	// memory than a search has read.
+	BlockBytes      = 1 << smallBlockShift
+	smallBlockShift = 8
+	// A large block has the size of a page, so a check still reads nothing more from the disk.
+	largeBlockShift = 12
+	// The checksums of a larger mapping are outside the Go heap, where they would also raise the collector's goal.
+	maxHeapChecksumCount = 4 << 10
+)
 
-// blockChecksums has, at index i, the checksum of the first i blocks of a mapping.
-type blockChecksums []uint32
-
-func newBlockChecksums(sizeBytes int) blockChecksums {
-	return make(blockChecksums, 1, sizeBytes/BlockBytes+2)
+// blockChecksums has the checksums of a mapping's blocks.
+type blockChecksums struct {
+	// prefixes has, at index i, the checksum of the first i blocks.
+	prefixes []uint32
+	// pages is the memory of prefixes, or nil if that is on the heap.
+	pages []byte
+	// A block has 1 << shift bytes.
+	shift uint8
 }
 
-func (b blockChecksums) getTotal() uint32 { return b[len(b)-1] }
+// selectBlockShift keeps the checksums of small blocks to 1/64 of the memory limit, and 1/64 of the index files, which
+// every search reads.
+func (c *Cache) selectBlockShift(kind format.Kind) uint8 {
+	if kind != format.KindIndex && uint64(c.openBytes.Load()) > c.getMemoryUsage().LimitBytes {
+		return largeBlockShift
+	}
+	return smallBlockShift
+}
+
+func newBlockChecksums(sizeBytes int, shift uint8) (blockChecksums, error) {
+	count := sizeBytes>>shift + 2
+	if count <= maxHeapChecksumCount {
+		return blockChecksums{prefixes: make([]uint32, 1, count), shift: shift}, nil
+	}
+	pages, err := mapPages(nil, 4*count)
+	if err != nil {
+		return blockChecksums{}, fmt.Errorf("map the memory for %d block checksums: %w", count, err)
+	}
+	return blockChecksums{column.Cast[uint32](pages)[:1], pages, shift}, nil
+}
+
+func (b *blockChecksums) getTotal() uint32 { return b.prefixes[len(b.prefixes)-1] }
 
 // addPart adds the next bytes of the mapping. Only the last part may end within a block.
 func (b *blockChecksums) addPart(part []byte) {
-	for block := range slices.Chunk(part, BlockBytes) {
-		*b = append(*b, format.UpdateChecksum(b.getTotal(), block))
+	for block := range slices.Chunk(part, 1<<b.shift) {
+		b.prefixes = append(b.prefixes, format.UpdateChecksum(b.getTotal(), block))
 	}
 }
 
 // BlockVerifier checks single values of some open files. It is safe for concurrent use.
-type BlockVerifier struct {
+type BlockVerifier struct{ mappings []verifiedMapping }
+
+// verifiedMapping copies what a check reads from a mapping, which saves it a pointer chase.
+type verifiedMapping struct {
+	data     []byte
+	prefixes []uint32
+	shift    uint8
+	entry    *entry
 	group    *Group
-	mappings []entryMapping
 }
 
-type entryMapping struct {
-	*mapping
-	entry *entry
+// blockRange is the blocks [first, end) of a mapping. The zero value is empty.
+type blockRange struct {
+	mapped     *verifiedMapping
+	first, end int
 }
 
 // NewBlockVerifier covers files, which belong to g, and the results of File.Derive so far.
-func (g *Group) NewBlockVerifier(files ...*File) BlockVerifier {
-	verifier := BlockVerifier{group: g}
+func (g *Group) NewBlockVerifier(files ...*File) (verifier BlockVerifier) {
 	for _, file := range files {
 		for _, mapped := range file.entry.listMappings() {
-			verifier.mappings = append(verifier.mappings, entryMapping{mapped, file.entry})
+			verifier.mappings = append(verifier.mappings, verifiedMapping{
+				mapped.data, mapped.blocks.prefixes, mapped.blocks.shift, file.entry, g,
+			})
 		}
 	}
 	return verifier
@@ -50,24 +91,29 @@ func (g *Group) NewBlockVerifier(files ...*File) BlockVerifier {
 
 // VerifyBytes returns ErrDamaged if data aliases a block that has changed since its file was opened. The group has
 // then failed. It accepts data that is in none of the files. RunGuarded must enclose the call.
-func (v BlockVerifier) VerifyBytes(data []byte) error {
-	if len(data) == 0 {
+func (v BlockVerifier) VerifyBytes(data []byte) error { return v.findBlocks(data).verifyChecksum() }
+
+// findBlocks returns the blocks that data aliases.
+func (v BlockVerifier) findBlocks(data []byte) blockRange {
+	for index := range v.mappings {
+		mapped := &v.mappings[index]
+		if offset := getAddress(data) - getAddress(mapped.data); offset < uintptr(len(mapped.data)) && len(data) > 0 {
+			return blockRange{mapped, int(offset >> mapped.shift), (int(offset)+len(data)-1)>>mapped.shift + 1}
+		}
+	}
+	return blockRange{}
+}
+
+func (r blockRange) getBytes() []byte {
+	return r.mapped.data[r.first<<r.mapped.shift : min(r.end<<r.mapped.shift, len(r.mapped.data))]
+}
+
+func (r blockRange) verifyChecksum() error {
+	mapped := r.mapped
+	if mapped == nil || format.UpdateChecksum(mapped.prefixes[r.first], r.getBytes()) == mapped.prefixes[r.end] {
 		return nil
 	}
-	address := getAddress(data)
-	for _, mapped := range v.mappings {
-		if !mapped.containsAddress(address) {
-			continue
-		}
-		offset := int(address - getAddress(mapped.data))
-		first, end := offset/BlockBytes, (offset+len(data)+BlockBytes-1)/BlockBytes
-		blocks := mapped.data[first*BlockBytes : min(end*BlockBytes, len(mapped.data))]
-		if format.UpdateChecksum(mapped.blocks[first], blocks) != mapped.blocks[end] {
-			cause := fmt.Errorf("the %d bytes at offset %d have another checksum", len(blocks), first*BlockBytes)
-			v.group.recordDamage(mapped.entry.markDamaged(cause))
-			return v.group.GetDamage()
-		}
-		break
-	}
-	return nil
+	cause := fmt.Errorf("the %d bytes at offset %d have another checksum", len(r.getBytes()), r.first<<mapped.shift)
+	mapped.group.recordDamage(mapped.entry.markDamaged(cause))
+	return mapped.group.GetDamage()
 }

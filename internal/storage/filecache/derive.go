@@ -3,6 +3,8 @@ package filecache
 import (
 	"cmp"
 	"os"
+
+	"github.com/segue-db/segue/internal/format"
 )
 
 // Derive returns the sizeBytes bytes that generate emits, which must depend only on the file and on key. They
@@ -39,13 +41,16 @@ func (c *Cache) storeUnnamedFile(sizeBytes int, generate func(emit func([]byte))
 		return nil, err
 	}
 	_ = os.Remove(file.Name())
-	mapped := &mapping{file: file, blocks: newBlockChecksums(sizeBytes)}
-	if err = c.writeGenerated(file, &mapped.blocks, generate); err == nil {
+	mapped := &mapping{file: file}
+	if mapped.blocks, err = newBlockChecksums(sizeBytes, c.selectBlockShift(format.KindSegment)); err == nil {
+		err = c.writeGenerated(file, &mapped.blocks, generate)
+	}
+	if err == nil {
 		mapped.checksum = mapped.blocks.getTotal()
 		mapped.data, err = mapPages(file, sizeBytes)
 	}
 	if err != nil {
-		_ = file.Close()
+		mapped.close()
 		return nil, err
 	}
 	return mapped, nil

@@ -84,7 +84,7 @@ func (c *Cache) mapFile(ctx context.Context, path string, reference *seguepb.Fil
 	if mapped.data, err = mapPages(file, int(info.Size())); err != nil {
 		return nil, err
 	}
-	if err := verifyMapping(ctx, mapped, reference); err != nil {
+	if err := c.verifyMapping(ctx, mapped, reference); err != nil {
 		return nil, err
 	}
 	if c.shouldEvictAfterCheck(reference) {
@@ -95,10 +95,13 @@ func (c *Cache) mapFile(ctx context.Context, path string, reference *seguepb.Fil
 
 // verifyMapping reads through the mapping, which fills the page tables, so that the first searches take no
 // page faults.
-func verifyMapping(ctx context.Context, mapped *mapping, reference *seguepb.FileReference) error {
+func (c *Cache) verifyMapping(ctx context.Context, mapped *mapping, reference *seguepb.FileReference) (err error) {
+	blockShift := c.selectBlockShift(format.Kind(reference.GetKind()))
+	if mapped.blocks, err = newBlockChecksums(len(mapped.data), blockShift); err != nil {
+		return err
+	}
 	var yieldError error
-	mapped.blocks = newBlockChecksums(len(mapped.data))
-	err := mapped.verifyParts(func(offset, end int) ([]byte, error) {
+	err = mapped.verifyParts(func(offset, end int) ([]byte, error) {
 		yieldError = preempt.Yield(ctx)
 		mapped.blocks.addPart(mapped.data[offset:end])
 		return mapped.data[offset:end], yieldError
@@ -152,7 +155,7 @@ func (c *Cache) downloadToMemory(
 	})
 	mapped := &mapping{data: data, checksum: reference.GetChecksum(), anonymousBytes: &c.anonymousBytes}
 	if err == nil {
-		err = verifyMapping(ctx, mapped, reference)
+		err = c.verifyMapping(ctx, mapped, reference)
 	}
 	if err != nil {
 		mapped.close()

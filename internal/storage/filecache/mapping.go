@@ -33,6 +33,7 @@ type memoryFault interface{ Addr() uintptr }
 
 func (m *mapping) close() {
 	unmapPages(m.data)
+	unmapPages(m.blocks.pages)
 	if m.anonymousBytes != nil {
 		m.anonymousBytes.Add(-int64(len(m.data)))
 	}

@@ -1,52 +1,64 @@
 package filecache
 
-import "unsafe"
+import (
+	"unsafe"
 
-// readLogBlocks is the number of blocks that a ReadLog holds.
-const readLogBlocks = 64
+	"github.com/segue-db/segue/internal/base/simd"
+)
 
-// ReadLog verifies the blocks that one goroutine has read, once for all nearby reads of a block. Damage fails the group
-// of the block's verifier. The zero value is empty.
+const (
+	// readLogRanges is the number of ranges that a ReadLog holds. Their prefetches overlap, and their bytes are still in
+	// the CPU cache when they are verified.
+	readLogRanges = 8
+	// maxJoinedBlocks bounds a range of adjacent reads.
+	maxJoinedBlocks = 64
+)
+
+// ReadLog verifies the blocks that one goroutine has read, a few reads later. Damage fails the group of the block's
+// verifier. The zero value is empty.
 type ReadLog struct {
-	// blocks is indexed by the block's number in the address space, modulo its length.
-	blocks [readLogBlocks]loggedBlock
-}
-
-// loggedBlock has some bytes of an unverified block, or none.
-type loggedBlock struct {
-	verifier *BlockVerifier
-	data     []byte
+	// ranges is a ring buffer of unverified blocks, whose newest entry is at lastIndex.
+	ranges    [readLogRanges]blockRange
+	lastIndex uint
 }
 
 func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
 
-// AddRead records the blocks of data, and verifies those that they displace. It returns the number of new blocks.
-func (l *ReadLog) AddRead(verifier *BlockVerifier, data []byte) (blockCount int) {
-	for len(data) > 0 {
-		// A mapping starts at a multiple of BlockBytes.
-		address := getAddress(data)
-		length := min(len(data), BlockBytes-int(address%BlockBytes))
-		slot := &l.blocks[address/BlockBytes%readLogBlocks]
-		if getAddress(slot.data)/BlockBytes != address/BlockBytes {
-			slot.verifyBlock()
-			*slot = loggedBlock{verifier, data[:length]}
-			blockCount++
-		}
-		data = data[length:]
+// AddRead records the blocks of data, which the caller has read, and verifies those that they displace. It returns the
+// size of the new blocks.
+func (l *ReadLog) AddRead(verifier *BlockVerifier, data []byte) (byteCount int) {
+	added := verifier.findBlocks(data)
+	if added.mapped == nil {
+		return 0
 	}
-	return blockCount
+	last := &l.ranges[l.lastIndex]
+	isAdjacent := added.mapped == last.mapped && uint(added.first-last.first) <= uint(last.end-last.first)
+	if isAdjacent && added.end-last.first <= maxJoinedBlocks {
+		blockCount := max(added.end-last.end, 0)
+		last.end += blockCount
+		return blockCount << added.mapped.shift
+	}
+	added.prefetchUnreadBytes(data)
+	l.lastIndex = (l.lastIndex + 1) % readLogRanges
+	_ = l.ranges[l.lastIndex].verifyChecksum()
+	l.ranges[l.lastIndex] = added
+	return (added.end - added.first) << added.mapped.shift
 }
 
 // VerifyReads verifies the remaining blocks, and empties the log.
 func (l *ReadLog) VerifyReads() {
-	for index := range l.blocks {
-		l.blocks[index].verifyBlock()
+	for _, blocks := range &l.ranges {
+		_ = blocks.verifyChecksum()
 	}
 	*l = ReadLog{}
 }
 
-func (b *loggedBlock) verifyBlock() {
-	if b.verifier != nil {
-		_ = b.verifier.VerifyBytes(b.data)
-	}
+// prefetchUnreadBytes starts loading what verifyChecksum reads besides data.
+func (r blockRange) prefetchUnreadBytes(data []byte) {
+	blocks := r.getBytes()
+	offset := int(getAddress(data) - getAddress(blocks))
+	simd.PrefetchValue(&r.mapped.prefixes[r.first])
+	simd.PrefetchValue(&r.mapped.prefixes[r.end])
+	simd.Prefetch(blocks[:offset])
+	simd.Prefetch(blocks[offset+len(data):])
 }
