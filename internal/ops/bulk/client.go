@@ -32,7 +32,7 @@ const (
 	retryNoticeInterval = 5 * time.Second
 )
 
-// client calls the Milvus service with retries. Every call that it makes is idempotent.
+// client calls the Milvus service with retries. A write needs an idempotency key.
 type client struct {
 	service      milvuspb.MilvusServiceClient
 	retryTimeout time.Duration

@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -322,6 +324,8 @@ func (i *importer) upsertRows(ctx context.Context, decoded decodedChunk, request
 			}
 		}
 	}
+	// Without a key, a resend would undo the writes that have followed an applied attempt.
+	ctx = metadata.AppendToOutgoingContext(ctx, "idempotency-key", rand.Text())
 	if _, err := callWithRetry(ctx, i.client, i.client.service.Upsert, request); err != nil {
 		return 0, fmt.Errorf("write to collection %q: %w", i.options.Collection, err)
 	}
