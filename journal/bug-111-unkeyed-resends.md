@@ -30,14 +30,35 @@ The lookup waits up to 1 s for a notice, since an equal call's response may be i
 **Cost.** A SHA-256, a PING, and one call to each log, for each such write; not measured. A real resend takes 1 s longer.
 
 **Withdrawn.** For Java and Node, a version suspected each write within 4 s of the first on a connection without a `Connect`. It stopped their resends in a package test. But busy connections are renewed every 10 s,
-so without any fault it would refuse a write beside an equal one that takes over 1 s. That follows from the code, and was not reproduced. Waiting for the end of the equal write's connection was not tried.
+so without any fault it would refuse a write beside an equal one that takes over 1 s. That follows from the code, and was not reproduced.
 
-**Remains.** Java, and Node's inserts with automatic keys and deletes by filter (`TestKnownBugResendOfJavaAppliesTwice`). pymilvus, if it does not reconnect, as with version 2 and with the `Collection` API of version 3, if the interrupted attempt had itself opened
-its connection, if another thread's `DescribeCollection` precedes the resend, or if a balancer separates it from its `Connect`.
+## Equal writes, and first writes
 
-An independent tester (a model) of the fix for Go found two more cases. No fix has been attempted.
+An independent tester (a model) of the fix for Go found two more cases. `test_resend_of_a_first_delete_keeps_a_row_that_follows_an_equal_delete` shows both with the SDK.
 
-| Case | Cause | Test |
-| --- | --- | --- |
-| Another client completes an equal write before the resend. | The lookup gets only the latest ID with the hash, which has a notice. The owner needs an index of those without one. | `TestKnownBugDeliveredEqualWriteHidesAnUndeliveredOne` |
-| A pymilvus client deletes within its first 10 s, before any rows. | Such a write logs no hash, so that a repeated script is not refused. | `TestKnownBugResendOfTheFirstDeleteOfPymilvusAppliesTwice` |
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Another client completes an equal write before the resend. | The lookup got only the latest ID with the hash, which had a notice. | The owner indexes the IDs without a notice. One of a3fa6a5 still returns the latest. | `TestDeliveredEqualWriteHidesNoUndeliveredOne` |
+| A pymilvus client deletes within its first 10 s, before any rows. | Such a write logged no hash, so that a repeated script was not refused. | It logs one. Notices now protect that script. | `TestResendOfTheFirstWriteOfAPymilvusConnectionChangesNoRow` |
+
+`TestRequestsThatShareAPrefixAreFoundAndDeduplicatedSeparately` asserted the first defect, and now needs both notices. The mock of `TestEqualCallsOfPymilvusAllApply` now forgets delivered writes, so
+`test_equal_deletes_of_short_lived_clients_all_apply` checks that case on a cluster.
+
+## Java, Node and pymilvus's `Collection`
+
+**Fix.** They resend on a new connection without a `Connect`, as does any client whose connection was renewed. Its writes look for an equal one until 5 s after the first has ended.
+The lookup waits for as long as the equal write's response is [pending](bug-638-false-resends.md), which removes the reason for the withdrawal. Only the first lookups of a connection revoke a collection's tokens.
+7 s after such a lookup has failed a call, the proxy sends the missing notices, since a program that repeats one write would otherwise fail at each renewal for 10 minutes.
+
+**Tests.** `TestUnmarkedResendOnANewConnectionChangesNoRow`, `test_resend_of_the_collection_api_writes_nothing`, and `test_unkeyed_resend_with_automatic_keys_writes_nothing` for Node.
+The Java SDK 2.6.13 was run by a script: one row after a lost response. Without a fault, 8 threads of each SDK sent 18,757 equal inserts in 25 s, and none was refused.
+
+**Cost.** Each write of Java and Node needs a SHA-256, a PING and a notice. In those 5 s, an unkeyed one makes three more calls to each log. 16 Java threads inserted 486 rows/s before and 534 after, in one run each on a shared machine;
+a saturated cluster was not measured. [BUG-638](bug-638-false-resends.md) now also affects renewed connections.
+
+**Remains.** A resend on a connection that has had a `Connect` and is no reconnect of pymilvus, or whose first write is over 5 s old: behind a balancer that terminates HTTP/2
+(`TestKnownBugResendOfJavaOnTheConnectionOfABalancerAppliesTwice`), or after another thread's `DescribeCollection`. Also one that comes over 7 s after another call has failed for the same equal write.
+
+**Proof for such a balancer.** It acknowledges the PING itself, and keeps its connection. The proxy receives the same frames if the client loses the response and resends, as if it gets the response and makes an equal call, which must apply.
+
+**Not tried.** Suspecting a pymilvus connection also after `DescribeCollection`. A script that is run again after a crash would then get an unknown outcome.

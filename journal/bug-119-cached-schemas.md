@@ -23,3 +23,6 @@ a name is released. `TestEarlierSchemaIsKnownAfterAPurgeAndAFailover` fails with
 
 **Remains.** A Go request that was built before the client's reload and arrives after it is accepted (`TestKnownBugGoWriteBuiltBeforeTheSchemaReloadIsAccepted`). It has the
 same bytes as a later row that omits the nullable field on purpose, and no schema timestamp. The history forgets releases beyond 1 MiB.
+
+**Proof.** In the client 2.6.2, `Upsert` takes the cached schema, builds the request, and only then do its interceptors add the identifier and the time. A goroutine can pause before that step for any duration, while another reloads the schema.
+Its request then equals, with every header, that of a row which omits the field after the reload. One must fail and the other must apply, so no server is right in both cases.

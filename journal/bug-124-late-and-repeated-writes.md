@@ -40,6 +40,16 @@ The first fix still sent a resend to the new target in five cases.
 
 **Remains.** Leaders of earlier releases store no former targets, and their owners revoke no token. [BUG-702](bug-702-resend-after-release-or-drop.md) has the case of a dropped target.
 
-Node's resend without a key still follows a rename or an alias change (`TestKnownBugUnkeyedResendOfNodeFollowsARename`). Its ID equals that of a call to the target's new name in the same millisecond, which
+## Resends without a key
+
+Node's resend followed a rename or an alias change. Its ID equals that of a call to the target's new name in the same millisecond, which
 [BUG-664](bug-664-node-write-through-a-changed-alias.md) shows to be frequent. An ID that depended on the alias fixed that case, and was undone: a tester (a model) showed that a resend between a released proxy and a new one
 then applied twice, without any alias change (`TestResendIDOfNodeDoesNotDependOnTheAlias`).
+
+**Fix.** Every call that [may be an unkeyed resend](bug-111-unkeyed-resends.md) looks in the former targets for an equal write without a delivery notice. Node's writes keep their IDs, and now get notices,
+so the answered call of BUG-664 does not count.
+
+**Tests.** `TestResendOfNodeDoesNotFollowARename` replaces the expected failure. `test_unkeyed_resend_keeps_the_rows_of_a_collection_that_has_taken_the_name` uses three SDKs.
+The mock of `TestNodeWriteThroughAnAliasAppliesBesideAnEqualOneToItsFormerTarget` had an outdated signature, so it ran no lookup; it does again.
+
+**Cost.** Such a call makes four more calls to each log of each former target.

@@ -30,3 +30,8 @@ A notice that a crashed owner has received and not stored leaves the survivors i
 
 **An idle log** kept a notice in memory until its next write, so a crash minutes later still lost it. The owner now writes a chunk for it after 2 s (`TestIdleOwnerLogsADeliveryNotice`, which fails without that).
 A log with one unkeyed write in more than 2 s gets two chunks for each.
+
+**A slow equal write** refused a valid call without any fault, since the lookup waited only 1 s. The proxy now announces every 250 ms that a logged write's response is pending: until the ACK, the end of the connection,
+or 3 s after the end of the call. The lookup waits that long (`TestLookupWaitsWhileTheResponseOfAnEqualWriteIsPending`). An owner of a3fa6a5 ignores the announcements. A resend after a half-open connection takes up to 3 s longer.
+
+**Planned ends** could lose notices too. A drained connection's last PING now ignores the limit of 16 (`TestLastCallOfADrainedConnectionGetsAPingAboveTheLimit`), and a stopping node waits up to 1 s for its notices.

@@ -13,4 +13,7 @@
 
 **Cost.** A program that drops a collection, creates it again and reuses its keys with the same rows within 5 minutes gets the error of [BUG-703](bug-703-replay-after-restore.md). Each keyed write makes one lookup for each collection that has lost its name in that time.
 
-**Remains.** A proxy that starts after the drop has no schema of the target, from which the ID is derived (`TestKnownBugProxyThatStartsAfterTheDropOfAFormerTargetSendsAResendToTheNewOne`). It counts as part of BUG-124.
+**A proxy that started after the drop** had no schema of the target, from which the ID is derived. The record now also lists the last 8 dropped collections of a name, and a proxy reads each one's record once.
+`TestKeyedResendIsFoundInACollectionThatWasDroppedBeforeTheProxyStarted` shows it.
+
+**Remains.** A purge removes that record (`TestKnownBugProxyThatStartsAfterThePurgeOfAFormerTargetSendsAResendToTheNewOne`). It counts as part of BUG-124; [BUG-706](bug-706-resend-after-a-schema-change.md) names an untried fix.

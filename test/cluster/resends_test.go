@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/localcluster"
 )
 
 type restAnswer struct {
@@ -152,5 +154,61 @@ func TestKeyedResendKeepsTheRowsOfTheNewTargetAfterAReleaseOrDropOfTheFormerOne(
 		}
 		c.requireRESTData(calls[0][0], "b", makeBody(alias, calls[0][1]))
 		c.requireRESTCount(0, current, "label == 1")
+	}
+}
+
+func TestKeyedResendIsFoundInACollectionThatWasDroppedBeforeTheProxyStarted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, makeMinimalConfig())
+	createWithRow := func() {
+		c.requireRESTData("collections/create", "", `{"collectionName":"items","dimension":2}`)
+		c.requireRESTData("entities/insert", "", `{"collectionName":"items","data":[{"id":1,"vector":[1,2],"label":1}]}`)
+	}
+	calls := [][2]string{
+		{"entities/delete", `{"collectionName":"items","filter":"label == 1"}`},
+		{"entities/delete", `{"collectionName":"items","filter":"id in [1]"}`},
+		{"entities/upsert", `{"collectionName":"items","data":[{"id":1,"vector":[1,2],"label":2}]}`},
+	}
+	createWithRow()
+	for _, call := range calls {
+		c.requireRESTData(call[0], "a", call[1])
+	}
+	c.requireRESTData("collections/drop", "", `{"collectionName":"items"}`)
+	createWithRow()
+	c.restartNodes(localcluster.RoleProxy)
+	for _, call := range calls {
+		c.requireFormerTargetError(call[0], "a", call[1])
+		c.requireRESTCount(1, "items", "label == 1")
+	}
+	c.requireRESTData(calls[0][0], "b", calls[0][1])
+	c.requireRESTCount(0, "items", "label == 1")
+}
+
+func TestKeyedRESTResendIsFoundInAFormerTargetWithAnotherSchema(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, makeMinimalConfig())
+	const upsert = `{"collectionName":"live","data":[{"id":1,"vector":[1,2],"label":%s}]}`
+	// Without a type, the label is a key of the dynamic field.
+	for index, labelType := range []string{"", "Int32", "Int64", ""} {
+		fields := `{"fieldName":"id","dataType":"Int64","isPrimary":true},` +
+			`{"fieldName":"vector","dataType":"FloatVector","elementTypeParams":{"dim":2}}`
+		if labelType != "" {
+			fields += fmt.Sprintf(`,{"fieldName":"label","dataType":%q}`, labelType)
+		}
+		c.requireRESTData("collections/create", "", fmt.Sprintf(`{"collectionName":"version%d","indexParams":`+
+			`[{"fieldName":"vector","metricType":"L2"}],"schema":{"enableDynamicField":true,"fields":[%s]}}`, index, fields))
+		aliasChange := fmt.Sprintf(`{"collectionName":"version%d","aliasName":"live"}`, index)
+		if index == 0 {
+			c.requireRESTData("aliases/create", "", aliasChange)
+		} else {
+			c.requireRESTData("aliases/alter", "", aliasChange)
+			c.requireFormerTargetError("entities/upsert", fmt.Sprint("key", index-1), fmt.Sprintf(upsert, "1"))
+			c.requireRESTCount(0, "live", "id == 1")
+		}
+		c.requireRESTData("entities/upsert", fmt.Sprint("key", index), fmt.Sprintf(upsert, "1"))
+	}
+	// These values fit only some of the former targets.
+	for _, value := range []string{`"text"`, `[1]`, `{"a":true}`, `1.5`, `5000000000`} {
+		c.requireRESTData("entities/upsert", "other", fmt.Sprintf(upsert, value))
 	}
 }

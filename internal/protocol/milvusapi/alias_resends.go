@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/segue-db/segue/internal/format/record"
 )
@@ -12,12 +13,16 @@ import (
 // ErrWriteNotFound is the result of ResendBackend.FindWrite for a write of which no log has a part.
 var ErrWriteNotFound = errors.New("no earlier attempt of the write is logged")
 
+// errEqualFormerWrite is ErrEqualWrite for a former target, whose rows cannot show that the call is in effect.
+var errEqualFormerWrite = NewError(ErrOutcomeUnknown, "this call wrote nothing, because it may be the resend of an "+
+	"equal write to an earlier collection with this name or alias")
+
 // ResendBackend is a Backend that can find the first attempt of a write whose name has moved to another collection.
 type ResendBackend interface {
 	Backend
 	// ListFormerTargets returns, under their own names, the other collections that the requested name of collection
 	// has had. They include those of the time for which logs remember a request.
-	ListFormerTargets(collection *Collection) []*Collection
+	ListFormerTargets(ctx context.Context, collection *Collection) ([]*Collection, error)
 	// FindWrite writes nothing. It returns what Write returns for a logged resend, or else ErrWriteNotFound. No
 	// attempt under formerName is logged afterwards.
 	FindWrite(ctx context.Context, request *WriteRequest, formerName string) (WriteResult, error)
@@ -36,13 +41,17 @@ func (b *lookupBackend) FindCachedCollection(context.Context, string) (*Collecti
 	return b.target, nil
 }
 
-func (*lookupBackend) ListFormerTargets(*Collection) []*Collection { return nil }
+func (*lookupBackend) ListFormerTargets(context.Context, *Collection) ([]*Collection, error) {
+	return nil, nil
+}
 
 // Write never succeeds: the call may be a replay that is meant for the current target, as after a restore.
 func (b *lookupBackend) Write(ctx context.Context, request *WriteRequest) (WriteResult, error) {
 	_, err := b.FindWrite(ctx, request, b.formerName)
 	b.isConclusive = !errors.Is(err, ErrWriteNotFound)
-	if err == nil || errors.Is(err, ErrEqualWrite) {
+	if errors.Is(err, ErrEqualWrite) && request.NeedsDeliveryNotice {
+		err = errEqualFormerWrite
+	} else if err == nil || errors.Is(err, ErrEqualWrite) {
 		err = NewError(ErrOutcomeUnknown, "this call wrote nothing, because an equal one with its key was applied to "+
 			"collection %q, which had the name %q; send it with a new key to write to the current collection",
 			b.target.GetName(), b.formerName)
@@ -63,12 +72,17 @@ func (s *Server) checkFormerTargets(
 	ctx context.Context, collection *Collection, call func(*Server) (*milvuspb.MutationResult, error),
 ) error {
 	backend, canFindWrites := s.backend.(ResendBackend)
-	if !canFindWrites {
+	isSuspected := isPossibleUnkeyedResend(ctx)
+	mayHaveKey := getHeader(ctx, "idempotency-key") != "" || getHeader(ctx, "client-request-id") != ""
+	if !canFindWrites || !isSuspected && !mayHaveKey {
 		return nil
 	}
-	for _, target := range backend.ListFormerTargets(collection) {
-		// The Node SDK's key cannot tell a resend from an equal write to the former target's own name.
-		if findIdempotencyKey(ctx, target) == "" {
+	targets, err := backend.ListFormerTargets(ctx, collection)
+	if err != nil {
+		return err
+	}
+	for _, target := range targets {
+		if findIdempotencyKey(ctx, target) == "" && !isSuspected {
 			continue
 		}
 		lookup := &lookupBackend{ResendBackend: backend, target: target, formerName: GetRequestedName(collection)}
@@ -82,19 +96,39 @@ func (s *Server) checkFormerTargets(
 	return nil
 }
 
+// RowDecoder returns the columns that the rows of a call have in a collection with rowSchema. They are valid until
+// its next call.
+type RowDecoder func(rowSchema *schemapb.CollectionSchema) ([]*schemapb.FieldData, error)
+
+type rowDecoderKey struct{}
+
+// WithRowDecoder lets an insert or upsert find its first attempt in a former target that has another schema.
+func WithRowDecoder(ctx context.Context, decode RowDecoder) context.Context {
+	return context.WithValue(ctx, rowDecoderKey{}, decode)
+}
+
 // retargetedPut has the schema timestamp of target. REST, or an SDK after a refusal, builds a resend for the current one.
 type retargetedPut struct {
 	putRequest
-	target *Collection
+	target     *Collection
+	fieldsData []*schemapb.FieldData
 }
 
 func (r retargetedPut) GetSchemaTimestamp() uint64 { return getSchemaTimestamp(r.target) }
 
+func (r retargetedPut) GetFieldsData() []*schemapb.FieldData { return r.fieldsData }
+
 func (s *Server) findEarlierPut(
 	ctx context.Context, collection *Collection, request putRequest, operation record.Operation,
 ) error {
-	return s.checkFormerTargets(ctx, collection, func(lookup *Server) (*milvuspb.MutationResult, error) {
-		return lookup.putRows(ctx, retargetedPut{request, lookup.backend.(*lookupBackend).target}, operation)
+	return s.checkFormerTargets(ctx, collection, func(lookup *Server) (_ *milvuspb.MutationResult, err error) {
+		retargeted := retargetedPut{request, lookup.backend.(*lookupBackend).target, request.GetFieldsData()}
+		if decode, hasDecoder := ctx.Value(rowDecoderKey{}).(RowDecoder); hasDecoder {
+			if retargeted.fieldsData, err = decode(encodeSchema(retargeted.target)); err != nil {
+				return nil, err
+			}
+		}
+		return lookup.putRows(ctx, retargeted, operation)
 	})
 }
 

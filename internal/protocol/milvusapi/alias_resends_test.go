@@ -2,7 +2,8 @@ package milvusapi
 
 import (
 	"context"
-	"errors"
+	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/chunk"
 )
 
@@ -25,11 +25,11 @@ func (b *movedAliasBackend) FindCachedCollection(_ context.Context, name string)
 	return b.byName[name], nil
 }
 
-func (b *movedAliasBackend) ListFormerTargets(collection *Collection) []*Collection {
+func (b *movedAliasBackend) ListFormerTargets(_ context.Context, collection *Collection) ([]*Collection, error) {
 	if collection.GetCollection().GetId() == b.byName["former"].GetCollection().GetId() {
-		return nil
+		return nil, nil
 	}
-	return []*Collection{b.byName["former"]}
+	return []*Collection{b.byName["former"]}, nil
 }
 
 func (b *movedAliasBackend) Write(_ context.Context, request *WriteRequest) (WriteResult, error) {
@@ -38,6 +38,11 @@ func (b *movedAliasBackend) Write(_ context.Context, request *WriteRequest) (Wri
 }
 
 func (b *movedAliasBackend) FindWrite(_ context.Context, request *WriteRequest, _ string) (WriteResult, error) {
+	for id := range b.isLogged {
+		if slices.Contains(request.ExcludedContentHashes, binary.LittleEndian.Uint64(id[:])) {
+			return WriteResult{}, ErrEqualWrite
+		}
+	}
 	if !b.isLogged[request.ResendID] {
 		return WriteResult{}, ErrWriteNotFound
 	}
@@ -79,13 +84,9 @@ func repeatDeleteAfterRename(t *testing.T, headers string) int {
 	return len(backend.isLogged)
 }
 
-func TestKnownBugUnkeyedResendOfNodeFollowsARename(t *testing.T) {
+func TestResendOfNodeDoesNotFollowARename(t *testing.T) {
 	require.Equal(t, 1, repeatDeleteAfterRename(t, nodeHeaders+"1 idempotency-key=a"))
-	var violation error
-	if repeatDeleteAfterRename(t, nodeHeaders+"1") != 1 {
-		violation = errors.New("the resend is applied to the collection that has taken the name")
-	}
-	knownbug.ExpectFailure(t, "BUG-124", violation)
+	require.Equal(t, 1, repeatDeleteAfterRename(t, nodeHeaders+"1"))
 }
 
 // unavailableIDsBackend fails its first allocation of IDs.

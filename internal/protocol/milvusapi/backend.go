@@ -75,12 +75,17 @@ type WriteRequest struct {
 	// CheckKeys, if set, examines the keys of the logs that Write has yet to write, with a strong read. Its error
 	// ends the write. Write calls it again if the read has missed a write of one of those keys.
 	CheckKeys func(ctx context.Context, keys *column.Column) error
-	// ContentHash, unless it is 0, is logged with a write that has no ResendID. Equal calls share it.
+	// ContentHash, unless it is 0, is logged as the prefix of the request ID. Equal calls share it.
 	ContentHash uint64
 	// Write fails without an effect if a log of the collection has a write with one of ExcludedContentHashes.
 	ExcludedContentHashes []uint64
 	// NeedsDeliveryNotice makes ContentHash count only until the response has reached the client.
 	NeedsDeliveryNotice bool
+	// MayBeUnmarkedResend makes the equal writes that fail this one stop counting a few seconds later. They would
+	// otherwise fail a call on each renewed connection.
+	MayBeUnmarkedResend bool
+	// AreTokensRevoked is set if no earlier attempt can be in transit, so that the lookup needs no revocation.
+	AreTokensRevoked bool
 }
 
 // WriteResult describes a successful write.

@@ -19,8 +19,9 @@ type connectionHistory struct {
 	reconnectTime time.Time
 	// hasSentRows is set by the first insert or upsert after that Connect.
 	hasSentRows bool
-	// answeredHashes has the content hashes of the writes that were answered within reconnectWindow.
+	// answeredHashes has the content hashes of the writes that were answered as possible resends.
 	answeredHashes map[uint64]bool
+	unmarkedResends
 
 	// nodeCallKey is that of the latest write of the Node SDK. The next fields describe the writes that share it.
 	nodeCallKey string
@@ -44,28 +45,33 @@ func recordCall(ctx context.Context, method string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if method == "Connect" {
-		h.reconnectTime, h.hasSentRows, h.answeredHashes = time.Now(), false, map[uint64]bool{}
+		h.reconnectTime, h.hasSentRows, h.answeredHashes, h.hasConnectCall = time.Now(), false, nil, true
 	} else if !h.hasSentRows {
 		h.reconnectTime = time.Time{}
 	}
 }
 
-// recordPythonWrite reports whether a write of pymilvus may be a resend, and whether to log its hash. Up to its first
-// rows, a connection that follows a reconnect logs none. Otherwise a program that connects anew for each of its equal
-// writes would be refused every time.
-func (h *connectionHistory) recordPythonWrite(hash uint64, sendsRows bool) (mayBeResend, logsHash bool) {
+func (h *connectionHistory) followsReconnect() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	followsReconnect := time.Since(h.reconnectTime) < reconnectWindow
-	logsHash = h.hasSentRows || !followsReconnect
-	h.hasSentRows = h.hasSentRows || sendsRows
-	return followsReconnect && !h.answeredHashes[hash], logsHash
+	return time.Since(h.reconnectTime) < reconnectWindow
 }
 
-// recordPythonAnswer lets the later equal calls of this connection apply: a resend would use a new connection.
-func (h *connectionHistory) recordPythonAnswer(hash uint64) {
+// recordUnkeyedWrite reports whether this connection has answered an equal write as a possible resend.
+func (h *connectionHistory) recordUnkeyedWrite(hash uint64, sendsRows bool) (isAnswered bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.hasSentRows = h.hasSentRows || sendsRows
+	return h.answeredHashes[hash]
+}
+
+// recordAnswer lets the later equal calls of this connection apply: a resend would use a new connection.
+func (h *connectionHistory) recordAnswer(hash uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.answeredHashes == nil {
+		h.answeredHashes = map[uint64]bool{}
+	}
 	h.answeredHashes[hash] = true
 }
 

@@ -43,23 +43,22 @@ func (s *Server) writeUnlessEqual(
 		return s.backend.Write(ctx, &request)
 	}
 	history, hash := getConnectionHistory(ctx), hashContent(findNodeCallKey(ctx), request.Collection, content)
-	mayBeResend, logsHash := IsMarkedAsResend(ctx), true
-	if sdk == pythonSDK {
-		mayBeResend, logsHash = history.recordPythonWrite(hash, content.Operation != record.Delete)
-	}
+	mayBeResend := !history.recordUnkeyedWrite(hash, content.Operation != record.Delete) && isPossibleUnkeyedResend(ctx)
 	periodHash := hash + uint64(time.Now().UnixNano()/int64(contentHashPeriod))
-	request.NeedsDeliveryNotice = true
-	if logsHash {
-		request.ContentHash = periodHash
-	}
+	request.ContentHash, request.NeedsDeliveryNotice = periodHash, true
 	if !mayBeResend {
 		return s.backend.Write(ctx, &request)
 	}
 	// The clock of the first attempt's proxy can be ahead.
 	request.ExcludedContentHashes = []uint64{periodHash, periodHash - 1, periodHash + 1}
+	request.MayBeUnmarkedResend = history.mayHaveUnmarkedResend(sdk)
+	request.AreTokensRevoked = request.MayBeUnmarkedResend && history.hasRevokedTokens(request.Collection)
 	result, err := s.backend.Write(ctx, &request)
-	if sdk == pythonSDK && (err == nil || errors.Is(err, ErrEqualWrite)) {
-		history.recordPythonAnswer(hash)
+	if request.MayBeUnmarkedResend {
+		history.recordUnmarkedResult(&request, err)
+	}
+	if sdk != goSDK && (err == nil || errors.Is(err, ErrEqualWrite) || errors.Is(err, errEqualFormerWrite)) {
+		history.recordAnswer(hash)
 	}
 	return result, err
 }

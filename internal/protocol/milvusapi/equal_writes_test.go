@@ -32,6 +32,8 @@ type rowBackend struct {
 	rowMutex      sync.Mutex
 	vectors       map[int64][]byte
 	contentHashes map[uint64]bool
+	// losesResponses keeps the content hashes, as if no delivery notice arrived.
+	losesResponses bool
 }
 
 func newRowServer(t *testing.T, hasAutomaticKeys bool) (*Server, *rowBackend) {
@@ -39,6 +41,7 @@ func newRowServer(t *testing.T, hasAutomaticKeys bool) (*Server, *rowBackend) {
 	collectionSchema.Fields[1].AutoID = hasAutomaticKeys
 	_, memory := newTestServer(t, collectionSchema)
 	backend := &rowBackend{memoryBackend: memory, vectors: map[int64][]byte{}, contentHashes: map[uint64]bool{}}
+	backend.losesResponses = true
 	return NewServer(backend), backend
 }
 
@@ -64,7 +67,7 @@ func (b *rowBackend) Write(ctx context.Context, request *WriteRequest) (result W
 	if slices.ContainsFunc(request.ExcludedContentHashes, func(hash uint64) bool { return b.contentHashes[hash] }) {
 		return result, ErrEqualWrite
 	}
-	b.contentHashes[request.ContentHash], b.mutations = true, nil
+	b.contentHashes[request.ContentHash], b.mutations = b.losesResponses, nil
 	result, err = b.memoryBackend.Write(ctx, &blind)
 	for _, mutation := range b.mutations {
 		for row, key := range column.Cast[int64](mutation.Rows.Keys().Data) {
@@ -197,6 +200,7 @@ func TestResendOfPymilvusChangesNoRow(t *testing.T) {
 
 func TestEqualCallsOfPymilvusAllApply(t *testing.T) {
 	server, backend := newRowServer(t, true)
+	backend.losesResponses = false
 	reconnected := reconnectSDK(t, server, "grpc-python")
 	for range 3 {
 		require.NoError(t, reconnected.insertRow(1))
@@ -277,19 +281,41 @@ func TestUnkeyedResendOfGoOrPymilvusChangesNoRow(t *testing.T) {
 	}
 }
 
-func TestKnownBugResendOfJavaAppliesTwice(t *testing.T) {
+func TestUnmarkedResendOnANewConnectionChangesNoRow(t *testing.T) {
+	for _, userAgent := range []string{"grpc-java", "grpc-node-js", "grpc-python"} {
+		server, backend := newRowServer(t, true)
+		client := startSDK(t, server, userAgent)
+		require.NoError(t, client.insertRow(1))
+		require.NoError(t, client.deleteRows("id > 0"))
+		require.NoError(t, client.insertRow(2))
+		client = dialSDK(t, server, userAgent)
+		require.NoError(t, client.insertRow(3))
+		assert.Equal(t, codes.DeadlineExceeded, status.Code(client.insertRow(2)), userAgent)
+		assert.Equal(t, codes.DeadlineExceeded, status.Code(client.deleteRows("id > 0")), userAgent)
+		assert.Equal(t, []int{1, 1}, []int{backend.countRows(2), backend.countRows(3)}, userAgent)
+		require.NoError(t, client.insertRow(2), "the application repeats the call")
+		assert.Equal(t, 2, backend.countRows(2), userAgent)
+	}
+}
+
+func TestKnownBugResendOfJavaOnTheConnectionOfABalancerAppliesTwice(t *testing.T) {
 	server, backend := newRowServer(t, true)
-	require.NoError(t, startSDK(t, server, "grpc-java").insertRow(1))
-	_ = dialForResend(t, server, "grpc-java").insertRow(1)
+	balancer := startSDK(t, server, "grpc-java")
+	require.NoError(t, balancer.insertRow(1))
+	_ = balancer.insertRow(1)
 	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
 }
 
-func TestKnownBugResendOfTheFirstDeleteOfPymilvusAppliesTwice(t *testing.T) {
+func TestResendOfTheFirstWriteOfAPymilvusConnectionChangesNoRow(t *testing.T) {
 	server, backend := newRowServer(t, true)
 	require.NoError(t, reconnectSDK(t, server, "grpc-python").deleteRows("id > 0"))
 	require.NoError(t, startSDK(t, server, "grpc-go").insertRow(1))
-	_ = dialForResend(t, server, "grpc-python").deleteRows("id > 0")
-	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
+	require.Equal(t, codes.DeadlineExceeded, status.Code(dialForResend(t, server, "grpc-python").deleteRows("id > 0")))
+	require.NoError(t, backend.checkSingleRow())
+
+	require.NoError(t, reconnectSDK(t, server, "grpc-python").insertRow(2))
+	require.Equal(t, codes.DeadlineExceeded, status.Code(dialForResend(t, server, "grpc-python").insertRow(2)))
+	require.Equal(t, 1, backend.countRows(2))
 }
 
 func TestEqualCallsOnTheFirstConnectionOfAnSDKAllApply(t *testing.T) {

@@ -12,14 +12,20 @@ import (
 // equalFormerWriteBackend has an alias whose former target has logged an equal write with the same call key.
 type equalFormerWriteBackend struct{ *memoryBackend }
 
-func (equalFormerWriteBackend) ListFormerTargets(collection *Collection) []*Collection {
+var _ ResendBackend = equalFormerWriteBackend{}
+
+func (equalFormerWriteBackend) ListFormerTargets(_ context.Context, collection *Collection) ([]*Collection, error) {
 	former := proto.CloneOf(collection)
 	former.Alias = ""
 	former.Collection.Id++
-	return []*Collection{former}
+	return []*Collection{former}, nil
 }
 
-func (equalFormerWriteBackend) FindWrite(context.Context, *WriteRequest) (WriteResult, error) {
+func (equalFormerWriteBackend) FindWrite(_ context.Context, request *WriteRequest, _ string) (WriteResult, error) {
+	// The equal write has its delivery notice, which hides it only from a lookup by content hash.
+	if len(request.ExcludedContentHashes) > 0 {
+		return WriteResult{}, ErrWriteNotFound
+	}
 	return WriteResult{}, nil
 }
 

@@ -83,10 +83,18 @@ func (s *Server) writeResendable(ctx context.Context, collection *Collection, mu
 
 func (s *Server) writeForNode(ctx context.Context, callKey string, request *WriteRequest) error {
 	history, id := getConnectionHistory(ctx), deriveResendID(callKey, request.Collection, request.Mutation)
-	if reusesID := history.recordNodeWrite(callKey, id); !reusesID {
-		request.ResendID = id
+	// An equal call to a former target's own name has that ID too, so it counts there only without a delivery notice.
+	prefix := binary.LittleEndian.Uint64(id[:])
+	request.NeedsDeliveryNotice, request.MayBeUnmarkedResend = true, history.mayHaveUnmarkedResend(javaOrNodeSDK)
+	if s.isLookup() {
+		request.ExcludedContentHashes = []uint64{prefix}
+	} else if reusesID := history.recordNodeWrite(callKey, id); !reusesID {
+		request.ResendID, request.ContentHash = id, prefix
 	}
 	_, err := s.backend.Write(ctx, request)
+	if request.MayBeUnmarkedResend {
+		history.recordUnmarkedResult(request, err)
+	}
 	if err == nil {
 		history.recordNodeSuccess(id)
 	}

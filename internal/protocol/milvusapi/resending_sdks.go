@@ -5,13 +5,15 @@ import (
 	"strings"
 )
 
-// resendingSDK is a client whose unkeyed resends differ from its ordinary calls.
+// resendingSDK is a client that resends a call without a key after a broken connection.
 type resendingSDK int
 
 const (
 	otherClient resendingSDK = iota
 	pythonSDK
 	goSDK
+	// javaOrNodeSDK marks no resend, and calls Connect only on its first connection.
+	javaOrNodeSDK
 )
 
 // retryAttemptHeader is set, in this spelling, by the retry interceptor of the Go SDK on each attempt but the first.
@@ -24,8 +26,17 @@ func identifyResendingSDK(ctx context.Context) resendingSDK {
 	switch userAgent := getHeader(ctx, "user-agent"); {
 	case strings.Contains(userAgent, "grpc-python"):
 		return pythonSDK
+	case isJavaSDK(userAgent) || isNodeSDK(userAgent):
+		return javaOrNodeSDK
 	case strings.Contains(userAgent, "grpc-go") && getHeader(ctx, "client-request-unixmsec") != "":
 		return goSDK
 	}
 	return otherClient
+}
+
+// isPossibleUnkeyedResend is true of every call for which writeUnlessEqual looks for an equal write.
+func isPossibleUnkeyedResend(ctx context.Context) bool {
+	sdk, history := identifyResendingSDK(ctx), getConnectionHistory(ctx)
+	return sdk == goSDK && IsMarkedAsResend(ctx) || sdk == pythonSDK && history.followsReconnect() ||
+		history.mayHaveUnmarkedResend(sdk)
 }

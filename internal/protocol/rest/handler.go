@@ -65,6 +65,7 @@ func NewHandler(server *milvusapi.Server, budget *milvusapi.MemoryBudget, author
 // call is one request.
 type call struct {
 	server      *milvusapi.Server
+	budget      *milvusapi.MemoryBudget
 	reservation milvusapi.Reservation
 	// parameters is the body without the members "data" and "dbName".
 	parameters []byte
@@ -97,7 +98,7 @@ func bindParameters[Parameters any](handle func(*call, context.Context, *Paramet
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	c := &call{server: h.server, reservation: h.budget.NewReservation()}
+	c := &call{server: h.server, budget: h.budget, reservation: h.budget.NewReservation()}
 	defer c.reservation.Release()
 	writeMembers, err := h.executeCall(c, writer, request)
 	// A client that reads slowly does not keep the memory of its request from others.

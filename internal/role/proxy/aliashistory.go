@@ -3,17 +3,25 @@ package proxy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 var _ milvusapi.ResendBackend = backend{}
+
+// storedTargetTimeout bounds the read of the record of a dropped former target.
+const storedTargetTimeout = 10 * time.Second
 
 type aliasTarget struct {
 	alias        string
@@ -30,12 +38,14 @@ type aliasHistory struct {
 	changeTimes map[aliasTarget]time.Time
 	// dropped has, by ID, the last route of each target in changeTimes that the table lacks.
 	dropped map[uint64]*route
+	// storedTargets has, by ID, the results of readStoredTarget. Nil stands for one whose request IDs have expired.
+	storedTargets map[uint64]*storedTarget
 }
 
 func newAliasHistory(routes *router) *aliasHistory {
 	return &aliasHistory{
 		routes: routes, observed: routes.table.Load(), changeTimes: map[aliasTarget]time.Time{},
-		dropped: map[uint64]*route{},
+		dropped: map[uint64]*route{}, storedTargets: map[uint64]*storedTarget{},
 	}
 }
 
@@ -69,6 +79,11 @@ func (h *aliasHistory) observeTableLocked() *routingTable {
 			}
 		}
 		h.observed, h.dropped = table, dropped
+		for collectionID, stored := range h.storedTargets {
+			if stored.isExpired() {
+				h.storedTargets[collectionID] = nil
+			}
+		}
 	}
 	return table
 }
@@ -82,7 +97,59 @@ func (h *aliasHistory) recordChangesLocked(previous, current map[string]uint64, 
 }
 
 // ListFormerTargets implements milvusapi.ResendBackend.
-func (h *aliasHistory) ListFormerTargets(collection *milvusapi.Collection) (targets []*milvusapi.Collection) {
+func (h *aliasHistory) ListFormerTargets(
+	ctx context.Context, collection *milvusapi.Collection,
+) ([]*milvusapi.Collection, error) {
+	targets, unroutedIDs := h.listRoutedTargets(collection)
+	for _, collectionID := range unroutedIDs {
+		stored, err := h.readStoredTarget(ctx, collectionID)
+		if err != nil {
+			return nil, milvusapi.NewError(milvusapi.ErrUnavailable,
+				"no row was written: read the record of former collection %d: %v", collectionID, err)
+		}
+		if !stored.isExpired() {
+			name := catalog.FormatReservedName(collectionID, "")
+			targets = append(targets, &milvusapi.Collection{Name: name, Collection: stored.record})
+		}
+	}
+	return targets, nil
+}
+
+// storedTarget is a former target of which this proxy has no route, because it was dropped.
+type storedTarget struct {
+	record   *seguepb.CollectionRecord
+	dropTime time.Time
+}
+
+func (s *storedTarget) isExpired() bool { return s == nil || time.Since(s.dropTime) > wal.ResendWindow }
+
+// readStoredTarget reads a collection's record once. It returns nil if the record is purged or unusable.
+func (h *aliasHistory) readStoredTarget(ctx context.Context, collectionID uint64) (*storedTarget, error) {
+	h.mutex.Lock()
+	stored, isCached := h.storedTargets[collectionID]
+	h.mutex.Unlock()
+	if isCached {
+		return stored, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, storedTargetTimeout)
+	defer cancel()
+	record, err := h.routes.readRecord(ctx, collectionID)
+	if err != nil && !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, format.ErrCorrupt) {
+		return nil, err
+	}
+	if err == nil && feature.CheckKnown(record.GetSchema()) == nil {
+		stored = &storedTarget{record, cmp.Or(catalog.GetDropTime(record), time.Now())}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.storedTargets[collectionID] = stored
+	return stored, nil
+}
+
+// listRoutedTargets returns the former targets that have or had a route, and the IDs of the others.
+func (h *aliasHistory) listRoutedTargets(
+	collection *milvusapi.Collection,
+) (targets []*milvusapi.Collection, unroutedIDs []uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	table, name := h.observeTableLocked(), milvusapi.GetRequestedName(collection)
@@ -97,9 +164,13 @@ func (h *aliasHistory) ListFormerTargets(collection *milvusapi.Collection) (targ
 	slices.Sort(collectionIDs)
 	for _, collectionID := range slices.Compact(collectionIDs) {
 		target := cmp.Or(table.byID[collectionID], h.dropped[collectionID])
-		if collectionID != collection.GetCollection().GetId() && target != nil && target.schemaError == nil {
+		switch {
+		case collectionID == collection.GetCollection().GetId():
+		case target == nil:
+			unroutedIDs = append(unroutedIDs, collectionID)
+		case target.schemaError == nil:
 			targets = append(targets, target.collection)
 		}
 	}
-	return targets
+	return targets, unroutedIDs
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ import (
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
@@ -25,8 +27,14 @@ func (f *nameFixture) moveAlias(revision uint64, collections map[string]uint64, 
 	require.NoError(f, f.source.ReadNames(f.Context()))
 }
 
-func listFormerNames(history *aliasHistory) (names []string) {
-	for _, target := range history.ListFormerTargets(history.routes.table.Load().byName["live"]) {
+func listTargets(t *testing.T, history *aliasHistory, collection *milvusapi.Collection) []*milvusapi.Collection {
+	targets, err := history.ListFormerTargets(t.Context(), collection)
+	require.NoError(t, err)
+	return targets
+}
+
+func listFormerNames(t *testing.T, history *aliasHistory) (names []string) {
+	for _, target := range listTargets(t, history, history.routes.table.Load().byName["live"]) {
 		names = append(names, target.GetName())
 	}
 	return names
@@ -35,15 +43,15 @@ func listFormerNames(history *aliasHistory) (names []string) {
 func TestFormerTargetsOfAnAliasAreRecent(t *testing.T) {
 	f := newNameFixture(t)
 	history := newAliasHistory(f.source.router)
-	assert.Empty(t, listFormerNames(history))
+	assert.Empty(t, listFormerNames(t, history))
 	f.moveAlias(2, aliasedCollections, 2)
-	assert.Equal(t, []string{"first"}, listFormerNames(history))
+	assert.Equal(t, []string{"first"}, listFormerNames(t, history))
 	f.moveAlias(3, aliasedCollections, 1)
-	assert.Equal(t, []string{"second"}, listFormerNames(history))
+	assert.Equal(t, []string{"second"}, listFormerNames(t, history))
 	history.changeTimes[aliasTarget{"live", 2}] = time.Now().Add(-2 * wal.ResendWindow)
-	assert.Empty(t, listFormerNames(history))
+	assert.Empty(t, listFormerNames(t, history))
 	f.moveAlias(4, map[string]uint64{"second": 2}, 2)
-	assert.Equal(t, []string{"first"}, listFormerNames(history), "the logs of a dropped target still have its IDs")
+	assert.Equal(t, []string{"first"}, listFormerNames(t, history), "the logs of a dropped target still have its IDs")
 }
 
 func TestProxyThatStartsAfterAnAliasChangeFindsTheFormerTargetInTheRecord(t *testing.T) {
@@ -52,8 +60,8 @@ func TestProxyThatStartsAfterAnAliasChangeFindsTheFormerTargetInTheRecord(t *tes
 	history := newAliasHistory(f.source.router)
 	current := &milvusapi.Collection{Name: "second", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 2}}
 	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 1}}))
-	require.Len(t, history.ListFormerTargets(current), 1)
-	assert.Equal(t, "first", history.ListFormerTargets(current)[0].GetName())
+	require.Len(t, listTargets(t, history, current), 1)
+	assert.Equal(t, "first", listTargets(t, history, current)[0].GetName())
 }
 
 func TestOldProxyFindsAFormerTargetThatItsTablesNeverHad(t *testing.T) {
@@ -63,17 +71,43 @@ func TestOldProxyFindsAFormerTargetThatItsTablesNeverHad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		history := newAliasHistory(f.source.router)
 		time.Sleep(2 * wal.ResendWindow)
-		require.Len(t, history.ListFormerTargets(current), 1)
+		require.Len(t, listTargets(t, history, current), 1)
 	})
 }
 
-func TestKnownBugProxyThatStartsAfterTheDropOfAFormerTargetSendsAResendToTheNewOne(t *testing.T) {
+func TestProxyThatStartsAfterTheDropOfAFormerTargetReadsItsRecord(t *testing.T) {
 	f := newNameFixture(t)
 	f.moveAlias(2, map[string]uint64{catalog.FormatReservedName(1, "first"): 1, "second": 2}, 2)
 	current := &milvusapi.Collection{Name: "second", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 2}}
+	var dropped []*seguepb.CollectionRecord
+	for index := range 20 {
+		dropped = append(dropped, &seguepb.CollectionRecord{Id: uint64(10 + index), Schema: &seguepb.Schema{}})
+		catalog.SetDropTime(dropped[index], time.Now().Add(time.Duration(index-19)*time.Hour))
+	}
+	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", dropped))
+	history, readError := newAliasHistory(f.source.router), errors.New("injected failure")
+	f.source.router.readRecord = func(_ context.Context, collectionID uint64) (*seguepb.CollectionRecord, error) {
+		return dropped[collectionID-10], readError
+	}
+	_, err := history.ListFormerTargets(t.Context(), current)
+	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+	for _, readError = range []error{nil, errors.New("a cached record needs no read")} {
+		targets := listTargets(t, history, current)
+		require.Len(t, targets, 1)
+		require.EqualValues(t, 29, targets[0].GetCollection().GetId())
+	}
+}
+
+func TestKnownBugProxyThatStartsAfterThePurgeOfAFormerTargetSendsAResendToTheNewOne(t *testing.T) {
+	f := newNameFixture(t)
+	f.moveAlias(2, map[string]uint64{"second": 2}, 2)
+	f.source.router.readRecord = func(context.Context, uint64) (*seguepb.CollectionRecord, error) {
+		return nil, objstore.ErrNotFound
+	}
+	current := &milvusapi.Collection{Name: "second", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 2}}
 	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 1}}))
 	var violation error
-	if len(newAliasHistory(f.source.router).ListFormerTargets(current)) == 0 {
+	if len(listTargets(t, newAliasHistory(f.source.router), current)) == 0 {
 		violation = errors.New("the proxy does not look for the first attempt in the former target")
 	}
 	knownbug.ExpectFailure(t, "BUG-124", violation)
@@ -83,7 +117,7 @@ func TestRenamedCollectionIsAFormerTargetOfItsPreviousName(t *testing.T) {
 	f := newNameFixture(t)
 	history := newAliasHistory(f.source.router)
 	f.moveAlias(2, map[string]uint64{"previous": 1, "first": 2}, 1)
-	targets := history.ListFormerTargets(history.routes.table.Load().byName["first"])
+	targets := listTargets(t, history, history.routes.table.Load().byName["first"])
 	require.Len(t, targets, 1)
 	assert.Equal(t, "previous", targets[0].GetName())
 }

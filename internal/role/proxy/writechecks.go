@@ -86,8 +86,10 @@ func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
 
 func (o *writeOperation) checkLogForExcludedContent(ctx context.Context, log uint32) error {
 	// The revocation keeps an earlier blind attempt that is in transit from being logged after the lookup.
+	revokesTokens := !o.request.AreTokensRevoked
 	lookup := wal.Request{
-		Log: log, CollectionID: o.template.CollectionID, DependsOnRead: true, RevokesTokens: true, IsLookup: true,
+		Log: log, CollectionID: o.template.CollectionID, DependsOnRead: revokesTokens, RevokesTokens: revokesTokens,
+		IsLookup: true,
 	}
 	if err := o.logs.AcquireToken(ctx, &lookup); err != nil {
 		return err
@@ -97,7 +99,7 @@ func (o *writeOperation) checkLogForExcludedContent(ctx context.Context, log uin
 
 // findExcludedContent is checkExcludedContent for the log of lookup, which has a token.
 func (o *writeOperation) findExcludedContent(ctx context.Context, lookup wal.Request) error {
-	lookup.NeedsDeliveryNotice = o.request.NeedsDeliveryNotice
+	lookup.NeedsDeliveryNotice, lookup.ForgetsMatches = o.request.NeedsDeliveryNotice, o.request.MayBeUnmarkedResend
 	for _, hash := range o.request.ExcludedContentHashes {
 		// The ID of a part would end its reservation.
 		lookup.ID = chunk.RequestID{}
@@ -153,7 +155,7 @@ func (o *writeOperation) forgetContentAfterDelivery(ctx context.Context) (finish
 	}
 	// The callback retains no rows.
 	logs, written := o.logs, make(chan []wal.Request, 1)
-	unary.RunAfterDelivery(ctx, func() {
+	o.isResponsePending = unary.RunAfterDelivery(ctx, func() {
 		for _, request := range <-written {
 			logs.ForgetRequestPrefix(&request)
 		}
@@ -187,7 +189,7 @@ func (w *writer) FindWrite(
 // findEarlierAttempt returns nil if each log with rows of the write has its ID.
 func (o *writeOperation) findEarlierAttempt(ctx context.Context) error {
 	shards := o.request.Collection.GetCollection().GetShards()
-	if o.template.DependsOnRead {
+	if o.template.DependsOnRead || len(o.request.ExcludedContentHashes) > 0 {
 		return cmp.Or(o.checkExcludedContent(ctx), milvusapi.ErrWriteNotFound)
 	}
 	if !o.template.IsResendable || !coversHashSpace(shards) {

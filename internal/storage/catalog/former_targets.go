@@ -27,7 +27,8 @@ func ListFormerTargets(record *seguepb.CollectionRecord, name string) (collectio
 	return collectionIDs
 }
 
-// setFormerTargets stores the predecessors that are not dropped, and the former targets of all.
+// setFormerTargets stores the predecessors that are not dropped and the former targets of all, and then the
+// predecessors that were dropped last. Each group has at most maxFormerTargetCount.
 func setFormerTargets(
 	record *seguepb.CollectionRecord, name string, predecessors []*seguepb.CollectionRecord,
 ) (isChanged bool) {
@@ -43,7 +44,17 @@ func setFormerTargets(
 			}
 		}
 	}
-	value := strings.Join(texts[:min(len(texts), maxFormerTargetCount)], " ")
+	texts = texts[:min(len(texts), maxFormerTargetCount)]
+	byDropTime := slices.SortedStableFunc(slices.Values(predecessors), func(left, right *seguepb.CollectionRecord) int {
+		return GetDropTime(right).Compare(GetDropTime(left))
+	})
+	for _, previous := range byDropTime[:min(len(byDropTime), maxFormerTargetCount)] {
+		text := strconv.FormatUint(previous.GetId(), 10)
+		if !GetDropTime(previous).IsZero() && previous.GetId() != record.GetId() && !slices.Contains(texts, text) {
+			texts = append(texts, text)
+		}
+	}
+	value := strings.Join(texts, " ")
 	if value == "" || value == string(record.GetAttributes()[formerTargetsPrefix+name]) {
 		return false
 	}

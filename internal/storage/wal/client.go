@@ -53,6 +53,8 @@ type Client struct {
 	localServer     atomic.Pointer[Server]
 	batches         openBatches
 	windowLimiter   *windowLimiter
+	// unsentNoticeCount counts the notices of ForgetRequestPrefix in transit.
+	unsentNoticeCount atomic.Int64
 
 	nameCache atomic.Pointer[NameCache]
 	// namesExpiry is the clock value until which the name cache is fresh.
@@ -76,8 +78,11 @@ func NewClient(config ClientConfig) *Client {
 	return client
 }
 
-// Close cancels the client's background requests.
-func (c *Client) Close() { c.cancel() }
+// Close cancels the client's background requests, after its delivery notices.
+func (c *Client) Close() {
+	c.waitForUnsentNotices()
+	c.cancel()
+}
 
 // SetLocalServer makes range reads share the records of the logs that server owns, instead of copying
 // them through a connection to this process.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -18,13 +19,20 @@ import (
 const (
 	// noticeHeader is the gRPC metadata of a notice. An owner of the second release ignores it, and logs the ID at once.
 	noticeHeader = "segue-delivery-notice"
+	// undeliveredHeader makes a lookup by prefix prefer a request without a notice. An owner of the second release
+	// ignores it, and returns the latest request.
+	undeliveredHeader = "segue-undelivered-lookup"
 	// maxNoticeTokenCount bounds the tokens of one notice. Only a released owner checks them.
 	maxNoticeTokenCount = maxStrictConflictCount + 2
 	// noticeCommitDelay is how long a notice waits for the chunk of a write. An earlier chunk of its own would delay
 	// the next write of a sequential caller.
 	noticeCommitDelay = 2 * time.Second
-	// noticeWaitTimeout is how long a lookup waits for the notice of an equal write, whose response may be in transit.
+	// noticeWaitTimeout is how long a lookup waits for the notice of an equal write whose response is not pending.
 	noticeWaitTimeout = time.Second
+	// forgetDelay exceeds twice the SDKs' longest backoff, and is below the age at which a busy connection is renewed.
+	forgetDelay = 7 * time.Second
+	// noticeDrainTimeout bounds the wait of Client.Close for the notices in transit.
+	noticeDrainTimeout = time.Second
 )
 
 // makeNoticeID swaps the halves of id, so the prefix of the result is random.
@@ -32,40 +40,107 @@ func makeNoticeID(id chunk.RequestID) chunk.RequestID {
 	return chunk.RequestID(slices.Concat(id[RequestIDPrefixBytes:], id[:RequestIDPrefixBytes]))
 }
 
+func makeNotice(request *Request) *Request {
+	return &Request{Log: request.Log, ID: makeNoticeID(request.ID), CollectionID: request.CollectionID}
+}
+
 // ForgetRequestPrefix sends the delivery notice that hides a logged request from HasRequestPrefix. It does not block,
 // and retries across a takeover.
 func (c *Client) ForgetRequestPrefix(request *Request) {
-	notice := &Request{Log: request.Log, ID: makeNoticeID(request.ID), CollectionID: request.CollectionID}
+	notice := makeNotice(request)
+	c.unsentNoticeCount.Add(1)
 	go func() {
-		for range maxNoticeTokenCount {
-			if err := c.AcquireToken(c.ctx, notice); err != nil || notice.token == nil {
-				return
-			}
-			if _, err := c.AppendIf(addNumericHeader(c.ctx, noticeHeader, 1), notice); !errors.Is(err, ErrConflict) {
-				return
-			}
-		}
+		defer c.unsentNoticeCount.Add(-1)
+		c.sendNotice(notice)
 	}()
 }
 
-// HasRequestPrefix reports whether the log has a request with the first RequestIDPrefixBytes of request.ID, and no
-// delivery notice for the latest one. It follows AcquireToken, and logs nothing. An owner that lacks AppendIf has
+func (c *Client) sendNotice(notice *Request) {
+	for range maxNoticeTokenCount {
+		if err := c.AcquireToken(c.ctx, notice); err != nil || notice.token == nil {
+			return
+		}
+		if _, err := c.AppendIf(addNumericHeader(c.ctx, noticeHeader, 1), notice); !errors.Is(err, ErrConflict) {
+			return
+		}
+	}
+}
+
+// waitForUnsentNotices keeps a planned stop from leaving its last writes without notices.
+func (c *Client) waitForUnsentNotices() {
+	for deadline := time.Now().Add(noticeDrainTimeout); c.unsentNoticeCount.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(minRetryDelay)
+	}
+}
+
+// HasRequestPrefix reports whether the log has a request with the first RequestIDPrefixBytes of request.ID whose
+// delivery notice does not arrive. It follows AcquireToken, and logs nothing. An owner that lacks AppendIf has
 // none. Every error matches ErrNotLogged.
 func (c *Client) HasRequestPrefix(ctx context.Context, request *Request) (bool, error) {
 	if request.token == nil {
 		return false, nil
 	}
-	lookup := &Request{Log: request.Log, ID: request.ID, CollectionID: request.CollectionID, MatchesIDPrefix: true}
-	if isLogged, err := c.FindRequest(ctx, lookup); err != nil || !isLogged {
+	lookup := Request{Log: request.Log, ID: request.ID, CollectionID: request.CollectionID, MatchesIDPrefix: true}
+	latestSequence, isLogged, err := c.findSequence(ctx, new(lookup))
+	if err != nil || !isLogged {
 		return false, err
 	}
-	lookup.ID, lookup.MatchesIDPrefix = makeNoticeID(lookup.ID), false
-	deadline := time.Now().Add(noticeWaitTimeout)
+	for logged, err := range c.listUndelivered(ctx, lookup, latestSequence) {
+		if err != nil {
+			return false, err
+		}
+		logged.NeedsDeliveryNotice = request.NeedsDeliveryNotice
+		if isDelivered, err := c.waitForNotice(ctx, logged); err != nil || !isDelivered {
+			if err == nil && ctx.Err() == nil && request.ForgetsMatches {
+				time.AfterFunc(forgetDelay, func() { c.sendMissingNotices(lookup, latestSequence) })
+			}
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// listUndelivered yields the requests with the prefix of lookup that may lack a notice. It advances only if the last
+// one has its notice. A request after latestSequence is omitted, so that it ends despite steady equal writes.
+func (c *Client) listUndelivered(ctx context.Context, lookup Request, latestSequence uint64) iter.Seq2[*Request, error] {
+	return func(yield func(*Request, error) bool) {
+		for previousID := (chunk.RequestID{}); ; {
+			logged := lookup
+			sequence, isLogged, err := c.findSequence(addNumericHeader(ctx, undeliveredHeader, 1), &logged)
+			if err != nil {
+				yield(nil, err)
+			}
+			if !isLogged || sequence > latestSequence || logged.ID == previousID || !yield(&logged, nil) {
+				return
+			}
+			previousID = logged.ID
+		}
+	}
+}
+
+func (c *Client) sendMissingNotices(lookup Request, latestSequence uint64) {
+	for logged, err := range c.listUndelivered(c.ctx, lookup, latestSequence) {
+		if err == nil {
+			c.sendNotice(makeNotice(logged))
+		}
+	}
+}
+
+// waitForNotice reports whether logged has a delivery notice. With NeedsDeliveryNotice, it waits until the response
+// has not been pending for noticeWaitTimeout.
+func (c *Client) waitForNotice(ctx context.Context, logged *Request) (isDelivered bool, err error) {
+	notice, deadline := makeNotice(logged), time.Now().Add(noticeWaitTimeout)
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		isDelivered, err := c.FindRequest(ctx, lookup)
-		mayFollow := request.NeedsDeliveryNotice && time.Now().Before(deadline)
-		if err != nil || isDelivered || !mayFollow || !syncutil.Sleep(ctx, delay) {
-			return err == nil && !isDelivered, err
+		isExpired := !time.Now().Before(deadline)
+		if isDelivered, err := c.FindRequest(ctx, notice); err != nil || isDelivered || !logged.NeedsDeliveryNotice {
+			return isDelivered, err
+		}
+		isPending, err := c.FindRequest(addNumericHeader(ctx, pendingResponseHeader, findPendingResponse), notice)
+		if err != nil || isExpired && !isPending || !syncutil.Sleep(ctx, delay) {
+			return false, err
+		}
+		if isPending {
+			deadline = time.Now().Add(noticeWaitTimeout)
 		}
 	}
 }
@@ -74,17 +149,40 @@ func (c *Client) HasRequestPrefix(ctx context.Context, request *Request) (bool, 
 // nothing. An owner that lacks AppendIf has no request. With a CollectionName that the collection has lost, the owner
 // first learns of that change. Every error matches ErrNotLogged.
 func (c *Client) FindRequest(ctx context.Context, request *Request) (bool, error) {
+	_, isLogged, err := c.findSequence(ctx, request)
+	return isLogged, err
+}
+
+// findSequence is FindRequest, and also returns the sequence of the request's chunk.
+func (c *Client) findSequence(ctx context.Context, request *Request) (sequence uint64, isLogged bool, err error) {
 	lookup := request.makeEmptyAttempt()
 	lookup.IsResendable, lookup.MatchesIDPrefix = true, request.MatchesIDPrefix
 	lookup.CollectionName = request.CollectionName
-	_, err := c.AppendIf(ctx, lookup)
+	sequence, err = c.AppendIf(ctx, lookup)
 	// An owner looks for the ID before it checks its limits.
 	if err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrBackpressure) {
 		// The cause is not wrapped, because it may match ErrOutcomeUnknown.
-		return false, fmt.Errorf("%w: look up a request ID: %s", ErrNotLogged, err.Error())
+		return 0, false, fmt.Errorf("%w: look up a request ID: %s", ErrNotLogged, err.Error())
 	}
 	request.ID = lookup.ID
-	return err == nil, nil
+	return sequence, err == nil, nil
+}
+
+// lookUpUndelivered returns nil unless request is a lookup with undeliveredHeader, and its prefix is logged.
+func (t *term) lookUpUndelivered(ctx context.Context, request *seguepb.AppendIfRequest) *seguepb.AppendResponse {
+	if len(request.Append.Records) > 0 {
+		return nil
+	}
+	if _, hasHeader := findNumericHeader(ctx, undeliveredHeader); !hasHeader {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	logged, isLogged := t.requests.findUndelivered(chunk.RequestID(request.Append.RequestId))
+	if !isLogged {
+		return nil
+	}
+	return newAppendResponse(request, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, logged)
 }
 
 // addNotice makes a notice visible at once, and leaves it to the next chunk. A crash before that chunk loses it.

@@ -145,19 +145,89 @@ func TestLookupUnderAFormerNameMakesTheOwnerReadTheDirectory(t *testing.T) {
 	})
 }
 
-func TestKnownBugDeliveredEqualWriteHidesAnUndeliveredOne(t *testing.T) {
+// logEqualWrite logs a request with the ID prefix of other.
+func (c *testCluster) logEqualWrite(other *Request) *Request {
+	request := makeBlindWrite("2", "x")
+	copy(request.ID[:RequestIDPrefixBytes], other.ID[:])
+	c.requireLogged(request)
+	return request
+}
+
+func TestDeliveredEqualWriteHidesNoUndeliveredOne(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		previous, first := c.startOwner("a", Limits{}), makeBlindWrite("1", "x")
+		c.client.ForgetRequestPrefix(c.logEqualWrite(first))
+		undelivered := c.logEqualWrite(first)
+		for range 3 {
+			c.client.ForgetRequestPrefix(c.logEqualWrite(first))
+		}
+		time.Sleep(2 * noticeCommitDelay)
+		require.True(c, c.hasRequestPrefix(first))
+		previous.kill()
+		c.startOwner("b", Limits{})
+		require.True(c, c.hasRequestPrefix(first))
+		c.client.ForgetRequestPrefix(undelivered)
+		time.Sleep(time.Second)
+		require.False(c, c.hasRequestPrefix(first))
+	})
+}
+
+// waitForEqualWrites is hasRequestPrefix for an unkeyed call, which waits for notices.
+func (c *testCluster) waitForEqualWrites(logged *Request) (isUndelivered bool) {
+	lookup := makeDependentWrite("0", "z")
+	copy(lookup.ID[:RequestIDPrefixBytes], logged.ID[:])
+	lookup.NeedsDeliveryNotice = true
+	isUndelivered, err := c.client.HasRequestPrefix(c.ctx, c.acquireToken(lookup))
+	require.NoError(c, err)
+	return isUndelivered
+}
+
+func TestLookupWaitsWhileTheResponseOfAnEqualWriteIsPending(t *testing.T) {
+	for _, isDelivered := range []bool{true, false} {
+		runCluster(t, func(c *testCluster) {
+			c.startOwner("a", Limits{})
+			logged := c.logEqualWrite(makeBlindWrite("1", "x"))
+			endTime := time.Now().Add(time.Minute)
+			c.client.AnnouncePendingResponse(logged, func() bool { return time.Now().Before(endTime) })
+			if isDelivered {
+				time.AfterFunc(time.Minute, func() { c.client.ForgetRequestPrefix(logged) })
+			}
+			require.Equal(c, !isDelivered, c.waitForEqualWrites(logged))
+			require.WithinDuration(c, endTime, time.Now(), 2*noticeWaitTimeout)
+		})
+	}
+}
+
+func TestLookupDoesNotWaitForLaterEqualWrites(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		c.startOwner("a", Limits{})
-		undelivered, delivered := makeBlindWrite("1", "x"), makeBlindWrite("2", "x")
-		copy(delivered.ID[:RequestIDPrefixBytes], undelivered.ID[:])
-		c.requireLogged(undelivered)
-		c.requireLogged(delivered)
-		c.client.ForgetRequestPrefix(delivered)
-		time.Sleep(time.Second)
-		var violation error
-		if !c.hasRequestPrefix(undelivered) {
-			violation = errors.New("a resend does not find its first attempt")
+		logged := c.logEqualWrite(makeBlindWrite("1", "x"))
+		time.AfterFunc(noticeWaitTimeout/4, func() {
+			c.logEqualWrite(logged)
+			c.client.ForgetRequestPrefix(logged)
+		})
+		require.False(c, c.waitForEqualWrites(logged))
+	})
+}
+
+func TestLookupWithForgetsMatchesSendsTheMissingNoticesLater(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.startOwner("a", Limits{})
+		lookup := makeDependentWrite("0", "z")
+		lookup.ForgetsMatches = true
+		for range 3 {
+			c.logEqualWrite(lookup)
 		}
-		knownbug.ExpectFailure(c, "BUG-111", violation)
+		isFound, err := c.client.HasRequestPrefix(c.ctx, c.acquireToken(lookup))
+		require.NoError(c, err)
+		require.True(c, isFound)
+		time.Sleep(forgetDelay / 2)
+		require.True(c, c.hasRequestPrefix(lookup), "the resends of the other writes can still follow")
+		later := c.logEqualWrite(lookup)
+		time.Sleep(forgetDelay)
+		require.True(c, c.hasRequestPrefix(lookup))
+		c.client.ForgetRequestPrefix(later)
+		c.client.waitForUnsentNotices()
+		require.False(c, c.hasRequestPrefix(lookup))
 	})
 }

@@ -36,6 +36,8 @@ type requestTable struct {
 	// byPrefix has the latest request of each prefix, and displaced the sequences of the others.
 	byPrefix  map[requestIDPrefix]loggedRequest
 	displaced map[chunk.RequestID]uint64
+	// undelivered has, by prefix, the IDs in displaced that lack a delivery notice.
+	undelivered map[requestIDPrefix]map[chunk.RequestID]bool
 	// chunks is in the order of eviction.
 	chunks []chunkRequests
 }
@@ -53,6 +55,7 @@ func (r *requestTable) findRequest(id chunk.RequestID, matchesPrefix bool) (logg
 func (r *requestTable) indexRequests(requests chunkRequests) {
 	if r.byPrefix == nil {
 		r.byPrefix, r.displaced = map[requestIDPrefix]loggedRequest{}, map[chunk.RequestID]uint64{}
+		r.undelivered = map[requestIDPrefix]map[chunk.RequestID]bool{}
 	}
 	for _, id := range requests.ids {
 		latest := loggedRequest{id, requests.sequence}
@@ -63,8 +66,41 @@ func (r *requestTable) indexRequests(requests chunkRequests) {
 		r.byPrefix[requestIDPrefix(id[:])] = latest
 		if exists && other.id != latest.id {
 			r.displaced[other.id] = max(r.displaced[other.id], other.sequence)
+			r.addUndelivered(other.id)
+		}
+		// The halves of a notice, swapped again, are the ID of its request.
+		r.removeUndelivered(makeNoticeID(id))
+	}
+}
+
+// addUndelivered has no effect if id has a delivery notice.
+func (r *requestTable) addUndelivered(id chunk.RequestID) {
+	if _, isDelivered := r.findRequest(makeNoticeID(id), false); isDelivered {
+		return
+	}
+	prefix := requestIDPrefix(id[:])
+	if r.undelivered[prefix] == nil {
+		r.undelivered[prefix] = map[chunk.RequestID]bool{}
+	}
+	r.undelivered[prefix][id] = true
+}
+
+func (r *requestTable) removeUndelivered(id chunk.RequestID) {
+	prefix := requestIDPrefix(id[:])
+	if delete(r.undelivered[prefix], id); len(r.undelivered[prefix]) == 0 {
+		delete(r.undelivered, prefix)
+	}
+}
+
+// findUndelivered returns the oldest request with the prefix of id and no delivery notice, or else the latest.
+func (r *requestTable) findUndelivered(id chunk.RequestID) (loggedRequest, bool) {
+	oldest, exists := r.byPrefix[requestIDPrefix(id[:])]
+	for other := range r.undelivered[requestIDPrefix(id[:])] {
+		if sequence := r.displaced[other]; sequence <= oldest.sequence {
+			oldest = loggedRequest{other, sequence}
 		}
 	}
+	return oldest, exists
 }
 
 // addChunk adds the newest chunk.
@@ -87,6 +123,7 @@ func (r *requestTable) evictExpired(requestCount int, now time.Duration) {
 			}
 			if r.displaced[id] == oldest.sequence {
 				delete(r.displaced, id)
+				r.removeUndelivered(id)
 			}
 		}
 		evictedCount += len(oldest.ids)

@@ -94,6 +94,8 @@ type term struct {
 	unloggedNotices []chunk.RequestID
 	// noticeTimer expires noticeCommitDelay after the first of them.
 	noticeTimer *time.Timer
+	// pendingResponses has the requests whose delivery notices can still follow.
+	pendingResponses pendingResponses
 	// loadedChunkCount counts the chunks of earlier terms whose request IDs resendWindowLoader has indexed.
 	loadedChunkCount atomic.Uint64
 

@@ -47,7 +47,7 @@ type Call struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// deliveryActions has those of RunAfterDelivery until the call is closed.
-	deliveryActions []func()
+	deliveryActions []*delivery
 
 	// unsent is the part of the response, in responseBuffer, that has not been queued.
 	unsent         []byte

@@ -3,18 +3,30 @@ package unary
 import (
 	"context"
 	"slices"
+	"time"
 )
 
 // maxDeliveryPingCount bounds the PINGs of RunAfterDelivery in flight.
 const maxDeliveryPingCount = 16
+
+// deliveryTimeout is how long a delivery is pending after the end of its call. The connection may be half-open.
+const deliveryTimeout = 3 * time.Second
+
+// delivery is one action of RunAfterDelivery.
+type delivery struct {
+	action func()
+	// deadline is zero until the call is closed.
+	deadline       time.Time
+	isAcknowledged bool
+}
 
 // confirmations has at most one PING of ConfirmCaller in flight, since clients limit their unanswered PINGs.
 type confirmations struct {
 	// The ACK of the PING in flight closes current. The callers that have arrived since then wait for next.
 	current, next chan struct{}
 	// sentDeliveries has the actions of each delivery PING in flight, in order. unsentDeliveries wait for the next.
-	sentDeliveries   [][]func()
-	unsentDeliveries []func()
+	sentDeliveries   [][]*delivery
+	unsentDeliveries []*delivery
 }
 
 type callerCheckKey struct{}
@@ -45,29 +57,40 @@ func ConfirmCaller(ctx context.Context) error {
 }
 
 // RunAfterDelivery calls action, on another goroutine, if the client acknowledges a PING that follows the end of the
-// call of ctx. The client has then received the response, unless it has reset the call.
-func RunAfterDelivery(ctx context.Context, action func()) {
+// call of ctx. The client has then received the response, unless it has reset the call. isPending reports whether
+// that ACK is still expected, and does not retain the call.
+func RunAfterDelivery(ctx context.Context, action func()) (isPending func() bool) {
 	call, isCall := ctx.Value(callKey{}).(*Call)
 	if !isCall {
-		return
+		return func() bool { return false }
 	}
-	call.session.runLocked(func() {
-		call.deliveryActions = append(call.deliveryActions, action)
+	session, added := call.session, &delivery{action: action}
+	session.runLocked(func() {
+		call.deliveryActions = append(call.deliveryActions, added)
 		if call.isClosed {
 			call.queueDeliveryActions()
 		}
 	})
+	return func() bool {
+		session.mutex.Lock()
+		defer session.mutex.Unlock()
+		return !session.isClosed && !added.isAcknowledged && (added.deadline.IsZero() || time.Now().Before(added.deadline))
+	}
 }
 
 func (c *Call) queueDeliveryActions() {
+	for _, queued := range c.deliveryActions {
+		queued.deadline = time.Now().Add(deliveryTimeout)
+	}
 	c.session.unsentDeliveries = append(c.session.unsentDeliveries, c.deliveryActions...)
 	c.deliveryActions = nil
 }
 
 // queueDeliveryPing precedes each write. A client that reads the PING together with the response answers it before
-// its application can close the connection.
+// its application can close the connection. No later write can follow the last response of a drained connection.
 func (s *session) queueDeliveryPing() {
-	if len(s.unsentDeliveries) > 0 && len(s.sentDeliveries) < maxDeliveryPingCount {
+	isLastWrite := s.drain != notDraining && len(s.calls) == 0
+	if len(s.unsentDeliveries) > 0 && (isLastWrite || len(s.sentDeliveries) < maxDeliveryPingCount) {
 		_ = s.framer.WritePing(false, deliveryPing)
 		s.sentDeliveries, s.unsentDeliveries = append(s.sentDeliveries, s.unsentDeliveries), nil
 	}
@@ -77,8 +100,9 @@ func (s *session) finishDelivery() {
 	if len(s.sentDeliveries) == 0 {
 		return
 	}
-	for _, action := range s.sentDeliveries[0] {
-		go action()
+	for _, acknowledged := range s.sentDeliveries[0] {
+		acknowledged.isAcknowledged = true
+		go acknowledged.action()
 	}
 	s.sentDeliveries = slices.Delete(s.sentDeliveries, 0, 1)
 }

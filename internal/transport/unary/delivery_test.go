@@ -3,6 +3,7 @@ package unary
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
@@ -49,4 +50,48 @@ func TestDrainedConnectionGetsTheDeliveryPingOfItsLastCall(t *testing.T) {
 	require.NoError(t, client.WritePing(true, waitForFrame[*http2.PingFrame](client).Data))
 	client.flushFrames()
 	<-delivered
+}
+
+func TestDeliveryIsPendingUntilItsACKOrTheEndOfTheConnectionOrTheTimeout(t *testing.T) {
+	for _, event := range []string{"ACK", "close", "timeout"} {
+		checks, sessions := make(chan func() bool, 1), make(chan *session, 1)
+		client := connectFrameClient(t, startServer(t, Config{}, func(ctx context.Context) error {
+			checks <- RunAfterDelivery(ctx, func() {})
+			sessions <- FindCall(ctx).session
+			return nil
+		}).address)
+		startTime := time.Now()
+		client.startCall(1)
+		require.Equal(t, "0", client.waitForStatus())
+		ping, isPending, server := waitForFrame[*http2.PingFrame](client), <-checks, <-sessions
+		require.True(t, isPending() || time.Since(startTime) >= deliveryTimeout, event)
+		switch event {
+		case "ACK":
+			require.NoError(t, client.WritePing(true, ping.Data))
+			require.NoError(t, client.WritePing(false, [8]byte{}))
+			client.flushFrames()
+			waitForFrame[*http2.PingFrame](client)
+		case "close":
+			server.runLocked(server.closeSession)
+		default:
+			time.Sleep(deliveryTimeout)
+		}
+		require.False(t, isPending(), event)
+	}
+}
+
+func TestLastCallOfADrainedConnectionGetsAPingAboveTheLimit(t *testing.T) {
+	client := connectFrameClient(t, startServer(t, Config{}, func(ctx context.Context) error {
+		RunAfterDelivery(ctx, func() {})
+		session := FindCall(ctx).session
+		session.runLocked(func() {
+			session.sentDeliveries = make([][]*delivery, maxDeliveryPingCount)
+			session.startDrain()
+			session.refuseNewStreams()
+		})
+		return nil
+	}).address)
+	client.startCall(1)
+	require.Equal(t, "0", client.waitForStatus())
+	require.Equal(t, deliveryPing, waitForFrame[*http2.PingFrame](client).Data)
 }

@@ -13,7 +13,7 @@ from typing import Any
 import pytest
 from fault_relay import BreakPoint, Fault, Relay, start_relay
 from local_cluster import BIN_DIRECTORY, LocalCluster
-from pymilvus import DataType, MilvusClient
+from pymilvus import Collection, DataType, MilvusClient, connections
 
 CLIENTS_DIRECTORY = Path(__file__).parents[1]
 COMMANDS = {
@@ -128,7 +128,7 @@ def test_resend_of_the_node_sdk_needs_no_request_id(
     assert read_labels(client, name) == {1: "newer"}
 
 
-@pytest.mark.parametrize("writer", ["go"], indirect=True)
+@pytest.mark.parametrize("writer", ["go", "node"], indirect=True)
 def test_unkeyed_resend_with_automatic_keys_writes_nothing(
     client: MilvusClient, name: str, writer: Writer
 ) -> None:
@@ -153,6 +153,86 @@ def test_resend_of_pymilvus_without_a_request_id_writes_nothing(
             interrupted.insert(name, [row] * 3)
         interrupted.close()
     assert len(read_labels(client, name)) == 3
+
+
+@pytest.mark.pymilvus
+@pytest.mark.filterwarnings("ignore:.*ORM-style")
+def test_resend_of_the_collection_api_writes_nothing(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    create_collection(client, name, auto_id=True)
+    rows = [{"vector": [1, 2], "label": LABEL}] * 3
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        connections.connect(name, uri=f"http://{relay.get_address()}")
+        collection = Collection(name, using=name)
+        relay.fault = Fault(BreakPoint.RESPONSE, LABEL.encode())
+        with pytest.raises(Exception, match="may be the resend"):
+            collection.insert(rows)
+        assert len(read_labels(client, name)) == 3
+        collection.insert(rows)
+        connections.disconnect(name)
+    assert len(read_labels(client, name)) == 6
+
+
+def test_resend_of_a_first_delete_keeps_a_row_that_follows_an_equal_delete(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    create_collection(client, name)
+    row, expression = {"id": 1, "vector": [1, 2], "label": LABEL}, f"label == '{LABEL}'"
+    client.upsert(name, row)
+
+    def repeat_delete_and_upsert() -> None:
+        client.upsert(name, row)
+        client.delete(name, filter=expression)
+        client.upsert(name, row)
+
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        interrupted = MilvusClient(f"http://{relay.get_address()}", dedicated=True)
+        relay.fault = Fault(
+            BreakPoint.RESPONSE, LABEL.encode(), repeat_delete_and_upsert
+        )
+        with pytest.raises(Exception, match="may be the resend"):
+            interrupted.delete(name, filter=expression)
+        interrupted.close()
+    assert read_labels(client, name) == {1: LABEL}
+
+
+def test_equal_deletes_of_short_lived_clients_all_apply(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    create_collection(client, name)
+    # The relay's address gives each client a connection of its own.
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        for _ in range(10):
+            client.upsert(name, {"id": 1, "vector": [1, 2], "label": LABEL})
+            uri = f"http://{relay.get_address()}"
+            with closing(MilvusClient(uri, dedicated=True)) as new_client:
+                new_client.delete(name, filter="id > 0")
+            assert read_labels(client, name) == {}
+
+
+@pytest.mark.parametrize(
+    ("writer", "operation"),
+    [("python", "upsert"), ("python", "delete"), ("go", "delete"), ("node", "upsert")],
+    indirect=["writer"],
+)
+def test_unkeyed_resend_keeps_the_rows_of_a_collection_that_has_taken_the_name(
+    client: MilvusClient, name: str, writer: Writer, operation: str
+) -> None:
+    create_collection(client, name)
+
+    def replace_collection() -> None:
+        client.drop_collection(name)
+        create_collection(client, name)
+        client.upsert(name, {"id": 1, "vector": [1, 2], "label": "newer"})
+
+    marker = LABEL if operation == "upsert" else "id in ["
+    fault = Fault(BreakPoint.RESPONSE, marker.encode(), replace_collection)
+    # The program exits at the unknown outcome, and prints no keys.
+    with pytest.raises(json.JSONDecodeError):
+        writer.run_with_fault(fault, operation)
+    assert fault.has_broken.is_set()
+    assert read_labels(client, name) == {1: "newer"}
 
 
 def test_new_client_repeats_a_delete_whose_response_was_delivered(
