@@ -658,8 +658,10 @@ type NodeDirective struct {
 	LogNodeAddresses []string `protobuf:"bytes,50,rep,name=log_node_addresses,json=logNodeAddresses,proto3" json:"log_node_addresses,omitempty"`
 	// Coordinators: this one has a fault and another standby has none, so it declines its next election.
 	DeclinesElection bool `protobuf:"varint,51,opt,name=declines_election,json=declinesElection,proto3" json:"declines_election,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Log nodes: every coordinator that may lead next. It is empty while the leader counts one as lost.
+	CoordinatorAddresses []string `protobuf:"bytes,52,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeDirective) Reset() {
@@ -788,6 +790,13 @@ func (x *NodeDirective) GetDeclinesElection() bool {
 		return x.DeclinesElection
 	}
 	return false
+}
+
+func (x *NodeDirective) GetCoordinatorAddresses() []string {
+	if x != nil {
+		return x.CoordinatorAddresses
+	}
+	return nil
 }
 
 type ReplicaAssignment struct {
@@ -2182,7 +2191,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	" \x01(\bR\alagging\x1a@\n" +
 	"\x12DeadRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdc\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x05\n" +
 	"\rNodeDirective\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -2197,7 +2206,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x11may_be_superseded\x18\x15 \x01(\bR\x0fmayBeSuperseded\x122\n" +
 	"\x15requests_upload_probe\x18\x16 \x01(\bR\x13requestsUploadProbe\x12,\n" +
 	"\x12log_node_addresses\x182 \x03(\tR\x10logNodeAddresses\x12+\n" +
-	"\x11declines_election\x183 \x01(\bR\x10declinesElection\"\xea\x02\n" +
+	"\x11declines_election\x183 \x01(\bR\x10declinesElection\x123\n" +
+	"\x15coordinator_addresses\x184 \x03(\tR\x14coordinatorAddresses\"\xea\x02\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +

@@ -288,6 +288,87 @@ func (x *GetLeaderResponse) GetClusterId() string {
 	return ""
 }
 
+type GetEtcdIDRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEtcdIDRequest) Reset() {
+	*x = GetEtcdIDRequest{}
+	mi := &file_seguepb_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEtcdIDRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEtcdIDRequest) ProtoMessage() {}
+
+func (x *GetEtcdIDRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEtcdIDRequest.ProtoReflect.Descriptor instead.
+func (*GetEtcdIDRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{6}
+}
+
+type GetEtcdIDResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the latest cluster record that the node has seen. It is empty before the first.
+	EtcdId        string `protobuf:"bytes,1,opt,name=etcd_id,json=etcdId,proto3" json:"etcd_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEtcdIDResponse) Reset() {
+	*x = GetEtcdIDResponse{}
+	mi := &file_seguepb_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEtcdIDResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEtcdIDResponse) ProtoMessage() {}
+
+func (x *GetEtcdIDResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEtcdIDResponse.ProtoReflect.Descriptor instead.
+func (*GetEtcdIDResponse) Descriptor() ([]byte, []int) {
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetEtcdIDResponse) GetEtcdId() string {
+	if x != nil {
+		return x.EtcdId
+	}
+	return ""
+}
+
 var File_seguepb_peer_proto protoreflect.FileDescriptor
 
 const file_seguepb_peer_proto_rawDesc = "" +
@@ -305,11 +386,15 @@ const file_seguepb_peer_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId2\xd5\x01\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x12\n" +
+	"\x10GetEtcdIDRequest\",\n" +
+	"\x11GetEtcdIDResponse\x12\x17\n" +
+	"\aetcd_id\x18\x01 \x01(\tR\x06etcdId2\x95\x02\n" +
 	"\x04Peer\x12M\n" +
 	"\x0eGetIncarnation\x12\x1c.segue.GetIncarnationRequest\x1a\x1d.segue.GetIncarnationResponse\x12>\n" +
 	"\tFindProbe\x12\x17.segue.FindProbeRequest\x1a\x18.segue.FindProbeResponse\x12>\n" +
-	"\tGetLeader\x12\x17.segue.GetLeaderRequest\x1a\x18.segue.GetLeaderResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\tGetLeader\x12\x17.segue.GetLeaderRequest\x1a\x18.segue.GetLeaderResponse\x12>\n" +
+	"\tGetEtcdID\x12\x17.segue.GetEtcdIDRequest\x1a\x18.segue.GetEtcdIDResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_peer_proto_rawDescOnce sync.Once
@@ -323,7 +408,7 @@ func file_seguepb_peer_proto_rawDescGZIP() []byte {
 	return file_seguepb_peer_proto_rawDescData
 }
 
-var file_seguepb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_seguepb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_seguepb_peer_proto_goTypes = []any{
 	(*GetIncarnationRequest)(nil),  // 0: segue.GetIncarnationRequest
 	(*GetIncarnationResponse)(nil), // 1: segue.GetIncarnationResponse
@@ -331,16 +416,20 @@ var file_seguepb_peer_proto_goTypes = []any{
 	(*FindProbeResponse)(nil),      // 3: segue.FindProbeResponse
 	(*GetLeaderRequest)(nil),       // 4: segue.GetLeaderRequest
 	(*GetLeaderResponse)(nil),      // 5: segue.GetLeaderResponse
+	(*GetEtcdIDRequest)(nil),       // 6: segue.GetEtcdIDRequest
+	(*GetEtcdIDResponse)(nil),      // 7: segue.GetEtcdIDResponse
 }
 var file_seguepb_peer_proto_depIdxs = []int32{
 	0, // 0: segue.Peer.GetIncarnation:input_type -> segue.GetIncarnationRequest
 	2, // 1: segue.Peer.FindProbe:input_type -> segue.FindProbeRequest
 	4, // 2: segue.Peer.GetLeader:input_type -> segue.GetLeaderRequest
-	1, // 3: segue.Peer.GetIncarnation:output_type -> segue.GetIncarnationResponse
-	3, // 4: segue.Peer.FindProbe:output_type -> segue.FindProbeResponse
-	5, // 5: segue.Peer.GetLeader:output_type -> segue.GetLeaderResponse
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	6, // 3: segue.Peer.GetEtcdID:input_type -> segue.GetEtcdIDRequest
+	1, // 4: segue.Peer.GetIncarnation:output_type -> segue.GetIncarnationResponse
+	3, // 5: segue.Peer.FindProbe:output_type -> segue.FindProbeResponse
+	5, // 6: segue.Peer.GetLeader:output_type -> segue.GetLeaderResponse
+	7, // 7: segue.Peer.GetEtcdID:output_type -> segue.GetEtcdIDResponse
+	4, // [4:8] is the sub-list for method output_type
+	0, // [0:4] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -357,7 +446,7 @@ func file_seguepb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_peer_proto_rawDesc), len(file_seguepb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

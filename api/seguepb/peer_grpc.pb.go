@@ -22,6 +22,7 @@ const (
 	Peer_GetIncarnation_FullMethodName = "/segue.Peer/GetIncarnation"
 	Peer_FindProbe_FullMethodName      = "/segue.Peer/FindProbe"
 	Peer_GetLeader_FullMethodName      = "/segue.Peer/GetLeader"
+	Peer_GetEtcdID_FullMethodName      = "/segue.Peer/GetEtcdID"
 )
 
 // PeerClient is the client API for Peer service.
@@ -36,6 +37,8 @@ type PeerClient interface {
 	FindProbe(ctx context.Context, in *FindProbeRequest, opts ...grpc.CallOption) (*FindProbeResponse, error)
 	// Tells a node without etcd which coordinator this one follows. Earlier releases answer UNIMPLEMENTED.
 	GetLeader(ctx context.Context, in *GetLeaderRequest, opts ...grpc.CallOption) (*GetLeaderResponse, error)
+	// Tells a log owner without a leader which etcd this node uses. Earlier releases answer UNIMPLEMENTED.
+	GetEtcdID(ctx context.Context, in *GetEtcdIDRequest, opts ...grpc.CallOption) (*GetEtcdIDResponse, error)
 }
 
 type peerClient struct {
@@ -76,6 +79,16 @@ func (c *peerClient) GetLeader(ctx context.Context, in *GetLeaderRequest, opts .
 	return out, nil
 }
 
+func (c *peerClient) GetEtcdID(ctx context.Context, in *GetEtcdIDRequest, opts ...grpc.CallOption) (*GetEtcdIDResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetEtcdIDResponse)
+	err := c.cc.Invoke(ctx, Peer_GetEtcdID_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -88,6 +101,8 @@ type PeerServer interface {
 	FindProbe(context.Context, *FindProbeRequest) (*FindProbeResponse, error)
 	// Tells a node without etcd which coordinator this one follows. Earlier releases answer UNIMPLEMENTED.
 	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
+	// Tells a log owner without a leader which etcd this node uses. Earlier releases answer UNIMPLEMENTED.
+	GetEtcdID(context.Context, *GetEtcdIDRequest) (*GetEtcdIDResponse, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -106,6 +121,9 @@ func (UnimplementedPeerServer) FindProbe(context.Context, *FindProbeRequest) (*F
 }
 func (UnimplementedPeerServer) GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetLeader not implemented")
+}
+func (UnimplementedPeerServer) GetEtcdID(context.Context, *GetEtcdIDRequest) (*GetEtcdIDResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetEtcdID not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -182,6 +200,24 @@ func _Peer_GetLeader_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_GetEtcdID_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetEtcdIDRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetEtcdID(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetEtcdID_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetEtcdID(ctx, req.(*GetEtcdIDRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +236,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetLeader",
 			Handler:    _Peer_GetLeader_Handler,
+		},
+		{
+			MethodName: "GetEtcdID",
+			Handler:    _Peer_GetEtcdID_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -48,7 +48,7 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 		DrainPermitted: next.GetDrainPermitted(), DrainBlocker: next.GetDrainBlocker(),
 		ReplicaOrdinals: next.GetReplicaOrdinals(), MayBeSuperseded: next.GetMayBeSuperseded(),
 		RequestsUploadProbe: next.GetRequestsUploadProbe(), LogNodeAddresses: next.GetLogNodeAddresses(),
-		DeclinesElection: next.GetDeclinesElection(),
+		DeclinesElection: next.GetDeclinesElection(), CoordinatorAddresses: next.GetCoordinatorAddresses(),
 	}
 	assignments := indexAssignments(previous)
 	for _, assignment := range next.GetReplicas() {

@@ -138,7 +138,7 @@ func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 		logsByOwner[ownerID][log] = s.logs[log].ownerAssignment
 	}
 	mayBeSuperseded := s.mayBeSupersededLocked()
-	logNodeAddresses := s.listLogNodeAddressesLocked()
+	logNodeAddresses, coordinatorAddresses := s.listLogNodeAddressesLocked(), s.listCoordinatorAddressesLocked()
 	for id, node := range s.nodes {
 		// A silent node that keeps its stream still gets directives: the fault may be one-way.
 		if node.session == nil || !node.adopted {
@@ -166,6 +166,9 @@ func (s *scheduler) queueDirectivesLocked(shards []*shardState) {
 		if node.hasCapability(placement.CapabilityProxy) {
 			directive.Routing, directive.LogNodeAddresses = s.routing, logNodeAddresses
 		}
+		if node.hasCapability(placement.CapabilityLog) {
+			directive.CoordinatorAddresses = coordinatorAddresses
+		}
 		if node.hasCapability(placement.CapabilityCoordinate) {
 			directive.RequestsUploadProbe = s.getLeaderBucketErrorLocked() != ""
 			directive.DeclinesElection = s.hasBetterStandbyLocked(node)
@@ -192,5 +195,6 @@ func hasSameContent(next, last *seguepb.NodeDirective) bool {
 		next.GetMayBeSuperseded() == last.GetMayBeSuperseded() &&
 		next.GetDeclinesElection() == last.GetDeclinesElection() &&
 		slices.Equal(next.GetLogNodeAddresses(), last.GetLogNodeAddresses()) &&
+		slices.Equal(next.GetCoordinatorAddresses(), last.GetCoordinatorAddresses()) &&
 		next.GetRequestsUploadProbe() == last.GetRequestsUploadProbe()
 }

@@ -46,6 +46,19 @@ func (s *scheduler) listKnownCoordinatorsLocked() []string {
 	return nodeIDs
 }
 
+// listCoordinatorAddressesLocked returns the value of NodeDirective.coordinator_addresses.
+func (s *scheduler) listCoordinatorAddressesLocked() (addresses []string) {
+	if leader := s.nodes[s.leaderID]; leader == nil || !leader.live || len(s.coordinatorLossTimes) > 0 {
+		return nil
+	}
+	for _, node := range s.listLiveNodesLocked(placement.CapabilityCoordinate) {
+		if !node.drain.delivered || node.registration.GetId() == s.leaderID {
+			addresses = append(addresses, node.registration.GetAddress())
+		}
+	}
+	return addresses
+}
+
 // replaceLostCoordinatorLocked forgets one coordinator that was lost at replacementTime.
 func (s *scheduler) replaceLostCoordinatorLocked(replacementTime time.Time) {
 	for _, id := range slices.Sorted(maps.Keys(s.coordinatorLossTimes)) {

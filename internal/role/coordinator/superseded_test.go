@@ -147,3 +147,22 @@ func TestAddedCoordinatorDoesNotReplaceOneThatIsLostLater(t *testing.T) {
 		require.True(c, c.getDirective("log-0").GetMayBeSuperseded())
 	})
 }
+
+func TestLogNodesKnowEveryCoordinatorUnlessOneIsLost(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		requireAddresses := func(expected ...string) {
+			time.Sleep(time.Second)
+			require.ElementsMatch(c, expected, c.getDirective("log-0").GetCoordinatorAddresses())
+		}
+		c.startNodes(1, 1)
+		leaderID, standbyID := c.getCoordinatorIDs()
+		c.startNode("coordinate-2", 1, node.CapabilityCoordinate)
+		requireAddresses(leaderID, standbyID, "coordinate-2")
+		c.drainNode("coordinate-2")
+		requireAddresses(leaderID, standbyID)
+		c.stopNode(standbyID)
+		requireAddresses()
+		time.Sleep(lostCoordinatorRetention)
+		requireAddresses(leaderID)
+	})
+}

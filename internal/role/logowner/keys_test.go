@@ -21,7 +21,8 @@ func TestOwnershipKeyIsReadOnlyUnderACurrentLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var directives node.Freshness
 		isLeaderSilent := false
-		keys := guardedKeys{constantKeys{}, &directives, func() bool { return isLeaderSilent }}
+		confirmEtcd := func(context.Context) bool { return false }
+		keys := guardedKeys{constantKeys{}, &directives, func() bool { return isLeaderSilent }, confirmEtcd}
 		readKey := func() error {
 			_, err := keys.GetValue(t.Context(), "logs/0")
 			return err
@@ -38,4 +39,12 @@ func TestOwnershipKeyIsReadOnlyUnderACurrentLeader(t *testing.T) {
 		directives.ObserveDirective(&seguepb.NodeDirective{MayBeSuperseded: true})
 		require.ErrorIs(t, readKey(), errEtcdUnconfirmed)
 	})
+}
+
+func TestOwnershipKeyIsReadWithoutALeaderIfEveryCoordinatorConfirmsTheEtcd(t *testing.T) {
+	confirmEtcd := func(context.Context) bool { return true }
+	keys := guardedKeys{constantKeys{}, &node.Freshness{}, func() bool { return false }, confirmEtcd}
+	value, err := keys.GetValue(t.Context(), "logs/0")
+	require.NoError(t, err)
+	require.Equal(t, "owner", string(value))
 }

@@ -47,7 +47,7 @@ func newComponent(env *node.Env, config Config, keys wal.KeyValueStore) (*compon
 	c.server, err = wal.NewServer(wal.ServerConfig{
 		NodeID: env.Registration.GetId(), Address: env.Registration.GetAddress(),
 		Store: env.Store, Catalog: env.Catalog, Limits: config.Limits, Logger: env.Logger,
-		Keys:              guardedKeys{keys, &c.directives, env.IsLeaderSilent},
+		Keys:              guardedKeys{keys, &c.directives, env.IsLeaderSilent, env.ConfirmEtcdWithCoordinators},
 		Connect:           func(address string) (grpc.ClientConnInterface, error) { return env.Peers.GetConnection(address) },
 		IsAssignmentFresh: c.directives.IsFresh,
 		CheckGate:         env.Gate.Check,
