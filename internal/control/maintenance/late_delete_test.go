@@ -34,7 +34,7 @@ func TestLateDeleteAfterARollbackOfAManifestAndItsShadowLeavesACopy(t *testing.T
 	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
 		inputKey, oldManifest := c.createTwoSegments(), c.readObject(manifestKey)
 		c.compactUntilDelete(inputKey)
-		outputKey := c.getFirstSegmentKey()
+		outputKey, laterManifest := c.getFirstSegmentKey(), c.readObject(manifestKey)
 		require.NotEqual(t, inputKey, outputKey)
 		// Another compaction would make a third copy.
 		c.change(func() { c.nodes["data-1"].pausedAt, c.nodes["data-2"].pausedAt = time.Now(), time.Now() })
@@ -45,6 +45,11 @@ func TestLateDeleteAfterARollbackOfAManifestAndItsShadowLeavesACopy(t *testing.T
 		c.replaceObject(inputKey, nil)
 		time.Sleep(settleDelay)
 		require.Contains(t, c.listKeys(""), outputKey)
+		require.Equal(t, []string{inputKey}, c.listDamagedKeys())
+		c.replaceObject(manifestKey, laterManifest)
+		time.Sleep(settleDelay)
+		require.Empty(t, c.listDamagedKeys())
+		c.requireExpectedRows(1)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 )
 
@@ -120,7 +121,8 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 	if err != nil {
 		return err
 	}
-	if damage != nil && at.kind != format.KindManifest && stored.record.GetHeader() != nil {
+	// A complete manifest stays, because the files of the version that was put back may have been deleted as orphans.
+	if damage != nil && stored.record.GetHeader() != nil && (at.kind != format.KindManifest || m.hasOtherBlockingDamage(at)) {
 		damage = m.judgeEarlierEpoch(entry, stored.record, damage)
 	}
 	if damage != nil {
@@ -156,8 +158,12 @@ func (m *Mirror) judgeEarlierEpoch(entry *mirrorEntry, stored Record, damage *Da
 	return damage
 }
 
+// hasSameContent ignores the headers, and the retired files, which garbage collection removes.
 func hasSameContent(record, other Record) bool {
 	record = proto.CloneOf(record)
 	setHeader(record, other.GetHeader())
+	if manifest, isManifest := record.(*seguepb.Manifest); isManifest {
+		manifest.RetiredFiles = other.(*seguepb.Manifest).GetRetiredFiles()
+	}
 	return proto.Equal(record, other)
 }
