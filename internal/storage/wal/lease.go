@@ -24,6 +24,9 @@ const (
 	keyHedgeDelay = 150 * time.Millisecond
 	// keyWriteTimeout equals the timeout of the write by which the leader tests etcd before it moves a log.
 	keyWriteTimeout = 2 * time.Second
+	// keyProbeTimeout bounds the bucket probe that confirms the ownership key. It exceeds leaseDuration, because only a
+	// confirmed key gives a lease while the bucket is slower than that.
+	keyProbeTimeout = 5 * time.Second
 )
 
 var errTermClosed = errors.New("the owner's term has ended")
@@ -62,7 +65,9 @@ func (t *term) confirmKey(mustWrite bool) error {
 		if len(value) == 0 {
 			continue
 		}
-		if err := t.probeBucket(ctx); err != nil {
+		probeCtx, cancelProbe := context.WithTimeout(t.ctx, keyProbeTimeout)
+		err = t.probeBucket(probeCtx)
+		if cancelProbe(); err != nil {
 			return err
 		}
 		t.mutex.Lock()
