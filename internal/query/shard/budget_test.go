@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/query/nodeindex"
@@ -82,5 +83,34 @@ func TestReadsAreCorrectAfterAnyRefusedAllocation(t *testing.T) {
 		c.checkReads(replica)
 		require.NoError(t, c.indexes[replica].Update(ctx, replica))
 		c.checkReads(replica)
+	}
+}
+
+func TestTombstonesThatExceedTheBudgetAreAppliedInParts(t *testing.T) {
+	for _, keyType := range []seguepb.DataType{seguepb.DataType_DATA_TYPE_INT64, seguepb.DataType_DATA_TYPE_STRING} {
+		const keyCount = 1000
+		c := newTestCluster(t, keyType)
+		c.writeChunk(testWrite{record.Insert, makeKeyRange(0, keyCount)})
+		c.flushLog(c.getEndSequence())
+		lagging := c.loadWithoutUpdates()
+		earlierView, _ := lagging.AcquireView()
+		for first := 0; first < keyCount; first += 250 {
+			c.version = 2 - c.version/2
+			c.writeChunk(testWrite{record.Upsert, makeKeyRange(first/2, first+211)},
+				testWrite{record.Delete, makeKeyRange(first+200, first+230)})
+			c.flushLog(c.getEndSequence())
+		}
+		// One allocation may have 9 bytes per key. The key index takes 7, and all tombstones take over 60.
+		budget := &memory.Budget{
+			GetLimitBytes: func() int64 { return 20 * keyCount }, ReadHeapBytes: func() int64 { return 0 }, CollectGarbage: func() {},
+		}
+		for _, replica := range []*shard.Replica{c.newReplicaWithoutUpdates(), lagging} {
+			require.NoError(t, c.loadLatestUnder(budget.WrapContext(t.Context()), replica))
+			c.checkReads(replica)
+		}
+		for row := range uint32(keyCount) {
+			require.False(t, earlierView.Parts[0].IsDeleted(row))
+		}
+		earlierView.Release()
 	}
 }

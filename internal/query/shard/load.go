@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"slices"
 	"sort"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +18,6 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/tombstone"
-	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -233,45 +231,22 @@ func (l *loader) loadSegments(ctx context.Context) error {
 	segments := make([]liveSegment, len(contents.GetSegments()))
 	// Segment i reflects the tombstones below appliedSequences[i].
 	appliedSequences := make([]uint64, len(segments))
-	minimumSequence := uint64(math.MaxUint64)
 	for index, metadata := range contents.GetSegments() {
 		appliedSequences[index] = metadata.GetDeletesAppliedSequence()
 		if loaded, found := reusable[metadata.GetId()]; found && loaded.hasSameFiles(metadata) {
 			segments[index], appliedSequences[index] = loaded, l.start.endSequence
 		}
-		minimumSequence = min(minimumSequence, appliedSequences[index])
 	}
-	// The segments decode while the first one that needs the tombstones merges them.
-	getTombstones := sync.OnceValues(func() (*keyindex.Tombstones, error) {
-		return l.mergeTombstones(ctx, minimumSequence)
+	err := l.forEachSegment(ctx, func(ctx context.Context, index int) (err error) {
+		if segments[index].openSegment == nil {
+			segments[index], err = l.loadSegment(ctx, contents.GetSegments()[index])
+		}
+		return err
 	})
-	tombstoneEnd := uint64(0)
-	for _, file := range contents.GetTombstoneFiles() {
-		tombstoneEnd = max(tombstoneEnd, file.GetEndSequence())
+	if err != nil {
+		return err
 	}
-
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(l.getConcurrency())
-	for index, metadata := range contents.GetSegments() {
-		group.Go(func() (err error) {
-			if err := groupContext.Err(); err != nil {
-				return err
-			}
-			source := getTombstones
-			if appliedSequences[index] >= tombstoneEnd {
-				source = nil
-			}
-			err = l.runGuarded(func() (err error) {
-				segments[index], err = l.loadSegment(groupContext, metadata, segments[index], source)
-				return err
-			})
-			if err != nil {
-				return fmt.Errorf("segment %s: %w", metadata.GetId(), err)
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	if err := l.applyTombstones(ctx, segments, appliedSequences); err != nil {
 		return err
 	}
 	l.next.segments = segments
@@ -284,45 +259,35 @@ func (l *loader) loadSegments(ctx context.Context) error {
 	return nil
 }
 
-// loadSegment opens a segment unless loaded is set, and applies tombstones unless getTombstones is nil.
-func (l *loader) loadSegment(
-	ctx context.Context, metadata *seguepb.Segment, loaded liveSegment,
-	getTombstones func() (*keyindex.Tombstones, error),
-) (result liveSegment, err error) {
-	if result = loaded; loaded.openSegment == nil {
-		demandBytes := int(min(metadata.GetRowCount(), math.MaxInt32)) * segmentRowBytes
-		err = memory.RunAllocation(ctx, memory.Essential, demandBytes, func() (err error) {
-			if result.openSegment, err = l.decodeSegment(metadata); err == nil {
-				result.deletes = newDeleteSet(result.reader.RowCount())
+// forEachSegment runs job concurrently for the index of each segment of the next manifest.
+func (l *loader) forEachSegment(ctx context.Context, job func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(l.getConcurrency())
+	for index, metadata := range l.next.manifest.GetContents().GetSegments() {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
 			}
-			return err
+			if err := l.runGuarded(func() error { return job(ctx, index) }); err != nil {
+				return fmt.Errorf("segment %s: %w", metadata.GetId(), err)
+			}
+			return nil
 		})
-		if err != nil {
-			return result, err
-		}
 	}
-	if getTombstones != nil {
-		tombstones, err := getTombstones()
-		if err != nil {
-			return result, err
+	return group.Wait()
+}
+
+// loadSegment opens a segment, without the deletes of its tombstones.
+func (l *loader) loadSegment(ctx context.Context, metadata *seguepb.Segment) (result liveSegment, err error) {
+	demandBytes := int(min(metadata.GetRowCount(), math.MaxInt32)) * segmentRowBytes
+	err = memory.RunAllocation(ctx, memory.Essential, demandBytes, func() (err error) {
+		if result.openSegment, err = l.decodeSegment(metadata); err == nil {
+			result.deletes = newDeleteSet(result.reader.RowCount())
 		}
-		err = result.forEachCoveredRow(ctx, tombstones, func(row uint32) {
-			if result.deletes.isMarked(row) {
-				return
-			}
-			if result.deletes == loaded.deletes {
-				// The manifest is ahead of the log. The current views must keep this row, because
-				// they do not have the row that replaced it.
-				result.deletes = loaded.deletes.clone(result.reader.RowCount())
-			}
-			result.deletes.markDeleted(row)
-		})
-		if err != nil {
-			return result, err
-		}
-	}
-	if loaded.openSegment != nil {
-		return result, nil
+		return err
+	})
+	if err != nil {
+		return result, err
 	}
 	if err := l.config.Indexer.IndexTable(ctx, &result.Table); err != nil {
 		return result, err
@@ -358,19 +323,6 @@ func (l *loader) indexKeys(ctx context.Context) (err error) {
 		return format.NewCorruptError(format.KindSegment, "%v", err)
 	}
 	return err
-}
-
-// mergeTombstones indexes the tombstone files that end above appliedSequence.
-func (l *loader) mergeTombstones(ctx context.Context, appliedSequence uint64) (merged *keyindex.Tombstones, err error) {
-	streams, err := l.openTombstones(&l.next.version, appliedSequence)
-	if err != nil {
-		return nil, err
-	}
-	err = memory.RunAllocation(ctx, memory.Essential, keyindex.EstimateMergeBytes(streams), func() error {
-		merged = keyindex.MergeStreams(streams, column.MaxDataBytes)
-		return nil
-	})
-	return merged, err
 }
 
 // openTombstones returns the tombstone files of source that end above appliedSequence.
