@@ -394,7 +394,9 @@ type IterationView struct {
 	// In a response: like ReadResponse.fingerprint, but of the output fields and the node's distance kernels.
 	OutputFingerprint uint32 `protobuf:"varint,3,opt,name=output_fingerprint,json=outputFingerprint,proto3" json:"output_fingerprint,omitempty"`
 	// In the response to a first page: the view is not retained, because one with other rows has the same ID and query.
-	IsIdInUse     bool `protobuf:"varint,4,opt,name=is_id_in_use,json=isIdInUse,proto3" json:"is_id_in_use,omitempty"`
+	IsIdInUse bool `protobuf:"varint,4,opt,name=is_id_in_use,json=isIdInUse,proto3" json:"is_id_in_use,omitempty"`
+	// In a response: the node has built the view for a later page, so it may lack rows of the first page.
+	IsRebuilt     bool `protobuf:"varint,5,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *IterationView) GetOutputFingerprint() uint32 {
 func (x *IterationView) GetIsIdInUse() bool {
 	if x != nil {
 		return x.IsIdInUse
+	}
+	return false
+}
+
+func (x *IterationView) GetIsRebuilt() bool {
+	if x != nil {
+		return x.IsRebuilt
 	}
 	return false
 }
@@ -870,13 +879,15 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\tIteration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\x12*\n" +
-	"\x05views\x18\x03 \x03(\v2\x14.segue.IterationViewR\x05views\"\xa1\x01\n" +
+	"\x05views\x18\x03 \x03(\v2\x14.segue.IterationViewR\x05views\"\xc0\x01\n" +
 	"\rIterationView\x12\x1d\n" +
 	"\n" +
 	"hash_start\x18\x01 \x01(\x04R\thashStart\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12-\n" +
 	"\x12output_fingerprint\x18\x03 \x01(\rR\x11outputFingerprint\x12\x1f\n" +
-	"\fis_id_in_use\x18\x04 \x01(\bR\tisIdInUse\"\xe9\x03\n" +
+	"\fis_id_in_use\x18\x04 \x01(\bR\tisIdInUse\x12\x1d\n" +
+	"\n" +
+	"is_rebuilt\x18\x05 \x01(\bR\tisRebuilt\"\xe9\x03\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +

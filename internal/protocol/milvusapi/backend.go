@@ -123,6 +123,8 @@ type SearchRequest struct {
 	// Iteration is set on a page of a search iterator, and IsContinuation if the result must have a Fingerprint.
 	Iteration      *seguepb.Iteration
 	IsContinuation bool
+	// AvoidsRebuiltViews asks the other replicas of each shard whose preferred one has lost the view of the first page.
+	AvoidsRebuiltViews bool
 }
 
 // GetQueryCount returns the number of query vectors.

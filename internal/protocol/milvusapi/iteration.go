@@ -65,10 +65,17 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 		return i.searchFirstPage(ctx, search)
 	}
 	result, err := i.searchViews(ctx, search, nil)
-	if err == nil && !i.hasSameRows(result) && i.views != nil && result.Views != nil {
+	repeatSearch := func() {
 		hasFailedCall := result.HasFailedCall
 		result, err = i.searchViews(ctx, search, i.views)
 		result.HasFailedCall = result.HasFailedCall || hasFailedCall
+	}
+	if err == nil && !i.hasSameRows(result) && i.views != nil && result.Views != nil {
+		repeatSearch()
+	}
+	if err == nil && !i.hasSameRows(result) && slices.ContainsFunc(result.Views, (*seguepb.IterationView).GetIsRebuilt) {
+		search.AvoidsRebuiltViews = true
+		repeatSearch()
 	}
 	if err != nil || result.Fingerprint == nil {
 		return result, err

@@ -26,6 +26,8 @@ type viewBackend struct {
 	fingerprint, outputFingerprint uint32
 	// canRestore makes a request for the view at sequence 9 return fingerprints of 0.
 	canRestore, hasFailedCall bool
+	// hasViewCopy does the same for a request that avoids rebuilt views.
+	hasViewCopy bool
 }
 
 func (b *viewBackend) Search(
@@ -52,7 +54,9 @@ func (b *viewBackend) Search(
 	for _, row := range rows {
 		result.Distances = append(result.Distances, all.Distances[row])
 	}
-	if views := request.Iteration.GetViews(); b.canRestore && len(views) == 1 && views[0].GetEndSequence() == 9 {
+	result.Views[0].IsRebuilt = b.hasViewCopy && !request.AvoidsRebuiltViews
+	views := request.Iteration.GetViews()
+	if b.canRestore && len(views) == 1 && views[0].GetEndSequence() == 9 || b.hasViewCopy && request.AvoidsRebuiltViews {
 		*result.Fingerprint, result.Views[0].OutputFingerprint = 0, 0
 	}
 	return result, nil
@@ -140,6 +144,17 @@ func TestPageFromAnotherViewIsRestoredOrRefused(t *testing.T) {
 
 		backend.canRestore = true
 		response, err := NewServer(backend).Search(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, []float32{2}, response.Results.Scores)
+	}
+}
+
+func TestPageComesFromTheCopyOfALostView(t *testing.T) {
+	for _, userAgent := range []string{"grpc-go/1.71.0", "grpc-python/1.71.0"} {
+		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", userAgent))
+		backend, request := startIterator(ctx, t)
+		backend.fingerprint, backend.hasViewCopy = 1, true
+		response, err := NewServer(backend).Search(ctx, request)
 		require.NoError(t, err)
 		require.Equal(t, []float32{2}, response.Results.Scores)
 	}

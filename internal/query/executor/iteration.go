@@ -44,6 +44,7 @@ func executeIteration(ctx context.Context, current []*shard.View, request *segue
 			if retained, err = buildIterationView(ctx, view, cmp.Or(endSequence, view.GetEndSequence()), request); err != nil {
 				return newErrorResponse(request, err)
 			}
+			retained.IsRebuilt = !isFirstPage
 			isIDInUse = !retained.RetainView(key, !isFirstPage)
 		}
 		views[index] = retained.View
@@ -53,7 +54,7 @@ func executeIteration(ctx context.Context, current []*shard.View, request *segue
 		}
 		descriptions[index] = &seguepb.IterationView{
 			HashStart: view.GetShard().GetRange().GetStart(), EndSequence: retained.GetEndSequence(),
-			OutputFingerprint: retained.OutputFingerprint, IsIdInUse: isIDInUse,
+			OutputFingerprint: retained.OutputFingerprint, IsIdInUse: isIDInUse, IsRebuilt: retained.IsRebuilt,
 		}
 	}
 	response := executeOnViews(ctx, views, current, request)

@@ -28,6 +28,8 @@ type IterationKey struct {
 type IterationView struct {
 	*View
 	Fingerprint, OutputFingerprint uint32
+	// IsRebuilt is set if the view was built for a page after the first.
+	IsRebuilt bool
 }
 
 type retainedView struct {

@@ -172,6 +172,25 @@ func TestOtherReplicasRestoreTheViewOfTheFirstPage(t *testing.T) {
 	}
 }
 
+func TestOnlyTheViewsOfLaterPagesAreRebuilt(t *testing.T) {
+	c, replica := newFlushedCluster(t)
+	first := c.executePage(&seguepb.Iteration{Id: 1}, 0, "", replica)
+	iteration := &seguepb.Iteration{Id: 1, Views: first.GetIterationViews()}
+	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 10)})
+	second := c.loadLatest(wholeRange)
+	c.executePage(iteration, feature.IterationRestore, "", second)
+	c.flushLog(c.getEndSequence())
+	c.compactSegments(c.getEndSequence(), func() bool { return true })
+	c.loadRecords(second, c.getLatest())
+	for other, isRebuilt := range map[*shard.Replica]bool{second: false, c.loadLatest(wholeRange): true} {
+		for range 2 {
+			page := c.executePage(iteration, feature.GetSupported(), "", other)
+			require.Equal(t, isRebuilt, page.GetIterationViews()[0].GetIsRebuilt())
+			require.Equal(t, isRebuilt, page.GetFingerprint() != first.GetFingerprint())
+		}
+	}
+}
+
 func TestOutputFingerprintRevealsARowThatKeptItsVector(t *testing.T) {
 	c, replica := newFlushedCluster(t)
 	c.lastSerial = firstDuplicateSerial

@@ -1,0 +1,44 @@
+package proxy
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+)
+
+// A restarted query node cannot restore the view of a search iterator once a flush or a compaction has dropped one of
+// its rows. So a second replica retains that view too.
+
+// viewCopyMetrics are not exported, because no client waits for a copy.
+var viewCopyMetrics = newMetrics(nil)
+
+// startViewCopy makes a second replica of each shard retain views, which have answered the first page of plan. It does
+// not wait, so that a paused replica delays no iterator. After a failure, only the first replica has the view.
+func (r *reader) startViewCopy(collection *milvusapi.Collection, plan readPlan, views []*seguepb.IterationView) {
+	isReplicated := func(shard *seguepb.ShardRoute) bool { return len(shard.GetAddresses()) > 1 }
+	if !slices.ContainsFunc(collection.GetShards(), isReplicated) ||
+		slices.ContainsFunc(views, (*seguepb.IterationView).GetIsIdInUse) {
+		return
+	}
+	// The memory of the request can be reused after its response.
+	plan.search, plan.options.OutputFieldIDs = proto.CloneOf(plan.search), slices.Clone(plan.options.OutputFieldIDs)
+	plan.iteration = proto.CloneOf(&seguepb.Iteration{Id: plan.iteration.GetId(), Filter: plan.iteration.GetFilter(), Views: views})
+	// An OR without operands matches no row, which saves the scan.
+	plan.options.Filter, plan.options.Limit = &seguepb.Expression{Operator: seguepb.FilterOperator_FILTER_OPERATOR_OR}, 1
+	plan.isViewCopy, plan.requiredFeatures = true, plan.requiredFeatures|feature.IterationRestore
+	go func() {
+		_ = r.executeRead(context.Background(), collection, &plan, &viewCopyMetrics.search, func([]*call) {})
+	}()
+}
+
+// shouldSkipRebuiltView reports whether c has used a rebuilt view, and another node may have that of the first page.
+func (r *read) shouldSkipRebuiltView(c *call) bool {
+	return r.avoidsRebuiltViews && r.blockedTime == 0 &&
+		slices.ContainsFunc(c.getResponse().GetIterationViews(), (*seguepb.IterationView).GetIsRebuilt) &&
+		r.chooseNode(int(c.shardIndexes[0]), readClock()) != nil
+}
