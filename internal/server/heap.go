@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -19,6 +20,8 @@ const (
 	defaultGCPercent         = 100
 	// minGCPercent bounds the processor time that collections take near the memory limit.
 	minGCPercent = 20
+	// runtimeMetadataBytes is about what the runtime's soft limit counts beside the heap.
+	runtimeMetadataBytes = 32 << 20
 )
 
 // heapTuner keeps a busy process with little live data from collecting garbage many times a second. An
@@ -28,6 +31,7 @@ type heapTuner struct {
 	collectionTime time.Time
 	allocatedBytes uint64
 	gcPercent      int
+	softLimitBytes int64
 	monitor        memory.Monitor
 }
 
@@ -49,7 +53,10 @@ func (t *heapTuner) adjustPercent() {
 	metrics.Read(samples)
 	now, liveBytes, allocatedBytes := time.Now(), samples[0].Value.Uint64(), samples[1].Value.Uint64()
 	percent := computeGCPercent(t.gcPercent, liveBytes, float64(allocatedBytes-t.allocatedBytes)/now.Sub(t.collectionTime).Seconds())
-	percent = limitGCPercent(percent, liveBytes, memory.GetUsableBytes(t.monitor.GetUsage().LimitBytes))
+	usage := t.monitor.GetUsage()
+	usableBytes := memory.GetUsableBytes(usage.LimitBytes) - usage.FragmentationBytes
+	percent = limitGCPercent(percent, liveBytes, usableBytes)
+	t.setSoftLimit(liveBytes, usableBytes)
 	t.collectionTime, t.allocatedBytes = now, allocatedBytes
 	if percent != t.gcPercent {
 		t.gcPercent = percent
@@ -72,4 +79,14 @@ func computeGCPercent(current int, liveBytes uint64, allocatedBytesPerSecond flo
 func limitGCPercent(percent int, liveBytes, limitBytes uint64) int {
 	headroomBytes := float64(limitBytes)*2/3 - float64(liveBytes)
 	return int(min(float64(percent), max(100*headroomBytes/float64(max(liveBytes, minHeadroomBytes)), minGCPercent)))
+}
+
+// setSoftLimit bounds the heap's goal when the runtime applies the percentage for liveBytes to a much larger live heap,
+// as it does until adjustPercent runs again. The limit leaves room above liveBytes, or collections would never pause.
+func (t *heapTuner) setSoftLimit(liveBytes, limitBytes uint64) {
+	softLimitBytes := int64(min(max(limitBytes, liveBytes*3/2+runtimeMetadataBytes), math.MaxInt64))
+	if os.Getenv("GOMEMLIMIT") == "" && softLimitBytes != t.softLimitBytes {
+		t.softLimitBytes = softLimitBytes
+		debug.SetMemoryLimit(softLimitBytes)
+	}
 }

@@ -43,8 +43,8 @@ const (
 type Budget struct {
 	// GetLimitBytes returns the memory limit, and ReadHeapBytes the size of the heap's objects, garbage included.
 	GetLimitBytes, ReadHeapBytes func() int64
-	// GetMappableBytes, if set, returns Usage.MappableBytes.
-	GetMappableBytes func() uint64
+	// GetMappableBytes and GetFragmentationBytes, if set, return those fields of Usage.
+	GetMappableBytes, GetFragmentationBytes func() uint64
 	// CollectGarbage returns after a complete collection.
 	CollectGarbage func()
 	// ObserveRefusal, if set, receives each ErrExhausted of RunAllocation. It must not block.
@@ -63,8 +63,10 @@ func NewBudget() *Budget {
 	monitor := &Monitor{}
 	return &Budget{
 		// The bound keeps a percentage of the limit within an int64.
-		GetLimitBytes:    func() int64 { return int64(min(monitor.GetUsage().LimitBytes, 1<<55)) },
-		GetMappableBytes: func() uint64 { return monitor.GetUsage().MappableBytes },
+		GetLimitBytes:         func() int64 { return int64(min(monitor.GetUsage().LimitBytes, 1<<55)) },
+		GetFragmentationBytes: func() uint64 { return monitor.GetUsage().FragmentationBytes },
+		// Within one pollInterval, the heap can grow by more than mappingReserveBytes.
+		GetMappableBytes: func() uint64 { return readUsage().MappableBytes },
 		ReadHeapBytes:    readHeapBytes, CollectGarbage: runtime.GC,
 	}
 }
@@ -77,7 +79,11 @@ func readHeapBytes() int64 {
 
 // GetHeapLimitBytes returns the size up to which allocations of priority may fill the heap.
 func (b *Budget) GetHeapLimitBytes(priority Priority) int64 {
-	return int64(GetUsableBytes(uint64(b.GetLimitBytes()))) * int64(priority) / 100
+	usableBytes := GetUsableBytes(uint64(b.GetLimitBytes()))
+	if priority != Essential && b.GetFragmentationBytes != nil {
+		usableBytes -= min(b.GetFragmentationBytes(), usableBytes)
+	}
+	return int64(usableBytes) * int64(priority) / 100
 }
 
 // GetUsableBytes returns the part of a memory limit that the heap can have.

@@ -23,6 +23,9 @@ type Usage struct {
 	AvailableBytes uint64
 	// MappableBytes is what RLIMIT_DATA leaves for an allocation that fits into no free part of the heap.
 	MappableBytes uint64
+	// FragmentationBytes is the part of LimitBytes that is left to the free parts of the heap, which only RLIMIT_DATA
+	// counts. An Essential allocation may use it.
+	FragmentationBytes uint64
 }
 
 func (u *Usage) applyLimit(limitBytes, usedBytes uint64) {

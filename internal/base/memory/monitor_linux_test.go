@@ -41,3 +41,23 @@ func TestMonitorFollowsTheDataLimitAndTheHeap(t *testing.T) {
 		require.Greater(t, pollUsage().AvailableBytes, limited.AvailableBytes-allocatedBytes/2)
 	})
 }
+
+func TestBudgetLeavesRoomForFragmentationUnderADataLimit(t *testing.T) {
+	require.Zero(t, readUsage().FragmentationBytes)
+	var previous unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_DATA, &previous))
+	limitBytes := readUsage().LimitBytes
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: limitBytes, Max: previous.Max}))
+	defer func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_DATA, &previous)) }()
+	budget, usableBytes := NewBudget(), float64(GetUsableBytes(limitBytes))
+	for priority, expected := range map[Priority]float64{Optional: 0.3, Required: 0.4875, Essential: 0.9} {
+		require.InDelta(t, expected, float64(budget.GetHeapLimitBytes(priority))/usableBytes, 0.001)
+	}
+
+	const mappedBytes = 256 << 20
+	mappableBytes := budget.GetMappableBytes()
+	mapping, err := unix.Mmap(-1, 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	require.Less(t, budget.GetMappableBytes(), mappableBytes-mappedBytes/2)
+}

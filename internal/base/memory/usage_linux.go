@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// During an import, about 1/fragmentationDivisor of the mapped heap is free.
+const fragmentationDivisor = 4
+
 // readUsage ignores a limit that cannot be read.
 func readUsage() Usage {
 	usage := Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited, MappableBytes: Unlimited}
@@ -26,6 +29,8 @@ func readUsage() Usage {
 		// The runtime never unmaps its heap, so VmData includes the pages that it can use again.
 		usage.applyLimit(dataLimit.Cur, status.VmData-min(readReusableHeapBytes(), status.VmData))
 		usage.MappableBytes = dataLimit.Cur - min(status.VmData, dataLimit.Cur)
+		reducedLimitBytes := dataLimit.Cur - GetUsableBytes(dataLimit.Cur)/fragmentationDivisor
+		usage.FragmentationBytes = usage.LimitBytes - min(reducedLimitBytes, usage.LimitBytes)
 	}
 	return usage
 }

@@ -47,7 +47,8 @@ type Client struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// logs maps a log number to its *logClient.
-	logs sync.Map
+	logs     sync.Map
+	logCount atomic.Int64
 	// assignmentMutex serializes SetAssignments.
 	assignmentMutex sync.Mutex
 	localServer     atomic.Pointer[Server]
@@ -55,6 +56,8 @@ type Client struct {
 	windowLimiter   *windowLimiter
 	// unsentNoticeCount counts the notices of ForgetRequestPrefix in transit.
 	unsentNoticeCount atomic.Int64
+	// totalTailMemory bounds the records that range reads have from the owners of all logs.
+	totalTailMemory recordMemory
 
 	nameCache atomic.Pointer[NameCache]
 	// namesExpiry is the clock value until which the name cache is fresh.
@@ -72,7 +75,7 @@ func NewClient(config ClientConfig) *Client {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{config: config, ctx: ctx, cancel: cancel}
-	client.windowLimiter = newWindowLimiter()
+	client.windowLimiter, client.totalTailMemory = newWindowLimiter(), newRecordMemory()
 	client.batches.byKey = map[batchKey]*appendBatch{}
 	client.directoryReads.execute = client.fetchDirectory
 	return client
@@ -152,7 +155,8 @@ type logClient struct {
 	// backlogRetryTime is the clock value from which a long read waits for the owner again.
 	backlogRetryTime atomic.Int64
 
-	// tailMemory is per log, so that an unresponsive owner delays no read of another log.
+	// tailMemory limits the log to an equal share of totalTailMemory, so that an unresponsive owner leaves room for
+	// the reads of other logs.
 	tailMemory recordMemory
 
 	feed    feed
@@ -168,7 +172,9 @@ func (c *Client) getLog(log uint32) *logClient {
 		created.statusRequests.execute = created.fetchStatus
 		created.readIndexRequests.execute = created.fetchReadIndex
 		created.feed.log, created.tailMemory = created, newRecordMemory()
-		state, _ = c.logs.LoadOrStore(log, created)
+		if state, exists = c.logs.LoadOrStore(log, created); !exists {
+			c.logCount.Add(1)
+		}
 	}
 	return state.(*logClient)
 }

@@ -242,6 +242,7 @@ func (f *feed) receiveBatches(ctx context.Context, route *route, consumers []*su
 	for _, consumer := range consumers {
 		request.Selectors = append(request.Selectors, consumer.selector)
 	}
+	ctx = addNumericHeader(ctx, maxPushBytesHeader, f.log.getMaxPushBytes())
 	stream, err := owner.Follow(ctx, request, grpc.MaxCallRecvMsgSize(MaxMessageBytes))
 	if err != nil {
 		return 0, err

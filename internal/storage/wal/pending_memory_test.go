@@ -1,6 +1,8 @@
 package wal
 
 import (
+	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -72,7 +74,7 @@ func TestUndeliveredBatchesOfRangeReadsShareALimit(t *testing.T) {
 				log := c.client.getLog(testLog)
 				ownerBytes, bucketBytes := getRecordLimitBytes(), getRecordLimitBytes()
 				if hasOwner {
-					ownerBytes -= expectedCount*tailBatchBytes + 1
+					ownerBytes -= expectedCount*tailReadBytes + 1
 				} else {
 					bucketBytes -= expectedCount*tailBatchBytes + 1
 				}
@@ -101,4 +103,104 @@ func TestUndeliveredBatchesOfRangeReadsShareALimit(t *testing.T) {
 			})
 		})
 	}
+}
+
+const testRecordLimitBytes = 48 << 20
+
+// startTailOwner assigns the logs in [firstLog, endLog) to an owner that answers each ReadTail with a full batch.
+// It lowers the client's limit to testRecordLimitBytes.
+func (c *testCluster) startTailOwner(name string, firstLog, endLog uint32) *testOwner {
+	owner := c.addOwner(name, Limits{})
+	record := &seguepb.LogRecord{CollectionId: testCollection, Range: fullRange, Data: make([]byte, tailBatchBytes)}
+	owner.setRPCInterceptor(func(context.Context, string, func() (any, error)) (any, error) {
+		return &seguepb.LogBatch{FromSequence: 1, EndSequence: 2, Records: []*seguepb.LogRecord{record}}, nil
+	})
+	getLimitBytes := func() int64 { return testRecordLimitBytes }
+	c.client.totalTailMemory.getLimitBytes = getLimitBytes
+	for log := firstLog; log < endLog; log++ {
+		c.client.getLog(log).tailMemory.getLimitBytes = getLimitBytes
+		c.client.SetAssignments([]*seguepb.LogAssignment{{Log: log, OwnerAddress: name}})
+	}
+	return owner
+}
+
+func TestBatchesFromTheOwnersOfAllLogsShareALimit(t *testing.T) {
+	for _, logCount := range []uint32{4, 16} {
+		runCluster(t, func(c *testCluster) {
+			const readerCount = 16
+			c.startTailOwner("a", 0, logCount)
+			var readers errgroup.Group
+			var deliveredBytes atomic.Int64
+			resume := make(chan struct{})
+			for index := range uint32(readerCount) {
+				readers.Go(func() error {
+					selector := Selector{Log: index % logCount, CollectionID: testCollection, Range: fullRange}
+					return c.client.ReadRange(c.ctx, selector, 1, 2, func(batch Batch) error {
+						deliveredBytes.Add(int64(len(batch.Entries[0].Data)))
+						<-resume
+						return nil
+					})
+				})
+			}
+			time.Sleep(time.Second)
+			heldBytes := deliveredBytes.Load()
+			close(resume)
+			require.NoError(c, readers.Wait())
+			// A transfer makes two more copies of each batch.
+			require.EqualValues(c, testRecordLimitBytes, 3*heldBytes)
+			require.EqualValues(c, readerCount*tailBatchBytes, deliveredBytes.Load())
+		})
+	}
+}
+
+func TestUnresponsiveOwnerLeavesRecordMemoryToOtherLogs(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.startTailOwner("a", 0, 3).pause()
+		c.startTailOwner("b", 3, 4)
+		readLog := func(log uint32) error {
+			selector := Selector{Log: log, CollectionID: testCollection, Range: fullRange}
+			return c.client.ReadRange(c.ctx, selector, 1, 2, func(Batch) error { return nil })
+		}
+		for index := range uint32(30) {
+			go func() { _ = readLog(index % 3) }()
+		}
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		require.NoError(c, readLog(3))
+		require.Less(c, time.Since(startTime), tailHedgeDelay)
+	})
+}
+
+func TestBatchFromTheBucketEndsAtTheRecordLimit(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		const recordBytes = 1 << 20
+		c.startOwner("a", Limits{})
+		value := strings.Repeat("x", recordBytes)
+		end := c.appendValues(value, value, value, value, value) + 1
+		reader := c.addClient()
+		reader.windowLimiter.sectionMemory.getLimitBytes = func() int64 { return 2 * recordBytes }
+		var recordCounts []int
+		require.NoError(c, reader.ReadRange(c.ctx, testSelector, 1, end, func(batch Batch) error {
+			recordCounts = append(recordCounts, len(batch.Entries))
+			return nil
+		}))
+		require.Equal(c, []int{2, 2, 1}, recordCounts)
+	})
+}
+
+func TestOwnerPushesNoBatchAboveTheLimitOfItsFollower(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		const limitBytes = 3 << 20
+		c.client.totalTailMemory.getLimitBytes = func() int64 { return limitBytes }
+		owner := c.startOwner("a", Limits{})
+		follower := c.startFollower(c.client, testSelector, 1)
+		time.Sleep(time.Second)
+		var values []string
+		for expectedReadCount, byteCount := range []int{limitBytes / 4, limitBytes / 2} {
+			owner.getCallCount("ReadTail").Store(0)
+			values = append(values, strings.Repeat("x", byteCount), "y")
+			require.True(c, slices.Equal(values, c.waitForValues(follower, c.appendValues(values[len(values)-2:]...))))
+			require.EqualValues(c, expectedReadCount, owner.getCallCount("ReadTail").Load())
+		}
+	})
 }

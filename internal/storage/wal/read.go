@@ -59,7 +59,7 @@ func (c *Client) ReadRange(ctx context.Context, selector Selector, from, end uin
 func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
 	batchCtx := ctx
 	readOwner := func(ctx context.Context) (_ *seguepb.LogBatch, err error) {
-		release, err := l.tailMemory.reserveBytes(ctx, batchCtx, tailBatchBytes)
+		release, err := l.reserveTailBatch(ctx, batchCtx)
 		if err != nil {
 			return nil, err
 		}
@@ -221,7 +221,8 @@ func (l *logClient) readSections(
 	}
 	batch := &seguepb.LogBatch{FromSequence: from, EndSequence: from}
 	var sections []selectedSection
-	for byteCount := 0; batch.EndSequence < end && byteCount < windowBytes; batch.EndSequence++ {
+	maxBytes := min(windowBytes, int(l.windowLimiter.sectionMemory.getLimitBytes()))
+	for byteCount := 0; batch.EndSequence < end && byteCount < maxBytes; batch.EndSequence++ {
 		for _, section := range sectionsByChunk[batch.EndSequence-from] {
 			sections = append(sections, section)
 			byteCount += section.Length

@@ -70,9 +70,14 @@ func (s *Server) Follow(request *seguepb.FollowRequest, stream grpc.ServerStream
 	if end := term.getEnd(); next == 0 || next > end {
 		next = end
 	}
+	maxBytes, hasMaxBytes := findNumericHeader(stream.Context(), maxPushBytesHeader)
 	for isFirst := true; ; isFirst = false {
 		ended := syncutil.IsClosed(term.ended)
 		batch, appended := term.readTail(selectors, next, ^uint64(0))
+		if hasMaxBytes && uint64(getRecordsSize(batch.Records)) > maxBytes {
+			// Each subscriber reads its own records in the gap, when it has the memory.
+			batch = &seguepb.LogBatch{FromSequence: batch.EndSequence, EndSequence: batch.EndSequence}
+		}
 		if isFirst || batch.EndSequence > next {
 			if err := stream.Send(batch); err != nil {
 				return err
