@@ -37,6 +37,18 @@ decide which rows it misses.
 **Experiment.** The argument leaves only searches whose hits are a function of the rows. With every search forced to scan all vectors, the expected failure no longer occurred,
 and four tests of `internal/search/ivf` that specify the use of the index failed, among them that of `probe_count`. The change was not kept. So a fix exists, but none with an approximate search.
 
+**Failed attempt: remembered pages.** A prototype kept the returned keys of each search per connection, and answered a later page with the best hits that were not among them. Clients read two pages
+for 400 queries on 30,000 unchanged rows, which got their first index meanwhile. The table gives the queries that repeated a row, and those whose first page the index had changed.
+
+| Client | Without the prototype | With it, and connections that last | With it, and the usual connections |
+| --- | --- | --- | --- |
+| Has its own connection | 13 of 16 | 0 of 11 | 19 of 21 |
+| Shares it with one that repeats the first page | 13 of 16 | 6 of 11 | 13 of 21 |
+| Reads both pages after the change, the second on a connection that saw the search before | 0 of 16 | 11 of 11 | 0 of 21 |
+
+A proxy ends each connection after 10 to 60 s to balance the load, and the pymilvus clients of one process share one. With lasting connections, the prototype fixed one case and broke another. After a
+delete of the first page's rows, it also returned the current first page for `offset=10`. It was not kept.
+
 **Single triggers.** The argument applies to each change of the index: a trigger disappears only if no first page depends on it. We examined these by the code, and changed none.
 
 | Trigger | What its removal needs |

@@ -21,19 +21,21 @@ runtime never unmaps a fragmented heap. Garbage now leaves room for the runtime'
 that a cluster which a3fa6a5 serves became read-only, and that tombstones which no trigger merges kept the refusal up. It also refused deletes, because a route has one flag for all writes.
 
 **Result.** In a run with that refusal, the nodes took 9.8 million rows, and none of 695 searches failed. The nodes mapped 504 and 532 MiB. Both were then killed, and served all rows under the same limit.
+In one run without it, both nodes took 10 million rows, and one crashed before 12 million. The other had mapped 613 MiB with 347 MiB resident, so fragmentation is the probable cause. That run was not repeated.
 
 **Tests.** `internal/query/shard/budget_test.go`, `internal/storage/wal/pending_memory_test.go`, `TestLoadWaitsForMemoryWhileReadsContinue`,
 `TestStoredRowsThatFitCauseNoBackpressure` and `TestBudgetCollectsGarbageWaitsAndRefuses`.
 
 **Cost.** Without its indexes, the search p99 in that run was 63 ms. A node near its limit collects garbage more often. Throughput was not measured.
 
-**Remaining.** A first load needs more memory than a flush's, so a node can take more rows than it can load after a restart (`TestKnownBugWritesContinueBeyondWhatARestartCanLoad`). It then reports that, and does not crash.
-A load that merges its tombstones in parts would close most of that gap. The demands are estimates. Decoded columns that a full disk cannot hold, and the regions of an index, count only from the next allocation on.
+**Remaining.** A node that cannot load a flush takes writes up to its limit of unflushed rows, and cannot load that flush after a restart either (`TestKnownBugWritesContinueBeyondWhatARestartCanLoad`). It then reports that.
+The demands are estimates. Decoded columns that a full disk cannot hold, and the regions of an index, count only from the next allocation on.
 Files in memory are outside the heap, and have their own limit of half the memory.
 
 **Limit of a load.** An independent tester (a model) of this fix found a shard that the second release loads at 400 MiB, and that was refused for good at 65% of the heap's limit.
 A load may now fill 90% (`TestStoredRowsLoadWhenTheHeapHasNoRoomForUnflushedOnes`), so it protects less against a fragmented heap.
 
-**Still open.** The same tester's import ended query nodes under an `RLIMIT_DATA` of 600 MiB (1.5 million rows of 128-d in 16 shards) and of 300 MiB. By reading, the separate limits of
-the waiting log records and of the rows add up to more than the heap. It did so in 4 of 5 runs at 600 MiB, also with the higher limit of a load,
-and five of six crashes were in `readTail`, whose limit is per log. No test shows that crash.
+**Tombstones in parts.** Their merge made a first load need about three times the memory that the rows retain. A load now halves the part that it merges after each refusal, down to a 64th, and
+reads its keys once per part (`TestTombstonesThatExceedTheBudgetAreAppliedInParts`). The merge no longer overlaps the decoding of the segments; that was not timed, and no cluster was restarted at this limit.
+
+[Another entry](bug-302-import-memory.md) covers the crashes in that tester's import.

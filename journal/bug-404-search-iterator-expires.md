@@ -7,17 +7,22 @@
 | A rolling restart | Only one replica had the view. | The token has each shard's end sequence, and a replica restores the view from its rows' positions and tombstones. The fingerprints decide whether that has succeeded. |
 | An overload | The page went to another replica. | That replica restores the view. If it cannot, the page gets `UNAVAILABLE`. A first page does not leave an overloaded node. |
 | 4,096 other iterators | A limit on the number of views | Only the limit on their bytes remains. |
+| One node's restart after a flush or a compaction has dropped a row of the view | No replica can restore that view. | After a first page, the proxy has a second replica retain the view. A node marks a view that it has rebuilt. If the fingerprints differ, the proxy asks the other replicas of those shards. |
 
-**Rejected options.** Retaining the view on both replicas fails when both restart. Giving the Go SDK the longer token is unsafe: it returns no timestamp, so a proxy of a3fa6a5, which cannot parse
+**Result of the last fix.** With 4 shards on 3 nodes, all rows replaced, a compaction, and one node restarted or killed, 11 of 16 iterators of both pymilvus protocols expired before, and none after.
+When all three nodes restarted in turn, all 8 expired in both cases.
+
+**Rejected option.** Giving the Go SDK the longer token is unsafe: it returns no timestamp, so a proxy of a3fa6a5, which cannot parse
 that token, would silently continue on the current rows.
 
 **Tests:** `TestOtherReplicasRestoreTheViewOfTheFirstPage`, `TestPageFromAnotherViewIsRestoredOrRefused`, `TestOnlyALaterIteratorPageLeavesAnOverloadedNode`,
-`TestThousandsOfIterationsDoNotEvictAView`.
+`TestThousandsOfIterationsDoNotEvictAView`, `TestSecondReplicaRetainsTheViewThatTheFirstLoses`, `TestOnlyTheViewsOfLaterPagesAreRebuilt`, `TestPageComesFromTheCopyOfALostView`.
 
-**Cost.** A restoration reads the shard's positions and tombstones, and keeps one bit per row; not measured.
+**Cost.** A restoration reads the shard's positions and tombstones, and keeps one bit per row. Each iterator costs a second replica a pass over the matching rows, and the memory of the view.
+A page from the copy takes three or four scans. None of that was measured.
 
-**Remaining.** An iterator still expires with its view if a flush or a compaction has dropped one of its rows, which steady upserts make likely. Preventing that needs compaction to know the
-open iterators, which was not attempted. The Go SDK and the first iterator protocol carry no sequences, so they expire with their view after any change of the matching keys or vectors
+**Remaining.** Pages from the first replica do not renew the copy, so it lasts 10 minutes. An iterator that has lost both views still expires if a flush or a compaction has dropped one of its rows, which steady upserts make likely. Preventing that needs compaction to know the
+open iterators, which was not attempted. The Go SDK and the first iterator protocol carry no sequences, so they expire with both views after any change of the matching keys or vectors
 (`TestKnownBugIteratorOfTheGoSDKSurvivesALostView`).
 
 **A longer token for the Go SDK.** We looked for one that a3fa6a5 still understands. Its `findHandle` passes all text after the prefix to `strconv.ParseUint`, which admits only leading zeros and the

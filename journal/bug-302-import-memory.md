@@ -1,0 +1,27 @@
+# BUG-302: an import ended query nodes under RLIMIT_DATA
+
+**Finder.** An independent tester (a model) of the [limits of a load](bug-302-load-memory.md).
+
+**Symptom.** An import of 1.5 million rows of 128-d into 16 shards ended query nodes at 600 MiB in 4 of 5 runs, mostly in `readTail`. It needs nodes that lag: we saw no crash in six plain runs, but
+crashes with nodes that were paused for 0.7 s of every 1.7 s, or that shared one core.
+
+| Cause | Fix |
+| --- | --- |
+| Reads from owners had one limit per log, which ignored two of gRPC's three copies. | The logs share one limit, which counts the copies. Each has an equal share, so that an unresponsive owner leaves room. |
+| A push had no limit until it was decoded, and can have a whole chunk. | The follower states a limit in the stream's metadata. The owner skips a larger batch, and each replica reads its part later. |
+| A batch from the bucket had 32 MiB, and no limit was lower. | Both follow the memory limit, down to 12 MiB. |
+| The free parts of the heap count towards `RLIMIT_DATA`. | Garbage, indexes and unflushed rows leave a quarter to them. A large index reads the mapped size afresh. |
+| The collector's percentage is one cycle old. By its trace, one of 187% met a live heap that had grown from 69 to 183 MiB. | The runtime also has a soft limit. |
+
+**Insufficient attempts.** Nodes still crashed with only a shared limit, with the first three fixes, and with all but the last and the reserve for unflushed rows.
+
+**Result.** No node crashed in 10 runs: five plain, two with pauses and three on one core. The nodes mapped 396 to 592 MiB. One run with a single shard passed too.
+
+**Tests.** `TestBatchesFromTheOwnersOfAllLogsShareALimit`, `TestOwnerPushesNoBatchAboveTheLimitOfItsFollower`, `TestBatchFromTheBucketEndsAtTheRecordLimit`,
+`TestBudgetLeavesRoomForFragmentationUnderADataLimit` and `TestHeapGoalStaysWithinTheLimitWhenTheLiveHeapGrowsInOneCycle`. `TestUndeliveredBatchesOfRangeReadsShareALimit` now leaves room for the
+copies of its four batches, and asserts the same.
+
+**Cost.** The plain import took 12 to 19 s, and 9 s before, on a machine with varying load. A node reads fewer batches at once. Under `RLIMIT_DATA` it omits indexes, and stops applying the log, at a
+quarter less heap.
+
+**Remaining.** The same import ends both nodes at 300 MiB, and no test shows that. A released owner ignores the limit of pushes. A read has at least the shard's records of one chunk, up to 64 MiB.

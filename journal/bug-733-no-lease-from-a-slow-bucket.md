@@ -1,0 +1,17 @@
+# BUG-733: a new log owner never got a lease from a slow bucket
+
+**Finder.** A developer (a model), who reproduced an earlier observation.
+
+**Symptom.** At 1 s of store latency, a restarted sole owner acquired its log, and took no write in 120 s. Read indexes timed out. The log's 4,504 old chunks were not the cause.
+
+**Cause.** A bucket that is slower than the lease cannot renew it. etcd can, but only after a bucket probe has confirmed the ownership key, and that probe had the lease's 1 s as its timeout.
+
+**Fix.** The probe has 5 s. Its proof depends only on the order of the two reads, and the lease still counts from the start of a request.
+
+**Result.** The first write succeeded 33 s after the restart.
+
+**Test.** `TestNewOwnerGetsALeaseFromABucketThatIsSlowerThanTheLease`.
+
+**Cost.** A probe that hangs is repeated after up to 5 s instead of 1 s.
+
+**Remaining.** At 1.5 s of latency, that test's owner is not active after 30 s. By the code, the requests that store its first end share a timeout of 5 s.
