@@ -41,6 +41,8 @@ An independent tester (a model) of the fix for Go found two more cases. `test_re
 | Another client completes an equal write before the resend. | The lookup got only the latest ID with the hash, which had a notice. | The owner indexes the IDs without a notice. One of a3fa6a5 still returns the latest. | `TestDeliveredEqualWriteHidesNoUndeliveredOne` |
 | A pymilvus client deletes within its first 10 s, before any rows. | Such a write logged no hash, so that a repeated script was not refused. | It logs one. Notices now protect that script. | `TestResendOfTheFirstWriteOfAPymilvusConnectionChangesNoRow` |
 
+An independent tester (a model) of applications found the second cause also after a second client's `Connect` on a shared connection. That tester's script passes with the fix.
+
 `TestRequestsThatShareAPrefixAreFoundAndDeduplicatedSeparately` asserted the first defect, and now needs both notices. The mock of `TestEqualCallsOfPymilvusAllApply` now forgets delivered writes, so
 `test_equal_deletes_of_short_lived_clients_all_apply` checks that case on a cluster.
 
@@ -52,6 +54,7 @@ The lookup waits for as long as the equal write's response is [pending](bug-638-
 
 **Tests.** `TestUnmarkedResendOnANewConnectionChangesNoRow`, `test_resend_of_the_collection_api_writes_nothing`, and `test_unkeyed_resend_with_automatic_keys_writes_nothing` for Node.
 The Java SDK 2.6.13 was run by a script: one row after a lost response. Without a fault, 8 threads of each SDK sent 18,757 equal inserts in 25 s, and none was refused.
+Across four kills of a proxy, 16 Java threads got 3,769 successes and 20 errors, and stored 3,789 distinct rows.
 
 **Cost.** Each write of Java and Node needs a SHA-256, a PING and a notice. In those 5 s, an unkeyed one makes three more calls to each log. 16 Java threads inserted 486 rows/s before and 534 after, in one run each on a shared machine;
 a saturated cluster was not measured. [BUG-638](bug-638-false-resends.md) now also affects renewed connections.
