@@ -13,8 +13,10 @@
 **Cost.** Under such a load, each wave of a restart waits for 2 minutes.
 
 **What remains.** If searches need 14 cores for ever and two nodes have 10 each, every grant overloads one, and without a grant no restart ends. No rule achieves both.
-A wait without a timeout was rejected: the estimate counts all CPU use as searches, and clients with a fixed concurrency saturate any number of nodes.
 `TestKnownBugPermitOverloadsTheRemainingReplica` shows the grant after the timeout.
+
+**A failed attempt.** A wait without a timeout blocks harmless restarts, because clients with a fixed concurrency saturate any number of nodes. Two builds without the exemption for one host restarted
+two query nodes of one core under 48 such clients. With a timeout of 15 s, the restart took 18.5 s and failed no search. Without one, both query nodes still waited when the run ended after 90 s.
 
 ## The duplicate
 
