@@ -239,3 +239,20 @@ func TestDamagedParquetFailsWithoutAPanic(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondFileWithTheSameFirstRowsDoesNotReplaceTheFirst(t *testing.T) {
+	for _, equalCount := range []int{1, 3000} {
+		service := &memoryService{}
+		importVectors := func(lastValue float32) (string, error) {
+			text := string(vectorfile.AppendFvecs(nil, append(make([]float32, equalCount), lastValue), 1))
+			options := ImportOptions{Collection: "items", Paths: []string{writeInput(t, "a.fvecs", text)}, Create: true, chunkBytes: 2000}
+			_, err := Import(t.Context(), service, options)
+			return text, err
+		}
+		expected, err := importVectors(1)
+		require.NoError(t, err)
+		_, err = importVectors(2)
+		require.ErrorContains(t, err, "--first-key")
+		require.Equal(t, expected, bulktest.ReadFile(t, service.exportFile(t, "rows.fvecs")))
+	}
+}

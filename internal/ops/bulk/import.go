@@ -230,6 +230,11 @@ func (i *importer) sendNumberedRows(ctx context.Context, decoded decodedChunk) e
 	if err := appendSequentialKeys(decoded.rows.Keys(), firstKey, len(decoded.rowNumbers)); err != nil {
 		return err
 	}
+	if i.options.FirstKey == nil {
+		if err := i.checkKeysUnused(ctx, decoded.rows); err != nil {
+			return err
+		}
+	}
 	if !isGuarded {
 		return i.sendRows(ctx, decoded)
 	}

@@ -65,9 +65,9 @@ func hasEqualValues(left column.Batch, leftRow int, right column.Batch, rightRow
 	})
 }
 
-// omitCollidingRows returns the rows whose hashed keys are unused or hold equal values, and reports the others.
-func (i *importer) omitCollidingRows(ctx context.Context, decoded decodedChunk) (decodedChunk, error) {
-	keys := decoded.rows.Keys()
+// findWritableRows returns the first row of each key that is unused or holds that row's values.
+func (i *importer) findWritableRows(ctx context.Context, rows column.Batch) (map[int64]uint32, error) {
+	keys := rows.Keys()
 	rowsByKey := make(map[int64]uint32, keys.Len())
 	var distinctRows []uint32
 	for row := range keys.Len() {
@@ -78,13 +78,23 @@ func (i *importer) omitCollidingRows(ctx context.Context, decoded decodedChunk) 
 	}
 	for page := range slices.Chunk(distinctRows, lookupKeyCount) {
 		err := i.visitStoredRows(ctx, keyRange{listed: getKeyList(keys, page)}, func(stored column.Batch, index int) {
-			if key := parseKey(stored.Keys(), index); !hasEqualValues(stored, index, decoded.rows, int(rowsByKey[key])) {
+			if key := parseKey(stored.Keys(), index); !hasEqualValues(stored, index, rows, int(rowsByKey[key])) {
 				delete(rowsByKey, key)
 			}
 		})
 		if err != nil {
-			return decodedChunk{}, err
+			return nil, err
 		}
+	}
+	return rowsByKey, nil
+}
+
+// omitCollidingRows returns the rows whose hashed keys are unused or hold equal values, and reports the others.
+func (i *importer) omitCollidingRows(ctx context.Context, decoded decodedChunk) (decodedChunk, error) {
+	keys := decoded.rows.Keys()
+	rowsByKey, err := i.findWritableRows(ctx, decoded.rows)
+	if err != nil {
+		return decodedChunk{}, err
 	}
 	var remaining decodedChunk
 	var remainingRows []uint32

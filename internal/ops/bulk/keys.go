@@ -59,10 +59,23 @@ func (i *importer) checkFirstKeyUnused(ctx context.Context, rows column.Batch) e
 	}
 	for index := range rows {
 		if !bytes.Equal(stored[index].Bytes(0), rows[index].Bytes(0)) {
-			return fmt.Errorf("the file has no column %q, and numbering its rows from 0 could replace other rows of the collection; pass --first-key", i.collection.key.GetName())
+			return i.newNumberingError()
 		}
 	}
 	return nil
+}
+
+// checkKeysUnused refuses rows whose keys hold other values. Two files can begin with the same rows.
+func (i *importer) checkKeysUnused(ctx context.Context, rows column.Batch) error {
+	rowsByKey, err := i.findWritableRows(ctx, rows)
+	if err == nil && len(rowsByKey) < rows.Len() {
+		return i.newNumberingError()
+	}
+	return err
+}
+
+func (i *importer) newNumberingError() error {
+	return fmt.Errorf("the file has no column %q, and numbering its rows from 0 could replace other rows of the collection; pass --first-key", i.collection.key.GetName())
 }
 
 // hashKeys returns the sorted hashes of keys.
