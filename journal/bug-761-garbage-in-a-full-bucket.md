@@ -14,4 +14,7 @@
 
 **Cost.** A rollback of a manifest within the grace period now also keeps the later files until the next compaction, and each pass audits that collection meanwhile.
 
-**Limit.** If the bucket fills between a commit and the next pass, about 1 s later, the files of that commit stay until a PUT succeeds. That was already so before the PUT of the commit's shadow.
+**Second fix.** An independent tester (a model) of the fix showed that one failing intent was retried for the whole pass, so that no file was deleted. It now has a timeout (`TestFailingIntentDoesNotKeepEarlierGarbage`). The tester's case then passed in 3 of 4 runs; the other refused no intent.
+
+**Remains.** A pass also needs current shadows, and the outcome of every swap. Both take a PUT (`TestKnownBugFailingShadowKeepsEarlierGarbage`). Under steady upserts, and before the second fix, writes stayed stopped in 11 of 14 trials,
+and in 6 of 14 on a3fa6a5. Deleting the files that neither the shadow nor any outcome needs was not tried.

@@ -4,12 +4,16 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
+
+// intentTimeout leaves a pass the time to delete the files of earlier intents while the bucket refuses PUTs.
+const intentTimeout = 15 * time.Second
 
 // storeIntent lists the files that a rolled-back record could need in a deletion intent. It includes those that wait
 // for their grace period, so that a bucket which becomes full meanwhile can be freed without a PUT. It returns the
@@ -32,6 +36,8 @@ func (s *Service) storeIntent(ctx context.Context, collection *collectionState, 
 		return plan.DeletedKeys, nil
 	}
 	fileKeys := slices.Sorted(maps.Keys(unlisted))
+	ctx, cancel := context.WithTimeout(ctx, intentTimeout)
+	defer cancel()
 	intentKey, err := s.cluster.Env.Catalog.CreateDeletionIntent(ctx, collection.ID, fileKeys)
 	if err != nil {
 		return slices.DeleteFunc(slices.Clone(plan.DeletedKeys), func(key string) bool { return unlisted[key] }), err

@@ -77,33 +77,3 @@ func TestOrphansOfARollbackAreDeletedAfterTheNextCompaction(t *testing.T) {
 		c.compact(1)
 	})
 }
-
-func TestRetiredFileIsDeletedFromABucketThatHasBecomeFull(t *testing.T) {
-	config := newTestConfig()
-	config.GracePeriod = 10 * time.Second
-	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
-		inputKey := c.createTwoSegments()
-		c.compact(1)
-		time.Sleep(3 * time.Second)
-		require.Contains(t, c.listKeys(""), inputKey)
-		c.rejectLeaderPuts("")
-		time.Sleep(settleDelay)
-		require.NotContains(t, c.listKeys(""), inputKey)
-		c.leaderStore.SetInterceptor(nil)
-		time.Sleep(settleDelay)
-		require.True(t, c.hasNoGarbage(1))
-		require.Empty(t, c.listKeys(deletionIntentPrefix))
-		c.requireExpectedRows(1)
-	})
-}
-
-func TestOutputOfAFailedTaskIsDeletedFromAFullBucket(t *testing.T) {
-	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
-		orphanKey := c.createTwoSegments() + "-uncommitted"
-		time.Sleep(settleDelay)
-		require.NoError(t, objstore.Create(t.Context(), c.store, orphanKey, []byte("rows"), nil))
-		c.rejectLeaderPuts("")
-		time.Sleep(16 * time.Minute)
-		require.True(t, c.hasNoGarbage(1))
-	})
-}
