@@ -16,5 +16,8 @@
 
 **Second fix.** An independent tester (a model) of the fix showed that one failing intent was retried for the whole pass, so that no file was deleted. It now has a timeout (`TestFailingIntentDoesNotKeepEarlierGarbage`). The tester's case then passed in 3 of 4 runs; the other refused no intent.
 
+The same tester found that a grace period of an hour left 255 intents after 5 minutes, and that reading them delayed a snapshot by 10 s. A leader now reads only those of other terms,
+and concurrently (`TestLeaderDoesNotReadItsOwnDeletionIntents`).
+
 **Remains.** A pass also needs current shadows, and the outcome of every swap. Both take a PUT (`TestKnownBugFailingShadowKeepsEarlierGarbage`). Under steady upserts, and before the second fix, writes stayed stopped in 11 of 14 trials,
 and in 6 of 14 on a3fa6a5. Deleting the files that neither the shadow nor any outcome needs was not tried.

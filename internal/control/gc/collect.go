@@ -172,7 +172,7 @@ func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error)
 	plan := collection.collector.Plan(input, time.Now())
 	if s.deletesInheritedOrphan(input, plan) {
 		// An intent is deleted after its files, so the audit must follow this read.
-		if err := s.keepInheritedOrphans(ctx, input, &plan); err != nil {
+		if err := s.keepInheritedOrphans(ctx, collection, input, &plan); err != nil {
 			return Plan{}, err
 		}
 		// A DELETE of an earlier leader may have arrived since the first audit. If that has made an outdated
@@ -188,7 +188,7 @@ func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error)
 		return Plan{}, err
 	}
 	if lists {
-		if err := s.deleteFinishedIntents(ctx, input, plan); err != nil {
+		if err := s.deleteFinishedIntents(ctx, collection, input, plan); err != nil {
 			return Plan{}, err
 		}
 	}

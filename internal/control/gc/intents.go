@@ -70,8 +70,8 @@ func (s *Service) deleteFiles(ctx context.Context, collectionID uint64, keys []s
 
 // keepInheritedOrphans removes them from plan if an intent lists a file that the records need. A record has then been
 // rolled back, and a late DELETE would leave the orphans with the last copy of the file's rows.
-func (s *Service) keepInheritedOrphans(ctx context.Context, input Input, plan *Plan) error {
-	intents, err := s.cluster.Env.Catalog.ReadDeletionIntents(ctx, input.ID)
+func (s *Service) keepInheritedOrphans(ctx context.Context, collection *collectionState, input Input, plan *Plan) error {
+	intents, err := s.cluster.Env.Catalog.ReadDeletionIntents(ctx, input.ID, collection.intents)
 	references := input.IndexReferences()
 	isNeeded := func(key string) bool { return references[key].Use != catalog.UseNone }
 	isRolledBack := false
@@ -91,8 +91,8 @@ func (s *Service) keepInheritedOrphans(ctx context.Context, input Input, plan *P
 }
 
 // deleteFinishedIntents follows a pass with a listing. It deletes the intents of which no file is left.
-func (s *Service) deleteFinishedIntents(ctx context.Context, input Input, plan Plan) error {
-	intents, err := s.cluster.Env.Catalog.ReadDeletionIntents(ctx, input.ID)
+func (s *Service) deleteFinishedIntents(ctx context.Context, collection *collectionState, input Input, plan Plan) error {
+	intents, err := s.cluster.Env.Catalog.ReadDeletionIntents(ctx, input.ID, collection.intents)
 	if len(intents) == 0 {
 		return err
 	}

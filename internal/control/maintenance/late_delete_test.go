@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,5 +76,24 @@ func TestOrphansOfARollbackAreDeletedAfterTheNextCompaction(t *testing.T) {
 		c.failOverWithoutShadows(manifestKey, oldManifest)
 		time.Sleep(settleDelay)
 		c.compact(1)
+	})
+}
+
+func TestLeaderDoesNotReadItsOwnDeletionIntents(t *testing.T) {
+	config := newTestConfig()
+	config.GracePeriod = time.Hour
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		c.createTwoSegments()
+		var readCount atomic.Int32
+		c.leaderStore.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			if request.Method == "GET" && strings.HasPrefix(request.Key, deletionIntentPrefix) {
+				readCount.Add(1)
+			}
+			return apply()
+		})
+		c.compact(1)
+		time.Sleep(16 * time.Minute)
+		require.Zero(t, readCount.Load())
+		require.NotEmpty(t, c.listKeys(deletionIntentPrefix))
 	})
 }

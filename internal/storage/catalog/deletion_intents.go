@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -30,23 +32,42 @@ func (c *Catalog) CreateDeletionIntent(ctx context.Context, collectionID uint64,
 }
 
 // ReadDeletionIntents returns the file keys of a collection's intents, by the intent's key. A corrupt one has none.
-func (c *Catalog) ReadDeletionIntents(ctx context.Context, collectionID uint64) (map[string][]string, error) {
+// It does not read the intents in known.
+func (c *Catalog) ReadDeletionIntents(
+	ctx context.Context, collectionID uint64, known map[string][]string,
+) (map[string][]string, error) {
 	objects, err := objstore.List(ctx, c.store, formatDeletionIntentPrefix(collectionID), "", 0)
 	if err != nil {
 		return nil, err
 	}
-	intents := map[string][]string{}
-	for _, object := range objects {
-		intent, err := readExisting[*seguepb.Manifest](ctx, c, location{key: object.Key, kind: format.KindManifest})
-		if errors.Is(err, objstore.ErrNotFound) {
-			continue
-		} else if err != nil && !IsUnreadable(err) {
-			return nil, err
-		}
-		intents[object.Key] = nil
-		for _, file := range intent.GetRetiredFiles() {
-			intents[object.Key] = append(intents[object.Key], file.GetKey())
+	fileKeys := make([][]string, len(objects))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(recordConcurrency)
+	for index, object := range objects {
+		if fileKeys[index] = known[object.Key]; fileKeys[index] == nil {
+			group.Go(func() (err error) {
+				fileKeys[index], err = c.readDeletionIntent(ctx, object.Key)
+				return err
+			})
 		}
 	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	intents := map[string][]string{}
+	for index, object := range objects {
+		intents[object.Key] = fileKeys[index]
+	}
 	return intents, nil
+}
+
+func (c *Catalog) readDeletionIntent(ctx context.Context, key string) (fileKeys []string, err error) {
+	intent, err := readExisting[*seguepb.Manifest](ctx, c, location{key: key, kind: format.KindManifest})
+	if errors.Is(err, objstore.ErrNotFound) || IsUnreadable(err) {
+		return nil, nil
+	}
+	for _, file := range intent.GetRetiredFiles() {
+		fileKeys = append(fileKeys, file.GetKey())
+	}
+	return fileKeys, err
 }
