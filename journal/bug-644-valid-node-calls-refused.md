@@ -9,6 +9,8 @@
 **Fix.** The check parses the filter again with longer template lists, and refuses only if a constant grows that is compared with something other than an integer. An empty default is
 accepted for a field that is not nullable, since a row without its value is refused anyway.
 
+An independent tester (a model) of applications showed that `id % 1000 in {values}` was still refused. Arithmetic on integers, except for `**`, now counts as an integer.
+
 **Tests:** `TestNodeDeleteWithAListThatMayBeTruncatedIsRefused`, `TestEmptyDefaultOfARequiredJSONFieldIsAccepted`.
 
 **Cost:** a second parse of each Node delete; not measured.

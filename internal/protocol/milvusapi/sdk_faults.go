@@ -78,15 +78,29 @@ func extendIntegerLists(array *schemapb.TemplateArrayValue) {
 // countFractionalBytes returns the size of the constants that expression compares with anything but integers.
 func countFractionalBytes(collection *Collection, expression *seguepb.Expression) (byteCount int) {
 	for _, operand := range expression.GetOperands() {
-		field := schema.FindField(getSchema(collection), operand.GetFieldId())
-		dataType := cmp.Or(field.GetElementType(), field.GetType())
-		isLength := operand.GetOperator() == seguepb.FilterOperator_FILTER_OPERATOR_ARRAY_LENGTH
-		if !isLength && (dataType < schema.TypeInt8 || dataType > schema.TypeInt64) {
+		if !isIntegerTerm(collection, operand) {
 			byteCount += proto.Size(expression.GetValues())
 		}
 		byteCount += countFractionalBytes(collection, operand)
 	}
 	return byteCount
+}
+
+// isIntegerTerm reports whether every non-null value or element of term is an integer.
+func isIntegerTerm(collection *Collection, term *seguepb.Expression) bool {
+	switch term.GetOperator() {
+	case seguepb.FilterOperator_FILTER_OPERATOR_ARRAY_LENGTH:
+		return true
+	case seguepb.FilterOperator_FILTER_OPERATOR_LITERAL:
+		return len(term.GetValues().GetIntegers())+len(term.GetValues().GetUnsignedIntegers()) > 0
+	case seguepb.FilterOperator_FILTER_OPERATOR_ADD, seguepb.FilterOperator_FILTER_OPERATOR_SUBTRACT,
+		seguepb.FilterOperator_FILTER_OPERATOR_MULTIPLY, seguepb.FilterOperator_FILTER_OPERATOR_DIVIDE,
+		seguepb.FilterOperator_FILTER_OPERATOR_MODULO:
+		return isIntegerTerm(collection, term.GetOperands()[0]) && isIntegerTerm(collection, term.GetOperands()[1])
+	}
+	field := schema.FindField(getSchema(collection), term.GetFieldId())
+	dataType := cmp.Or(field.GetElementType(), field.GetType())
+	return schema.TypeInt8 <= dataType && dataType <= schema.TypeInt64
 }
 
 // resolveSearchedName keeps a search iterator of the Node SDK on its collection after its name or alias has moved.

@@ -91,11 +91,18 @@ func TestNodeDeleteWithAListThatMayBeTruncatedIsRefused(t *testing.T) {
 	_, err := server.Delete(newNodeContext(t), request)
 	require.NoError(t, err)
 	server = NewServer(newKeyBackend(t))
-	for _, request.Expr = range []string{"stock in {list} and cost in [9.99, 5]", "array_length(sizes) in {list}"} {
+	for _, request.Expr = range []string{
+		"stock in {list} and cost in [9.99, 5]", "array_length(sizes) in {list}",
+		"stock % 1000 in {list}", "(stock * 3 - array_length(sizes)) / 2 + 1 not in {list}",
+	} {
 		_, err = server.Delete(newNodeContext(t), request)
 		require.NoError(t, err)
 	}
-	for _, request.Expr = range []string{"cost in {list}", "cost not in {list}", "costs == {list}"} {
+	for _, request.Expr = range []string{
+		"cost in {list}", "cost not in {list}", "costs == {list}",
+		"cost % 1000 in {list}", "stock / 2.0 in {list}", "stock * 0.5 in {list}", "stock ** -1 in {list}",
+		"(stock + costs[0]) % 7 in {list}",
+	} {
 		_, err = server.Delete(newNodeContext(t), request)
 		require.ErrorContains(t, err, "the Node SDK truncates")
 		_, err = server.Delete(t.Context(), request)
