@@ -59,9 +59,25 @@ Across four kills of a proxy, 16 Java threads got 3,769 successes and 20 errors,
 **Cost.** Each write of Java and Node needs a SHA-256, a PING and a notice. In those 5 s, an unkeyed one makes three more calls to each log. 16 Java threads inserted 486 rows/s before and 534 after, in one run each on a shared machine;
 a saturated cluster was not measured. [BUG-638](bug-638-false-resends.md) now also affects renewed connections.
 
-**Remains.** A resend on a connection that has had a `Connect` and is no reconnect of pymilvus, or whose first write is over 5 s old: behind a balancer that terminates HTTP/2
+**Remains.** A resend on a connection that has had a `Connect` and is no reconnect of pymilvus: behind a balancer that terminates HTTP/2
 (`TestKnownBugResendOfJavaOnTheConnectionOfABalancerAppliesTwice`), or after another thread's `DescribeCollection`. Also one that comes over 7 s after another call has failed for the same equal write.
 
 **Proof for such a balancer.** It acknowledges the PING itself, and keeps its connection. The proxy receives the same frames if the client loses the response and resends, as if it gets the response and makes an equal call, which must apply.
 
 **Not tried.** Suspecting a pymilvus connection also after `DescribeCollection`. A script that is run again after a crash would then get an unknown outcome.
+
+## Overlapping connections
+
+An independent tester (a model) of that fix found the first case, and a developer (a model) the second. After a GOAWAY, the old connection keeps its calls, and can break after its successor's first write.
+
+| Case | Cause | Fix | Test that fails without it |
+| --- | --- | --- | --- |
+| It breaks 7 s after the GOAWAY: 1 to 5 of 320 rows were duplicated. | The successor's 5 s had ended. | Every write of a connection without a `Connect` makes the lookup. The predecessor may be on another proxy, so no time limit is safe. | `TestUnmarkedResendLongAfterTheRenewalOfAConnectionChangesNoRow` |
+| It breaks during the first attempt's PUT. | Only a lookup with a revocation waited for admitted writes. | The owner finds pending writes by prefix. One of a3fa6a5 does not. | `TestLookupWithACachedTokenFindsAnEqualWriteThatWaitsForItsPUT` |
+
+Scripts with pymilvus showed both cases, and neither with the fix. Each lookup in a former target revoked its tokens; now only a connection's first does (`TestRenewedConnectionRevokesTheTokensOfAFormerTargetOnce`).
+
+**Cost.** Three calls to each log for each unkeyed write on a renewed connection, which [BUG-638](bug-638-false-resends.md) can now affect for its whole life. With a bucket latency of 20 to 40 ms, 8 threads of pymilvus made
+1,888 inserts in 30 s before and 1,867 after. 9 threads of equal upserts and deletes of the same rows made 812 and 690 calls in 20 s. No call was refused. Each is one run on a shared machine.
+
+**Remains.** By the code, a first attempt that takes its token after the successor's revocation, and is delayed between its proxy and the owner, can follow the resend's lookup. A revocation for each write would make all concurrent writes conflict.

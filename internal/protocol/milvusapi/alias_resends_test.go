@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -87,6 +88,39 @@ func repeatDeleteAfterRename(t *testing.T, headers string) int {
 func TestResendOfNodeDoesNotFollowARename(t *testing.T) {
 	require.Equal(t, 1, repeatDeleteAfterRename(t, nodeHeaders+"1 idempotency-key=a"))
 	require.Equal(t, 1, repeatDeleteAfterRename(t, nodeHeaders+"1"))
+}
+
+// revocationBackend counts the lookups in former targets, and those of them that revoke tokens.
+type revocationBackend struct {
+	*movedAliasBackend
+	lookupCount, revocationCount atomic.Int64
+}
+
+func (*revocationBackend) Write(context.Context, *WriteRequest) (WriteResult, error) {
+	return WriteResult{}, nil
+}
+
+func (b *revocationBackend) FindWrite(_ context.Context, request *WriteRequest, _ string) (WriteResult, error) {
+	if b.lookupCount.Add(1); !request.AreTokensRevoked {
+		b.revocationCount.Add(1)
+	}
+	return WriteResult{}, ErrWriteNotFound
+}
+
+func TestRenewedConnectionRevokesTheTokensOfAFormerTargetOnce(t *testing.T) {
+	_, memory := newTestServer(t, makeSchema())
+	former, err := memory.FindCachedCollection(t.Context(), testCollectionName)
+	require.NoError(t, err)
+	current := proto.CloneOf(former)
+	current.Collection.Id++
+	byName := map[string]*Collection{"former": former, testCollectionName: current}
+	for _, userAgent := range []string{"grpc-java", "grpc-node-js", "grpc-python"} {
+		backend := &revocationBackend{movedAliasBackend: &movedAliasBackend{memory, byName, nil}}
+		client := dialSDK(t, NewServer(backend), userAgent)
+		require.NoError(t, client.deleteRows("id in [1]"))
+		require.NoError(t, client.deleteRows("id in [2]"))
+		require.Equal(t, []int64{2, 1}, []int64{backend.lookupCount.Load(), backend.revocationCount.Load()}, userAgent)
+	}
 }
 
 // unavailableIDsBackend fails its first allocation of IDs.

@@ -84,7 +84,7 @@ type WriteRequest struct {
 	// MayBeUnmarkedResend makes the equal writes that fail this one stop counting a few seconds later. They would
 	// otherwise fail a call on each renewed connection.
 	MayBeUnmarkedResend bool
-	// AreTokensRevoked is set if no earlier attempt can be in transit, so that the lookup needs no revocation.
+	// AreTokensRevoked is set if an earlier lookup of the connection has revoked the collection's tokens.
 	AreTokensRevoked bool
 }
 

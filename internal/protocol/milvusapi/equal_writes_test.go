@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -296,6 +297,17 @@ func TestUnmarkedResendOnANewConnectionChangesNoRow(t *testing.T) {
 		require.NoError(t, client.insertRow(2), "the application repeats the call")
 		assert.Equal(t, 2, backend.countRows(2), userAgent)
 	}
+}
+
+func TestUnmarkedResendLongAfterTheRenewalOfAConnectionChangesNoRow(t *testing.T) {
+	t.Parallel()
+	server, backend := newRowServer(t, true)
+	drained, successor := startSDK(t, server, "grpc-java"), dialSDK(t, server, "grpc-java")
+	require.NoError(t, drained.insertRow(1))
+	require.NoError(t, successor.insertRow(2))
+	time.Sleep(6 * time.Second)
+	assert.Equal(t, codes.DeadlineExceeded, status.Code(successor.insertRow(1)))
+	assert.NoError(t, backend.checkSingleRow())
 }
 
 func TestKnownBugResendOfJavaOnTheConnectionOfABalancerAppliesTwice(t *testing.T) {

@@ -88,6 +88,7 @@ func (s *Server) writeForNode(ctx context.Context, callKey string, request *Writ
 	request.NeedsDeliveryNotice, request.MayBeUnmarkedResend = true, history.mayHaveUnmarkedResend(javaOrNodeSDK)
 	if s.isLookup() {
 		request.ExcludedContentHashes = []uint64{prefix}
+		request.AreTokensRevoked = history.hasRevokedTokens(request.Collection)
 	} else if reusesID := history.recordNodeWrite(callKey, id); !reusesID {
 		request.ResendID, request.ContentHash = id, prefix
 	}

@@ -78,6 +78,9 @@ func (t *term) finishAppendsLocked(appends []*pendingAppend, outcome seguepb.App
 		finished.outcome, finished.sequence, finished.err = outcome, sequence, err
 		finished.records = nil
 		delete(t.pending, finished.lookupID)
+		if prefix := requestIDPrefix(finished.id[:]); t.pendingByPrefix[prefix] == finished {
+			delete(t.pendingByPrefix, prefix)
+		}
 		t.pendingBytes -= finished.byteCount
 		close(finished.done)
 	}

@@ -231,3 +231,18 @@ func TestLookupWithForgetsMatchesSendsTheMissingNoticesLater(t *testing.T) {
 		require.False(c, c.hasRequestPrefix(lookup))
 	})
 }
+
+func TestLookupWithACachedTokenFindsAnEqualWriteThatWaitsForItsPUT(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		admitted, lookup := c.acquireToken(makeBlindWrite("1", "x")), c.acquireToken(makeBlindWrite("0", "z"))
+		copy(lookup.ID[:RequestIDPrefixBytes], admitted.ID[:])
+		time.AfterFunc(time.Second, owner.blockPuts())
+		appendResult := c.startAppendIf(admitted)
+		time.Sleep(storeLatency)
+		isFound, err := c.client.HasRequestPrefix(c.ctx, lookup)
+		require.NoError(c, err)
+		assert.True(c, isFound)
+		require.NoError(c, <-appendResult)
+	})
+}

@@ -88,8 +88,10 @@ type term struct {
 	// pending has the requests that are queued, being written or unacknowledged, and pendingBytes their size.
 	pending      map[chunk.RequestID]*pendingAppend
 	pendingBytes int
-	requests     requestTable
-	usage        usageTable
+	// pendingByPrefix has the latest request in pending of each ID prefix.
+	pendingByPrefix map[requestIDPrefix]*pendingAppend
+	requests        requestTable
+	usage           usageTable
 	// unloggedNotices has the delivery notices for the next chunk. They are in requests already.
 	unloggedNotices []chunk.RequestID
 	// noticeTimer expires noticeCommitDelay after the first of them.
@@ -110,6 +112,7 @@ func newTerm(server *Server, log uint32, owned *ownership) *term {
 		established: make(chan struct{}), active: make(chan struct{}), recovered: make(chan struct{}), ended: make(chan struct{}),
 		backfilled: make(chan struct{}), queued: make(chan struct{}, 1), appended: make(chan struct{}), pending: map[chunk.RequestID]*pendingAppend{},
 	}
+	t.pendingByPrefix = map[requestIDPrefix]*pendingAppend{}
 	t.resendWindowLoaded, t.fenceEndStored = make(chan struct{}), make(chan struct{})
 	t.chunkWritten, t.noticeTimer = make(chan struct{}, 1), time.NewTimer(noticeCommitDelay)
 	t.audit, t.handover = newAuditState(), newHandoverState()
