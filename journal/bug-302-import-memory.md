@@ -12,16 +12,19 @@ crashes with nodes that were paused for 0.7 s of every 1.7 s, or that shared one
 | A batch from the bucket had 32 MiB, and no limit was lower. | Both follow the memory limit, down to 12 MiB. |
 | The free parts of the heap count towards `RLIMIT_DATA`. | Garbage, indexes and unflushed rows leave a quarter to them. A large index reads the mapped size afresh. |
 | The collector's percentage is one cycle old. By its trace, one of 187% met a live heap that had grown from 69 to 183 MiB. | The runtime also has a soft limit. |
+| The download of each small file mapped 4 MiB outside the heap, over 100 MiB in all. | A small part has a buffer of its own size. |
 
-**Insufficient attempts.** Nodes still crashed with only a shared limit, with the first three fixes, and with all but the last and the reserve for unflushed rows.
+**Insufficient attempts.** Nodes still crashed with the first fix, and with the first three. With the first five, 10 imports passed, but one of two with concurrent searches crashed.
 
-**Result.** No node crashed in 10 runs: five plain, two with pauses and three on one core. The nodes mapped 396 to 592 MiB. One run with a single shard passed too.
+**Result.** With concurrent searches, no node crashed in 8 runs, five of them plain and the others with pauses or on one core. The nodes mapped 382 to 520 MiB. Two runs at 450 MiB passed too.
+With pauses, two searches exceeded their timeout of 5 s.
 
-**Tests.** `TestBatchesFromTheOwnersOfAllLogsShareALimit`, `TestOwnerPushesNoBatchAboveTheLimitOfItsFollower`, `TestBatchFromTheBucketEndsAtTheRecordLimit`,
+**Tests.** `TestBuffersOfSmallFilesStayWithinTheDownloadLimit`,
+`TestBatchesFromTheOwnersOfAllLogsShareALimit`, `TestOwnerPushesNoBatchAboveTheLimitOfItsFollower`, `TestBatchFromTheBucketEndsAtTheRecordLimit`,
 `TestBudgetLeavesRoomForFragmentationUnderADataLimit` and `TestHeapGoalStaysWithinTheLimitWhenTheLiveHeapGrowsInOneCycle`. `TestUndeliveredBatchesOfRangeReadsShareALimit` now leaves room for the
 copies of its four batches, and asserts the same.
 
-**Cost.** The plain import took 12 to 19 s, and 9 s before, on a machine with varying load. A node reads fewer batches at once. Under `RLIMIT_DATA` it omits indexes, and stops applying the log, at a
+**Cost.** The plain import took 12 to 40 s, and 9 to 13 s before, on a machine with a high and varying load. A node reads fewer batches at once. Under `RLIMIT_DATA` it omits indexes, and stops applying the log, at a
 quarter less heap.
 
 **Remaining.** The same import ends both nodes at 300 MiB, and no test shows that. A released owner ignores the limit of pushes. A read has at least the shard's records of one chunk, up to 64 MiB.

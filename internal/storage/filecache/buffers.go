@@ -16,7 +16,12 @@ type bufferPool struct {
 	timer *time.Timer
 }
 
-func (p *bufferPool) takeBuffer() ([]byte, error) {
+// takeBuffer returns at least min(sizeBytes, partBytes) bytes. A small buffer is not pooled: many small files load at
+// once, and RLIMIT_DATA also counts the unused pages of their buffers.
+func (p *bufferPool) takeBuffer(sizeBytes int) ([]byte, error) {
+	if sizeBytes <= partBytes/2 {
+		return mapPages(nil, max(sizeBytes, 1))
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.free) == 0 {
@@ -28,6 +33,10 @@ func (p *bufferPool) takeBuffer() ([]byte, error) {
 }
 
 func (p *bufferPool) returnBuffer(buffer []byte) {
+	if len(buffer) < partBytes {
+		unmapPages(buffer)
+		return
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.free = append(p.free, buffer); p.timer == nil {

@@ -43,7 +43,7 @@ func (c *Cache) storeUnnamedFile(sizeBytes int, generate func(emit func([]byte))
 	_ = os.Remove(file.Name())
 	mapped := &mapping{file: file}
 	if mapped.blocks, err = newBlockChecksums(sizeBytes, c.selectBlockShift(format.KindSegment)); err == nil {
-		err = c.writeGenerated(file, &mapped.blocks, generate)
+		err = c.writeGenerated(file, sizeBytes, &mapped.blocks, generate)
 	}
 	if err == nil {
 		mapped.checksum = mapped.blocks.getTotal()
@@ -57,8 +57,8 @@ func (c *Cache) storeUnnamedFile(sizeBytes int, generate func(emit func([]byte))
 }
 
 // writeGenerated writes in parts of partBytes, and adds them to blocks.
-func (c *Cache) writeGenerated(file *os.File, blocks *blockChecksums, generate func(emit func([]byte))) error {
-	buffer, err := c.buffers.takeBuffer()
+func (c *Cache) writeGenerated(file *os.File, sizeBytes int, blocks *blockChecksums, generate func(emit func([]byte))) error {
+	buffer, err := c.buffers.takeBuffer(sizeBytes)
 	if err != nil {
 		return err
 	}

@@ -201,7 +201,7 @@ func (c *Cache) downloadPart(ctx context.Context, reference *seguepb.FileReferen
 		}
 		defer downloadBytes.Release(int64(length))
 		var buffer []byte
-		if buffer, finalError = c.buffers.takeBuffer(); finalError != nil {
+		if buffer, finalError = c.buffers.takeBuffer(length); finalError != nil {
 			return nil
 		}
 		defer c.buffers.returnBuffer(buffer)

@@ -83,7 +83,7 @@ func (c *Cache) visitEntries(visit func(*entry)) {
 // verifyMappings returns ErrDamaged, the error of ctx or nil. It calls pace before each read. The caller holds
 // a reference.
 func (e *entry) verifyMappings(ctx context.Context, pace func(ctx context.Context, byteCount int) error) error {
-	buffer, err := e.cache.buffers.takeBuffer()
+	buffer, err := e.cache.buffers.takeBuffer(partBytes)
 	if err != nil {
 		return err
 	}
