@@ -17,7 +17,7 @@ crashes with nodes that were paused for 0.7 s of every 1.7 s, or that shared one
 **Insufficient attempts.** Nodes still crashed with the first fix, and with the first three. With the first five, 10 imports passed, but one of two with concurrent searches crashed.
 
 **Result.** With concurrent searches, no node crashed in 8 runs, five of them plain and the others with pauses or on one core. The nodes mapped 382 to 520 MiB. Two runs at 450 MiB passed too.
-With pauses, two searches exceeded their timeout of 5 s.
+With pauses or on one core, up to three searches per run exceeded their timeout of 5 s.
 
 **Tests.** `TestBuffersOfSmallFilesStayWithinTheDownloadLimit`,
 `TestBatchesFromTheOwnersOfAllLogsShareALimit`, `TestOwnerPushesNoBatchAboveTheLimitOfItsFollower`, `TestBatchFromTheBucketEndsAtTheRecordLimit`,
