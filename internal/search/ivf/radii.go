@@ -56,21 +56,8 @@ func (x *Index) addScaleRanges(ranges []scaleRange) {
 
 // addScaleRanges adds the rows below rowCount to ranges, which has an entry for each list.
 func (b *Buffer) addScaleRanges(ranges []scaleRange, rowCount int) {
-	const prefetchLists = 16
-	rowSize := rabitq.GetCodeRowSize(b.codebook.CodeDimension)
-	for list := range b.lists {
-		if next := b.lists[min(list+prefetchLists, len(b.lists)-1)].Load(); next != nil {
-			simd.PrefetchValue(next)
-		}
-		buffered := b.lists[list].Load()
-		if buffered == nil {
-			continue
-		}
-		for position, row := range buffered.getRows()[:buffered.rowCount.Load()] {
-			if int(row) < rowCount {
-				scale := simd.GetRowCode(buffered.getCodes(), rowSize, uint32(position)).GetScale()
-				ranges[list].addRange(scaleRange{scale, scale, 1})
-			}
-		}
+	lists := (*b.rowLists.Load())[:rowCount]
+	for row, scale := range (*b.rowScales.Load())[:rowCount] {
+		ranges[lists[row]].addRange(scaleRange{scale, scale, 1})
 	}
 }
