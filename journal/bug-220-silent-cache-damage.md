@@ -50,4 +50,6 @@ raises the price of memory reads:
 | Filter of 10% | 3,230 | 3,830 |
 | 4,000 rows | 300 | 560 |
 
+Blocks now have 256 bytes, which costs less: see [BUG-319](bug-319-saturated-host.md#the-cost-of-a-search).
+
 A load under the inner product, or with regions, reads the vectors once more. That and the cost of a merge were not measured.

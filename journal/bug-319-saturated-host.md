@@ -2,7 +2,7 @@
 
 **Finder.** The developers' own benchmark runs.
 
-**State.** Open. One cause, in `bench`, was changed. No fix of the servers was attempted after [BUG-603](bug-603-retries-sustain-an-overload.md).
+**State.** Open. One cause, in `bench`, was changed. [Cheaper checksums](#the-cost-of-a-search) have reduced the outage of `headline`, but have not removed it.
 
 **Symptom.** One run each of bc8222b, on an otherwise idle 32-core AMD EPYC virtual machine, with `--dir` on tmpfs. Neither had a violation.
 
@@ -40,3 +40,43 @@ The first error of each such run came from a query node, so the findings below m
 | Hedges | 177,345 to 223,373 in a run, about one per answered search of 15 calls. |
 
 The remaining stall was not divided between the servers and `bench`, whose own loopback echo had a p99 of up to 2.5 s.
+
+## The cost of a search
+
+**Causes.** The fix of [BUG-220](bug-220-silent-cache-damage.md) loaded and checksummed 4 KiB for each row that a search read. The fix of [BUG-207](bug-207-recall-of-correlated-rows.md)
+searches a second time. In a cluster of `headline` with 2 million rows, `isWideSearch` started that pass for 3.4% of one node's searches, and it then probed half of the lists.
+After the first change below, the pass took 43% of the CPU time of `Search`, and the checksums of both passes 13%. The pass replaced about 5% of its searches' hits.
+
+**Changes.** Neither changes a hit.
+
+- A verified block has 256 bytes. A read prefetches its checksums and is verified 8 reads later, while it is in the CPU cache. Codes are recorded after their scan. The checksums
+  take 1.6% of the files instead of 0.1%, outside the heap. Once the open files exceed the memory limit, further segments get 4 KiB blocks.
+- The second pass reads the scales of unflushed rows from one array, which takes 4 bytes per row. Its gain was not measured alone.
+
+**Tests.** `TestReadLogVerifiesWholePagesOnlyOfSegmentsAboveTheMemoryLimit` fails without the first change. `TestReadLogFindsDamageOfEachRecordedByte` guards the verification.
+
+`BenchmarkScenario/headline` of `test/searchbench`, CPU µs of all shards in three alternated runs on an idle 32-core AMD EPYC virtual machine. The mix has a recall of 0.9807 in each run.
+
+| Search | 62810dd | After |
+| --- | --- | --- |
+| The scenario's mix | 1,735, 1,686, 1,748 | 1,270, 1,279, 1,268 |
+| Unfiltered | 1,575, 1,519, 1,564 | 1,112, 1,153, 1,111 |
+| Filter of 0.01% | 2,418, 2,455, 2,433 | 936, 882, 885 |
+| Filter of 10% | 3,013, 3,063, 3,178 | 2,538, 2,684, 2,641 |
+
+On another such machine, the mix took 1,100 and 1,098 on a3fa6a5, and 1,129, 1,430 and 1,409 with only the first change.
+
+Single runs of `headline --warmup 5s --baseline 20s`, on two such machines. None had a failed write or a violation.
+
+| Code | Seed | Extent | Failed searches | Longest write stall, s | Query nodes' CPU µs per search, before the upgrade |
+| --- | --- | --- | --- | --- | --- |
+| a3fa6a5 | 1 | Until 20 s after the restart | 0 | 1.2 | 1,392 |
+| After | 1 | Whole | 93,764 | 9.3 | 1,898 |
+| After | 2 | Until 3 s after the restart | 0 | 0.7 | 1,788 |
+| The failed attempt | 1 | Whole | 71,576 | 11.2 | 1,809 |
+
+Both whole runs failed searches only from about second 35 to 50 and from 180 to 195. Half of the queries are in a region that moves with time. It probably passes difficult clusters
+then, which was not confirmed. On a contended host, a3fa6a5 had a p99 of 4.9 s at the start of the first period.
+
+**Failed attempt.** If `isWideSearch` was the only sign, the second pass ended at 5% of expected misses instead of 1%, and used a margin of 2 deviations instead of 3. Similar values made the pass
+about 40% cheaper with 2 million rows. Searches still failed, and the recall of queries from other clusters fell from 0.995 to 0.986 in 200,000 rows, so it was reverted.
