@@ -327,7 +327,9 @@ func (*GetEtcdIDRequest) Descriptor() ([]byte, []int) {
 type GetEtcdIDResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the latest cluster record that the node has seen. It is empty before the first.
-	EtcdId        string `protobuf:"bytes,1,opt,name=etcd_id,json=etcdId,proto3" json:"etcd_id,omitempty"`
+	EtcdId string `protobuf:"bytes,1,opt,name=etcd_id,json=etcdId,proto3" json:"etcd_id,omitempty"`
+	// Of the node's last directive, or 0.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +371,13 @@ func (x *GetEtcdIDResponse) GetEtcdId() string {
 	return ""
 }
 
+func (x *GetEtcdIDResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 var File_seguepb_peer_proto protoreflect.FileDescriptor
 
 const file_seguepb_peer_proto_rawDesc = "" +
@@ -387,9 +396,10 @@ const file_seguepb_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x12\n" +
-	"\x10GetEtcdIDRequest\",\n" +
+	"\x10GetEtcdIDRequest\"B\n" +
 	"\x11GetEtcdIDResponse\x12\x17\n" +
-	"\aetcd_id\x18\x01 \x01(\tR\x06etcdId2\x95\x02\n" +
+	"\aetcd_id\x18\x01 \x01(\tR\x06etcdId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch2\x95\x02\n" +
 	"\x04Peer\x12M\n" +
 	"\x0eGetIncarnation\x12\x1c.segue.GetIncarnationRequest\x1a\x1d.segue.GetIncarnationResponse\x12>\n" +
 	"\tFindProbe\x12\x17.segue.FindProbeRequest\x1a\x18.segue.FindProbeResponse\x12>\n" +

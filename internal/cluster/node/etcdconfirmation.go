@@ -11,11 +11,11 @@ import (
 const etcdConfirmationTimeout = 500 * time.Millisecond
 
 func (s peerService) GetEtcdID(context.Context, *seguepb.GetEtcdIDRequest) (*seguepb.GetEtcdIDResponse, error) {
-	return &seguepb.GetEtcdIDResponse{EtcdId: s.env.Gate.GetCluster().GetEtcdId()}, nil
+	return &seguepb.GetEtcdIDResponse{EtcdId: s.env.Gate.GetCluster().GetEtcdId(), Epoch: s.env.GetDirective().GetEpoch()}, nil
 }
 
-// ConfirmEtcdWithCoordinators reports whether every coordinator in the last directive still has its etcd ID.
-// A coordinator sees a new ID in the cluster record before it can lead on that etcd.
+// ConfirmEtcdWithCoordinators reports whether every coordinator in the last directive still has its etcd ID and epoch.
+// A coordinator sees a new ID in the cluster record before it can lead on that etcd. A restored copy keeps the ID.
 func (e *Env) ConfirmEtcdWithCoordinators(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, etcdConfirmationTimeout)
 	defer cancel()
@@ -23,7 +23,7 @@ func (e *Env) ConfirmEtcdWithCoordinators(ctx context.Context) bool {
 	for _, address := range directive.GetCoordinatorAddresses() {
 		client := seguepb.NewPeerClient(e.Peers.GetTransientConnection(address))
 		response, err := client.GetEtcdID(ctx, &seguepb.GetEtcdIDRequest{})
-		if err != nil || response.GetEtcdId() != directive.GetCluster().GetEtcdId() {
+		if err != nil || response.GetEtcdId() != directive.GetCluster().GetEtcdId() || response.GetEpoch() != directive.GetEpoch() {
 			return false
 		}
 	}
