@@ -34,17 +34,16 @@ so without any fault it would refuse a write beside an equal one that takes over
 
 ## Equal writes, and first writes
 
-An independent tester (a model) of the fix for Go found two more cases. `test_resend_of_a_first_delete_keeps_a_row_that_follows_an_equal_delete` shows both with the SDK.
+An independent tester (a model) of the fix for Go found two more cases. `test_resend_of_a_delete_keeps_a_row_that_follows_an_equal_delete` shows the first with the SDK.
 
 | Case | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | Another client completes an equal write before the resend. | The lookup got only the latest ID with the hash, which had a notice. | The owner indexes the IDs without a notice. One of a3fa6a5 still returns the latest. | `TestDeliveredEqualWriteHidesNoUndeliveredOne` |
-| A pymilvus client deletes within its first 10 s, before any rows. | Such a write logged no hash, so that a repeated script was not refused. | It logs one. Notices now protect that script. | `TestResendOfTheFirstWriteOfAPymilvusConnectionChangesNoRow` |
+| A pymilvus client deletes within its first 10 s, before any rows. | Such a write logged no hash, so that a repeated script was not refused. | Open. Logging one caused [BUG-707](bug-707-rerun-of-a-delete-refused.md), and was undone. | `TestKnownBugResendOfTheFirstDeleteOfPymilvusAppliesTwice` |
 
-An independent tester (a model) of applications found the second cause also after a second client's `Connect` on a shared connection. That tester's script passes with the fix.
+An independent tester (a model) of applications found the second cause also after a second client's `Connect` on a shared connection.
 
-`TestRequestsThatShareAPrefixAreFoundAndDeduplicatedSeparately` asserted the first defect, and now needs both notices. The mock of `TestEqualCallsOfPymilvusAllApply` now forgets delivered writes, so
-`test_equal_deletes_of_short_lived_clients_all_apply` checks that case on a cluster.
+`TestRequestsThatShareAPrefixAreFoundAndDeduplicatedSeparately` asserted the first defect, and now needs both notices.
 
 ## Java, Node and pymilvus's `Collection`
 
@@ -81,3 +80,14 @@ Scripts with pymilvus showed both cases, and neither with the fix. Each lookup i
 1,888 inserts in 30 s before and 1,867 after. 9 threads of equal upserts and deletes of the same rows made 812 and 690 calls in 20 s. No call was refused. Each is one run on a shared machine.
 
 **Remains.** By the code, a first attempt that takes its token after the successor's revocation, and is delayed between its proxy and the owner, can follow the resend's lookup. A revocation for each write would make all concurrent writes conflict.
+
+## Shared connections, and slow resends
+
+Independent testers (models) of that fix showed the first case with the SDK, and suspected the second.
+
+| Case | Cause | Fix | Test that fails without it |
+| --- | --- | --- | --- |
+| Node's process creates another client before the resend. | They share a connection, so it had a `Connect`. | A Node call is exempt only if this connection has issued its identifier. | `TestResendOfNodeAfterTheConnectOfAnotherClientChangesNoRow` |
+| A resend of pymilvus waits 10 s for automatic keys. | The window was checked after that wait. | The arrival time counts. | `TestResendOfPymilvusThatWaitsForAutomaticKeysChangesNoRow` |
+
+The client of `TestEqualCallsOnTheFirstConnectionOfAnSDKAllApply` now sends the identifier that it has received, as the SDKs do.

@@ -51,18 +51,31 @@ func recordCall(ctx context.Context, method string) {
 	}
 }
 
-func (h *connectionHistory) followsReconnect() bool {
+type followsReconnectKey struct{}
+
+// markReconnectedWrite decides followsReconnect at the arrival of a write, which can outlast reconnectWindow.
+func markReconnectedWrite(ctx context.Context, method string) context.Context {
+	if method != "Insert" && method != "Upsert" && method != "Delete" {
+		return ctx
+	}
+	h := getConnectionHistory(ctx)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return time.Since(h.reconnectTime) < reconnectWindow
+	if time.Since(h.reconnectTime) >= reconnectWindow {
+		return ctx
+	}
+	return context.WithValue(ctx, followsReconnectKey{}, true)
 }
 
-// recordUnkeyedWrite reports whether this connection has answered an equal write as a possible resend.
-func (h *connectionHistory) recordUnkeyedWrite(hash uint64, sendsRows bool) (isAnswered bool) {
+func followsReconnect(ctx context.Context) bool { return ctx.Value(followsReconnectKey{}) != nil }
+
+// recordUnkeyedWrite reports whether this connection has answered an equal write as a possible resend, and
+// whether an insert or upsert has preceded this write since the last Connect.
+func (h *connectionHistory) recordUnkeyedWrite(hash uint64, sendsRows bool) (isAnswered, followsRows bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.hasSentRows = h.hasSentRows || sendsRows
-	return h.answeredHashes[hash]
+	followsRows, h.hasSentRows = h.hasSentRows, h.hasSentRows || sendsRows
+	return h.answeredHashes[hash], followsRows
 }
 
 // recordAnswer lets the later equal calls of this connection apply: a resend would use a new connection.

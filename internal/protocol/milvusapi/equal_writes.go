@@ -43,15 +43,19 @@ func (s *Server) writeUnlessEqual(
 		return s.backend.Write(ctx, &request)
 	}
 	history, hash := getConnectionHistory(ctx), hashContent(findNodeCallKey(ctx), request.Collection, content)
-	mayBeResend := !history.recordUnkeyedWrite(hash, content.Operation != record.Delete) && isPossibleUnkeyedResend(ctx)
+	isAnswered, followsRows := history.recordUnkeyedWrite(hash, content.Operation != record.Delete)
 	periodHash := hash + uint64(time.Now().UnixNano()/int64(contentHashPeriod))
 	request.ContentHash, request.NeedsDeliveryNotice = periodHash, true
-	if !mayBeResend {
+	// A program that needs no schema looks like a resend in each run, and can exit before it acknowledges a response.
+	if sdk == pythonSDK && !followsRows && followsReconnect(ctx) {
+		request.ContentHash = 0
+	}
+	if isAnswered || !isPossibleUnkeyedResend(ctx) {
 		return s.backend.Write(ctx, &request)
 	}
 	// The clock of the first attempt's proxy can be ahead.
 	request.ExcludedContentHashes = []uint64{periodHash, periodHash - 1, periodHash + 1}
-	request.MayBeUnmarkedResend = history.mayHaveUnmarkedResend(sdk)
+	request.MayBeUnmarkedResend = history.mayHaveUnmarkedResend(ctx, sdk)
 	request.AreTokensRevoked = request.MayBeUnmarkedResend && history.hasRevokedTokens(request.Collection)
 	result, err := s.backend.Write(ctx, &request)
 	if request.MayBeUnmarkedResend {

@@ -45,7 +45,7 @@ func interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 		return encodeError(method, err)
 	}
 	recordCall(ctx, method)
-	response, err := runHandler(ctx, method, request, handler)
+	response, err := runHandler(markReconnectedWrite(ctx, method), method, request, handler)
 	if err != nil {
 		return encodeError(method, err)
 	}

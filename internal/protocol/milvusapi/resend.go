@@ -85,7 +85,7 @@ func (s *Server) writeForNode(ctx context.Context, callKey string, request *Writ
 	history, id := getConnectionHistory(ctx), deriveResendID(callKey, request.Collection, request.Mutation)
 	// An equal call to a former target's own name has that ID too, so it counts there only without a delivery notice.
 	prefix := binary.LittleEndian.Uint64(id[:])
-	request.NeedsDeliveryNotice, request.MayBeUnmarkedResend = true, history.mayHaveUnmarkedResend(javaOrNodeSDK)
+	request.NeedsDeliveryNotice, request.MayBeUnmarkedResend = true, history.mayHaveUnmarkedResend(ctx, javaOrNodeSDK)
 	if s.isLookup() {
 		request.ExcludedContentHashes = []uint64{prefix}
 		request.AreTokensRevoked = history.hasRevokedTokens(request.Collection)

@@ -37,6 +37,6 @@ func identifyResendingSDK(ctx context.Context) resendingSDK {
 // isPossibleUnkeyedResend is true of every call for which writeUnlessEqual looks for an equal write.
 func isPossibleUnkeyedResend(ctx context.Context) bool {
 	sdk, history := identifyResendingSDK(ctx), getConnectionHistory(ctx)
-	return sdk == goSDK && IsMarkedAsResend(ctx) || sdk == pythonSDK && history.followsReconnect() ||
-		history.mayHaveUnmarkedResend(sdk)
+	return sdk == goSDK && IsMarkedAsResend(ctx) || sdk == pythonSDK && followsReconnect(ctx) ||
+		history.mayHaveUnmarkedResend(ctx, sdk)
 }

@@ -60,10 +60,10 @@ func checkPartitions(names ...string) error {
 }
 
 // Connect identifies the server to a new client.
-func (s *Server) Connect(context.Context, *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
+func (s *Server) Connect(ctx context.Context, _ *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
 	return &milvuspb.ConnectResponse{
 		Status:     newSuccess(),
-		Identifier: newClientIdentifier(),
+		Identifier: getConnectionHistory(ctx).issueIdentifier(),
 		ServerInfo: &commonpb.ServerInfo{BuildTags: protocolVersion, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},
 	}, nil
 }

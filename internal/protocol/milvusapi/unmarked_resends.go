@@ -1,6 +1,10 @@
 package milvusapi
 
-import "errors"
+import (
+	"context"
+	"errors"
+	"strconv"
+)
 
 // Java, Node and pymilvus's Collection resend on another connection, without a call of Connect or a header. A renewed
 // connection overlaps with its predecessor, which can break at any later time and on another proxy. So every write of
@@ -9,18 +13,36 @@ import "errors"
 // unmarkedResends is the part of a connectionHistory for such resends.
 type unmarkedResends struct {
 	hasConnectCall bool
+	// issuedIdentifiers has the results of Connect. The Node clients of one process share a connection.
+	issuedIdentifiers map[string]bool
 	// revokedCollectionIDs has the collections whose tokens a write of this connection has revoked. No attempt of a
 	// connection that had broken by then can be logged later. A later lookup finds only admitted attempts.
 	revokedCollectionIDs map[uint64]bool
 }
 
-func (h *connectionHistory) mayHaveUnmarkedResend(sdk resendingSDK) bool {
+func (h *connectionHistory) mayHaveUnmarkedResend(ctx context.Context, sdk resendingSDK) bool {
 	if sdk != pythonSDK && sdk != javaOrNodeSDK {
 		return false
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if isNodeSDK(getHeader(ctx, userAgentHeader)) {
+		// Node can close a drained connection without the last ACK. Only the call key tells that write from its equals.
+		return findNodeCallKey(ctx) != "" && !h.issuedIdentifiers[getHeader(ctx, "identifier")]
+	}
 	return !h.hasConnectCall
+}
+
+// issueIdentifier returns the identifier of a client that has called Connect on this connection.
+func (h *connectionHistory) issueIdentifier() int64 {
+	identifier := newClientIdentifier()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.issuedIdentifiers == nil {
+		h.issuedIdentifiers = map[string]bool{}
+	}
+	h.issuedIdentifiers[strconv.FormatInt(identifier, 10)] = true
+	return identifier
 }
 
 func (h *connectionHistory) hasRevokedTokens(collection *Collection) bool {
