@@ -27,6 +27,8 @@ func NewTransportConfig(budget *MemoryBudget, inlineBackend InlineBackend) unary
 	config := unary.Config{
 		RefuseMethod: refuseUnknownMethod, Reserve: budget.reserveMessage, BodyTimeout: BodyTimeout,
 		MaxResponseBytes: MaxResponseBytes, Interceptor: interceptCall,
+		// After a GOAWAY, Node cancels the next keepalive PING of grpc-js, which then drops its open calls.
+		NeedsIdleGoAway: isNodeSDK,
 	}
 	if inlineBackend != nil {
 		server := &inlineServer{backend: inlineBackend}

@@ -24,8 +24,12 @@ type drainState uint8
 
 const (
 	notDraining drainState = iota
+	// drainAwaitingIdle has sent no GOAWAY, and accepts streams until a response leaves no call open.
+	drainAwaitingIdle
 	// drainAnnounced accepts the streams that the client has sent before it saw the first GOAWAY.
 	drainAnnounced
+	// drainDeferringGoAway has sent no GOAWAY. It and the later states ignore new streams.
+	drainDeferringGoAway
 	drainFinishing
 	// drainLingering has ended the output, and waits for the client's close. Closing first would answer the
 	// client's next frame with a TCP reset, which discards the unsent part of the last response.
@@ -39,6 +43,8 @@ type lifetime struct {
 	busyEndTime time.Time
 	callCount   int
 	goAwayTimer *time.Timer
+	// needsIdleGoAway is the result of Config.NeedsIdleGoAway for the first call.
+	needsIdleGoAway bool
 }
 
 // addJitter keeps the connections that were opened together from being replaced together.
@@ -68,8 +74,11 @@ func (s *session) startTimers() (stopTimers func()) {
 	}
 }
 
-func (s *session) countCall() {
+func (s *session) countCall(frame *http2.MetaHeadersFrame) {
 	s.callCount++
+	if needsIdleGoAway := s.server.config.NeedsIdleGoAway; s.callCount == 1 && needsIdleGoAway != nil {
+		s.needsIdleGoAway = needsIdleGoAway(findHeader(frame.Fields, "user-agent"))
+	}
 	if s.callCount >= busyCallCount && !s.busyEndTime.IsZero() && s.socket.GetWakeTime().After(s.busyEndTime) {
 		s.startDrain()
 	}
@@ -91,19 +100,61 @@ func (s *session) startDrain() {
 	if s.drain != notDraining {
 		return
 	}
+	if s.needsIdleGoAway {
+		s.drain = drainAwaitingIdle
+		return
+	}
 	s.drain = drainAnnounced
 	_ = s.framer.WriteGoAway(maxStreamID, http2.ErrCodeNo, nil)
 	_ = s.framer.WritePing(false, goAwayPing)
 	s.goAwayTimer = s.runAfter(goAwayTimeout, s.refuseNewStreams)
 }
 
-func (s *session) refuseNewStreams() {
-	if s.drain == drainAnnounced {
-		s.drain = drainFinishing
-		s.goAwayTimer.Stop()
-		_ = s.framer.WriteGoAway(s.lastStreamID, http2.ErrCodeNo, nil)
+// startShutdown starts a drain that overlapping calls cannot prolong.
+func (s *session) startShutdown() {
+	s.startDrain()
+	if s.drain == drainAwaitingIdle {
+		s.drain = drainDeferringGoAway
 	}
 }
+
+// forceShutdown closes the session. The GOAWAY tells the client which of its streams were ignored.
+func (s *session) forceShutdown() {
+	if s.drain == drainDeferringGoAway {
+		s.queueLastGoAway()
+		s.flushFrames()
+	}
+	s.closeSession()
+}
+
+func (s *session) refuseNewStreams() {
+	if s.drain == drainAnnounced {
+		s.goAwayTimer.Stop()
+		s.queueLastGoAway()
+	}
+}
+
+// queueGoAwayBeforeTrailers acts at the end of the only open call. A GOAWAY after the trailers would refuse the call
+// that the client starts when it reads them.
+func (s *session) queueGoAwayBeforeTrailers() {
+	if (s.drain == drainAwaitingIdle || s.drain == drainDeferringGoAway) && len(s.calls) == 1 {
+		s.queueLastGoAway()
+	}
+}
+
+// queueGoAwayIfIdle acts only in a shutdown, since a request can be in transit. A renewal waits for the next response.
+func (s *session) queueGoAwayIfIdle() {
+	if s.drain == drainDeferringGoAway && len(s.calls) == 0 {
+		s.queueLastGoAway()
+	}
+}
+
+func (s *session) queueLastGoAway() {
+	s.drain = drainFinishing
+	_ = s.framer.WriteGoAway(s.lastStreamID, http2.ErrCodeNo, nil)
+}
+
+func (s *session) ignoresNewStreams() bool { return s.drain >= drainDeferringGoAway }
 
 // closeOutputIfDrained requires that every queued frame has been written.
 func (s *session) closeOutputIfDrained() {

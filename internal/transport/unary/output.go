@@ -36,6 +36,9 @@ func (s *session) getUnwrittenBytes() int { return s.pending.Len() + s.socket.Ge
 
 // queueHeaders takes names and values in turn. Their encoding must fit in one frame.
 func (s *session) queueHeaders(streamID uint32, endsStream bool, namesAndValues ...string) {
+	if endsStream {
+		s.queueGoAwayBeforeTrailers()
+	}
 	s.headerBlock.Reset()
 	for index := 0; index < len(namesAndValues); index += 2 {
 		_ = s.encoder.WriteField(hpack.HeaderField{Name: namesAndValues[index], Value: namesAndValues[index+1]})
@@ -97,6 +100,7 @@ func (s *session) addSendCredit(streamID uint32, byteCount int64) error {
 // flushFrames writes the pending frames without waiting for the client.
 func (s *session) flushFrames() {
 	s.queueDeliveryPing()
+	s.queueGoAwayIfIdle()
 	if s.pending.Len() > 0 && !s.isClosed && s.drain != drainLingering {
 		_, err := s.stream.Write(s.pending.Bytes())
 		if err != nil || s.socket.GetBacklogBytes() > maxUnwrittenBytes {

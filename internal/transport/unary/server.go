@@ -57,6 +57,9 @@ type Config struct {
 	// A client is asked to reconnect after about MaxConnectionAge, or after about MaxBusyConnectionAge if it has
 	// made busyCallCount calls. Zero is no limit.
 	MaxConnectionAge, MaxBusyConnectionAge time.Duration
+	// NeedsIdleGoAway reports whether a client can drop its open calls after a GOAWAY. Such a client gets a single
+	// GOAWAY when its calls have finished, which refuses the streams in transit. It may be nil.
+	NeedsIdleGoAway func(userAgent string) bool
 }
 
 type method struct {
@@ -129,8 +132,8 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.mutex.Lock()
 	s.isDraining = true
 	for served := range s.sessions {
-		served.runLocked(served.startDrain)
-		defer context.AfterFunc(ctx, func() { served.runLocked(served.closeSession) })()
+		served.runLocked(served.startShutdown)
+		defer context.AfterFunc(ctx, func() { served.runLocked(served.forceShutdown) })()
 	}
 	s.mutex.Unlock()
 	s.serving.Wait()

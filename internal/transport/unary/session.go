@@ -181,8 +181,7 @@ func (s *session) processFrame(frame http2.Frame) (*Call, error) {
 	if !s.hasSettings && frame.Header().Type != http2.FrameSettings {
 		return nil, errProtocol
 	}
-	// The streams after the last GOAWAY are ignored.
-	isIdle := streamID%2 == 0 || streamID > s.lastStreamID && s.drain < drainFinishing
+	isIdle := streamID%2 == 0 || streamID > s.lastStreamID && !s.ignoresNewStreams()
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		return nil, s.processHeaders(frame)
@@ -263,7 +262,7 @@ func (s *session) processHeaders(frame *http2.MetaHeadersFrame) error {
 	case streamID <= s.highestResetID:
 	case streamID <= s.lastStreamID:
 		return errProtocol
-	case s.drain >= drainFinishing:
+	case s.ignoresNewStreams():
 	default:
 		s.lastStreamID = streamID
 		s.openStream(frame)
@@ -278,7 +277,7 @@ func (s *session) openStream(frame *http2.MetaHeadersFrame) {
 	case frame.Truncated || frame.Priority.StreamDep == frame.StreamID || !isWellFormed(frame):
 		s.resetStream(frame.StreamID, http2.ErrCodeProtocol)
 	default:
-		s.countCall()
+		s.countCall(frame)
 		s.openCall(frame)
 	}
 }

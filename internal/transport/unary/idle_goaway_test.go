@@ -1,0 +1,116 @@
+package unary
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+)
+
+// idleGoAwayFixture has a client for which Config.NeedsIdleGoAway is true. Each call runs until finishCall.
+type idleGoAwayFixture struct {
+	*frameClient
+	server   *testServer
+	session  *session
+	started  chan *Call
+	releases chan struct{}
+}
+
+func newIdleGoAwayFixture(t *testing.T) *idleGoAwayFixture {
+	f := &idleGoAwayFixture{started: make(chan *Call, 8), releases: make(chan struct{})}
+	f.server = startServer(t, Config{NeedsIdleGoAway: func(string) bool { return true }}, func(ctx context.Context) error {
+		RunAfterDelivery(ctx, func() {})
+		f.started <- FindCall(ctx)
+		select {
+		case <-f.releases:
+		case <-ctx.Done():
+		}
+		return nil
+	})
+	f.frameClient = connectFrameClient(t, f.server.address)
+	f.startCall(1)
+	f.session = (<-f.started).session
+	return f
+}
+
+func (f *idleGoAwayFixture) finishCall() { f.releases <- struct{}{} }
+
+// readEvents lists the GOAWAYs, trailers and PINGs that precede a PING's ACK or the end of the connection.
+func (f *idleGoAwayFixture) readEvents() (events []string) {
+	for {
+		frame, err := f.ReadFrame()
+		if err != nil {
+			require.ErrorIs(f.t, err, io.EOF)
+			return events
+		}
+		switch frame := frame.(type) {
+		case *http2.GoAwayFrame:
+			events = append(events, fmt.Sprint("GOAWAY ", frame.LastStreamID))
+		case *http2.MetaHeadersFrame:
+			if frame.StreamEnded() {
+				events = append(events, "trailers")
+			}
+		case *http2.PingFrame:
+			if frame.IsAck() {
+				return append(events, "ACK")
+			}
+			events = append(events, "PING")
+		}
+	}
+}
+
+func (f *idleGoAwayFixture) exchangePing() (events []string) {
+	require.NoError(f.t, f.WritePing(false, [8]byte{}))
+	f.flushFrames()
+	return f.readEvents()
+}
+
+func TestRenewalWithIdleGoAwayWaitsForTheEndOfTheLastCall(t *testing.T) {
+	f := newIdleGoAwayFixture(t)
+	f.session.runLocked(f.session.startDrain)
+	f.startCall(3)
+	<-f.started
+	require.Equal(t, []string{"ACK"}, f.exchangePing())
+	f.finishCall()
+	waitForFrame[*http2.DataFrame](f.frameClient)
+	require.Equal(t, []string{"trailers", "PING", "ACK"}, f.exchangePing())
+	f.finishCall()
+	require.Equal(t, []string{"GOAWAY 3", "trailers", "PING"}, f.readEvents())
+}
+
+func TestIdleConnectionGetsItsIdleGoAwayOnlyInAShutdown(t *testing.T) {
+	f := newIdleGoAwayFixture(t)
+	f.finishCall()
+	waitForFrame[*http2.PingFrame](f.frameClient)
+	f.session.runLocked(f.session.startDrain)
+	require.Equal(t, []string{"ACK"}, f.exchangePing())
+	go f.server.Shutdown(t.Context())
+	require.Equal(t, []string{"GOAWAY 1"}, f.readEvents())
+}
+
+func TestShutdownWithIdleGoAwayRefusesLaterCallsWithoutRunningThem(t *testing.T) {
+	for _, isTimedOut := range []bool{false, true} {
+		f := newIdleGoAwayFixture(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		t.Cleanup(cancel)
+		go f.server.Shutdown(ctx)
+		require.Eventually(t, func() (isDraining bool) {
+			f.session.runLocked(func() { isDraining = f.session.drain != notDraining })
+			return isDraining
+		}, testTimeout, time.Millisecond)
+		f.startCall(3)
+		require.Equal(t, []string{"ACK"}, f.exchangePing())
+		if isTimedOut {
+			cancel()
+			require.Equal(t, []string{"GOAWAY 1"}, f.readEvents())
+		} else {
+			f.finishCall()
+			require.Equal(t, []string{"GOAWAY 1", "trailers", "PING"}, f.readEvents())
+		}
+		require.Empty(t, f.started)
+	}
+}
