@@ -6,10 +6,11 @@
 
 **Cause.** The outdated manifest had passed the first audit, so its shadow had the new epoch. Only other records were compared with the version that the leader had inherited.
 
-**Fix.** A manifest is compared so too, while its collection has other blocking damage. A complete one stays, since the later version's files may be gone.
+**Fix.** Whatever their order, a stored manifest that has all its files replaces a copy that lacks one, if it has the same writes and snapshots. Otherwise it is compared like other records, while its
+collection has other blocking damage. A complete copy stays, since the later version's files may be gone.
 
-**Failed attempt.** The first comparison included the retired files, which the new leader's garbage collection had changed.
+**Failed attempt.** At first only that comparison was added. An independent tester (a model) of it showed that it failed after one more change of leader, because the inherited version is only in memory.
 
-**Test.** `TestLateDeleteAfterARollbackOfAManifestAndItsShadowLeavesACopy` now applies the remedy too.
+**Tests.** `TestLateDeleteAfterARollbackOfAManifestAndItsShadowLeavesACopy` and `TestNextLeaderAcceptsTheLaterManifestAfterALateDelete`.
 
-**Cost.** None.
+**Cost.** While a manifest is rolled back to a version with the same flush sequence, each claim reads one byte of each file.

@@ -30,6 +30,14 @@ func (c *testCluster) compactUntilDelete(inputKey string) {
 }
 
 func TestLateDeleteAfterARollbackOfAManifestAndItsShadowLeavesACopy(t *testing.T) {
+	checkRemedyOfALateDelete(t, func(_ *testCluster, putBack func()) { putBack() })
+}
+
+func TestNextLeaderAcceptsTheLaterManifestAfterALateDelete(t *testing.T) {
+	checkRemedyOfALateDelete(t, (*testCluster).failOver)
+}
+
+func checkRemedyOfALateDelete(t *testing.T, applyRemedy func(c *testCluster, putBack func())) {
 	config := newTestConfig()
 	config.GracePeriod = 10 * time.Second
 	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
@@ -47,7 +55,7 @@ func TestLateDeleteAfterARollbackOfAManifestAndItsShadowLeavesACopy(t *testing.T
 		time.Sleep(settleDelay)
 		require.Contains(t, c.listKeys(""), outputKey)
 		require.Equal(t, []string{inputKey}, c.listDamagedKeys())
-		c.replaceObject(manifestKey, laterManifest)
+		applyRemedy(c, func() { c.replaceObject(manifestKey, laterManifest) })
 		time.Sleep(settleDelay)
 		require.Empty(t, c.listDamagedKeys())
 		c.requireExpectedRows(1)

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 )
 
@@ -121,6 +120,13 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 	if err != nil {
 		return err
 	}
+	if damage != nil && stored.record.GetHeader() != nil {
+		if isSubstitute, err := m.catalog.isCompleteSubstitute(ctx, stored.record, damage.Copy); err != nil {
+			return err
+		} else if isSubstitute {
+			damage, storeEpoch = nil, SupersedeLostVersions
+		}
+	}
 	// A complete manifest stays, because the files of the version that was put back may have been deleted as orphans.
 	if damage != nil && stored.record.GetHeader() != nil && (at.kind != format.KindManifest || m.hasOtherBlockingDamage(at)) {
 		damage = m.judgeEarlierEpoch(entry, stored.record, damage)
@@ -158,12 +164,8 @@ func (m *Mirror) judgeEarlierEpoch(entry *mirrorEntry, stored Record, damage *Da
 	return damage
 }
 
-// hasSameContent ignores the headers, and the retired files, which garbage collection removes.
 func hasSameContent(record, other Record) bool {
 	record = proto.CloneOf(record)
 	setHeader(record, other.GetHeader())
-	if manifest, isManifest := record.(*seguepb.Manifest); isManifest {
-		manifest.RetiredFiles = other.(*seguepb.Manifest).GetRetiredFiles()
-	}
 	return proto.Equal(record, other)
 }
