@@ -91,3 +91,5 @@ Independent testers (models) of that fix showed the first case with the SDK, and
 | A resend of pymilvus waits 10 s for automatic keys. | The window was checked after that wait. | The arrival time counts. | `TestResendOfPymilvusThatWaitsForAutomaticKeysChangesNoRow` |
 
 The client of `TestEqualCallsOnTheFirstConnectionOfAnSDKAllApply` now sends the identifier that it has received, as the SDKs do.
+
+A connection remembers each hash that it has answered, and Node's may never be renewed, so that set has a limit (`TestHistoryOfALongLivedConnectionIsBounded`).

@@ -6,10 +6,10 @@ A fix of [BUG-111](bug-111-unkeyed-resends.md) caused it; no release had it.
 
 **Symptom.** After an upgrade, 3 or 4 equal inserts got an unknown outcome at each renewal of the connection, without any fault.
 
-**Cause.** Node closes a drained connection before it acknowledges the last PING, so that write has no delivery notice. With an identifier from fe14de3, a call has no call key, and equal calls share a hash.
+**Cause.** Node closed a drained connection before it acknowledged the last PING, so that write had no delivery notice. With an identifier from fe14de3, a call has no call key, and equal calls share a hash.
 
-**Fix.** Only a Node call with a call key looks for an equal write.
+**Fix.** That of BUG-765, after which Node acknowledges the PING. The tester's script then had no error and no duplicate in two runs, one with restarts of the proxies.
 
-**Test.** `TestEqualCallsOfNodeWithAnIdentifierOfTheFirstReleaseAllApply`.
+**Failed attempt.** Exempting calls without a call key from the lookup ended the refusals, but the script stored 2 of 2,337 rows twice. `TestResendOfNodeWithAnIdentifierOfTheFirstReleaseChangesNoRow` fails with that exemption.
 
-**Cost.** The resends of such a client apply twice until it is created again, as in the releases.
+**Test and cost.** Those of BUG-765.

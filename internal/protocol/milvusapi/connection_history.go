@@ -12,6 +12,9 @@ import (
 // reconnectWindow covers the longest backoff of pymilvus, 3 s, and the encoding and transfer of its resend.
 const reconnectWindow = 10 * time.Second
 
+// maxHistorySetSize bounds the sets of a connection that is never renewed.
+const maxHistorySetSize = 1 << 14
+
 // connectionHistory is what the earlier calls of one gRPC connection show about whether a write is a resend.
 type connectionHistory struct {
 	mutex sync.Mutex
@@ -82,10 +85,16 @@ func (h *connectionHistory) recordUnkeyedWrite(hash uint64, sendsRows bool) (isA
 func (h *connectionHistory) recordAnswer(hash uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.answeredHashes == nil {
-		h.answeredHashes = map[uint64]bool{}
+	h.answeredHashes = addHistoryKey(h.answeredHashes, hash)
+}
+
+// addHistoryKey returns set with key. It replaces a full set, since a missing key only causes a lookup.
+func addHistoryKey[Key comparable](set map[Key]bool, key Key) map[Key]bool {
+	if set == nil || len(set) >= maxHistorySetSize {
+		set = map[Key]bool{}
 	}
-	h.answeredHashes[hash] = true
+	set[key] = true
+	return set
 }
 
 // recordNodeWrite reports whether a write is a new call although an earlier one had its ID. That is so if the earlier

@@ -424,12 +424,22 @@ func TestResendOfPymilvusThatWaitsForAutomaticKeysChangesNoRow(t *testing.T) {
 	assert.NoError(t, backend.checkSingleRow())
 }
 
-func TestEqualCallsOfNodeWithAnIdentifierOfTheFirstReleaseAllApply(t *testing.T) {
+func TestResendOfNodeWithAnIdentifierOfTheFirstReleaseChangesNoRow(t *testing.T) {
 	server, backend := newRowServer(t, true)
-	for range 2 {
-		renewed := dialSDK(t, server, "grpc-node-js")
-		renewed.ctx = metadata.AppendToOutgoingContext(t.Context(), "identifier", "7", "client-request-unixmsec", "1")
-		require.NoError(t, renewed.insertRow(1))
+	for _, expected := range []codes.Code{codes.OK, codes.DeadlineExceeded} {
+		client := dialSDK(t, server, "grpc-node-js")
+		client.ctx = metadata.AppendToOutgoingContext(t.Context(), "identifier", "7", "client-request-unixmsec", "1")
+		require.Equal(t, expected, status.Code(client.insertRow(1)))
 	}
-	assert.Equal(t, 2, backend.countRows(1))
+	assert.NoError(t, backend.checkSingleRow())
+}
+
+func TestHistoryOfALongLivedConnectionIsBounded(t *testing.T) {
+	var history connectionHistory
+	for hash := range uint64(2*maxHistorySetSize + 1) {
+		history.recordAnswer(hash)
+		history.issueIdentifier()
+	}
+	assert.True(t, history.answeredHashes[2*maxHistorySetSize])
+	assert.LessOrEqual(t, max(len(history.answeredHashes), len(history.issuedIdentifiers)), maxHistorySetSize)
 }

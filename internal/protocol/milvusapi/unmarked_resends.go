@@ -26,11 +26,7 @@ func (h *connectionHistory) mayHaveUnmarkedResend(ctx context.Context, sdk resen
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if isNodeSDK(getHeader(ctx, userAgentHeader)) {
-		// Node can close a drained connection without the last ACK. Only the call key tells that write from its equals.
-		return findNodeCallKey(ctx) != "" && !h.issuedIdentifiers[getHeader(ctx, "identifier")]
-	}
-	return !h.hasConnectCall
+	return !h.hasConnectCall || findNodeCallKey(ctx) != "" && !h.issuedIdentifiers[getHeader(ctx, "identifier")]
 }
 
 // issueIdentifier returns the identifier of a client that has called Connect on this connection.
@@ -38,10 +34,7 @@ func (h *connectionHistory) issueIdentifier() int64 {
 	identifier := newClientIdentifier()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.issuedIdentifiers == nil {
-		h.issuedIdentifiers = map[string]bool{}
-	}
-	h.issuedIdentifiers[strconv.FormatInt(identifier, 10)] = true
+	h.issuedIdentifiers = addHistoryKey(h.issuedIdentifiers, strconv.FormatInt(identifier, 10))
 	return identifier
 }
 
