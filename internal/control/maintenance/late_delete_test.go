@@ -105,3 +105,24 @@ func TestLeaderDoesNotReadItsOwnDeletionIntents(t *testing.T) {
 		require.NotEmpty(t, c.listKeys(deletionIntentPrefix))
 	})
 }
+
+func TestLaterManifestWithoutItsFilesDoesNotReplaceTheCopy(t *testing.T) {
+	config := newTestConfig()
+	config.GracePeriod = 10 * time.Second
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		inputKey := c.createTwoSegments()
+		time.Sleep(15 * time.Second)
+		oldManifest := c.readObject(manifestKey)
+		c.compactUntilDelete(inputKey)
+		outputKey, laterManifest := c.getFirstSegmentKey(), c.readObject(manifestKey)
+		c.change(func() { c.nodes["data-1"].pausedAt, c.nodes["data-2"].pausedAt = time.Now(), time.Now() })
+		c.failOverWithoutShadows(manifestKey, oldManifest)
+		time.Sleep(settleDelay)
+		c.replaceObject(inputKey, nil)
+		c.replaceObject(outputKey, nil)
+		time.Sleep(settleDelay)
+		c.replaceObject(manifestKey, laterManifest)
+		time.Sleep(settleDelay)
+		require.Equal(t, []string{inputKey, manifestKey}, c.listDamagedKeys(), "the copy still has its second segment")
+	})
+}
