@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/control/compaction"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
@@ -26,11 +27,28 @@ func (s *Service) releaseSnapshots(ctx context.Context, collectionID uint64) err
 		if !catalog.IsSnapshotDropping(snapshot) && (!isAbandoned || len(holderIDs) > 0) {
 			continue
 		}
+		for _, shardID := range holderIDs {
+			s.invalidateSuspects(collectionID, catalog.ListFiles(records.Manifests[shardID].GetSnapshots()[snapshot.GetId()]))
+		}
 		if err := s.releaseSnapshot(ctx, collectionID, snapshot.GetId(), holderIDs); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// invalidateSuspects makes an unfinished conversion select the collection's suspects again, if one of
+// releasedFiles has an old format. It also discards the suspects of an earlier leader.
+func (s *Service) invalidateSuspects(collectionID uint64, releasedFiles []*seguepb.FileReference) {
+	s.cluster.Mutex.Lock()
+	defer s.cluster.Mutex.Unlock()
+	collection, generation := s.collections[collectionID], gate.GetConversionTarget(s.cluster.Record.GetGate())
+	isOld := func(file *seguepb.FileReference) bool { return compaction.IsOldFile(file, generation) }
+	if collection == nil || generation <= s.cluster.Record.GetConvertedGeneration() || !slices.ContainsFunc(releasedFiles, isOld) {
+		return
+	}
+	collection.cleanGeneration, collection.suspects = 0, nil
+	s.graceTimes[collectionID] = &seguepb.CollectionGraceTimes{StartUnixMs: s.graceTimes[collectionID].GetStartUnixMs()}
 }
 
 func (s *Service) releaseSnapshot(
