@@ -2,6 +2,7 @@ package unary
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+
+	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 // idleGoAwayFixture has a client for which Config.NeedsIdleGoAway is true. Each call runs until finishCall.
@@ -113,4 +116,19 @@ func TestShutdownWithIdleGoAwayRefusesLaterCallsWithoutRunningThem(t *testing.T)
 		}
 		require.Empty(t, f.started)
 	}
+}
+
+func TestKnownBugShutdownWithIdleGoAwayDelaysLaterCalls(t *testing.T) {
+	f := newIdleGoAwayFixture(t)
+	f.session.runLocked(f.session.startShutdown)
+	f.startCall(3)
+	events := f.exchangePing()
+	var violation error
+	f.session.runLocked(func() {
+		if len(events) == 1 && f.session.calls[3] == nil {
+			violation = errors.New("call 3 is neither run nor refused while call 1 runs")
+		}
+	})
+	f.finishCall()
+	knownbug.ExpectFailure(t, "BUG-766", violation)
 }
