@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/internal/dev/knownbug"
 )
@@ -131,4 +133,36 @@ func TestKnownBugShutdownWithIdleGoAwayDelaysLaterCalls(t *testing.T) {
 	})
 	f.finishCall()
 	knownbug.ExpectFailure(t, "BUG-766", violation)
+}
+
+func TestRenewalWithIdleGoAwayStopsWaitingWhenACallFails(t *testing.T) {
+	for name, failCall := range map[string]func(*idleGoAwayFixture, *Call){
+		"reset": func(f *idleGoAwayFixture, _ *Call) {
+			require.NoError(t, f.WriteRSTStream(3, http2.ErrCodeCancel))
+		},
+		"unavailable": func(f *idleGoAwayFixture, call *Call) {
+			f.session.runLocked(func() { call.queueError(status.Error(codes.Unavailable, "no replica")) })
+		},
+		"timeout": func(f *idleGoAwayFixture, call *Call) {
+			f.session.runLocked(func() { call.queueError(context.DeadlineExceeded) })
+		},
+	} {
+		f := newIdleGoAwayFixture(t)
+		f.session.runLocked(f.session.startDrain)
+		f.startCall(3)
+		failCall(f, <-f.started)
+		require.Contains(t, f.exchangePing(), fmt.Sprint("GOAWAY ", maxStreamID), name)
+	}
+}
+
+func TestDrainedConnectionEndsItsOutputAfterTheACKOfItsDeliveryPing(t *testing.T) {
+	f := newIdleGoAwayFixture(t)
+	f.session.runLocked(f.session.startDrain)
+	finishTime := time.Now()
+	f.finishCall()
+	waitForFrame[*http2.PingFrame](f.frameClient)
+	require.True(t, len(f.exchangePing()) == 1 || time.Since(finishTime) >= deliveryTimeout, "the output has ended before the ACK")
+	require.NoError(t, f.WritePing(true, deliveryPing))
+	f.flushFrames()
+	require.Empty(t, f.readEvents())
 }

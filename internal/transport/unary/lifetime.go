@@ -24,7 +24,7 @@ type drainState uint8
 
 const (
 	notDraining drainState = iota
-	// drainAwaitingIdle has sent no GOAWAY, and accepts streams until a response leaves no call open.
+	// drainAwaitingIdle has sent no GOAWAY, and accepts streams until a response leaves no call open or a call fails.
 	drainAwaitingIdle
 	// drainAnnounced accepts the streams that the client has sent before it saw the first GOAWAY.
 	drainAnnounced
@@ -45,6 +45,8 @@ type lifetime struct {
 	goAwayTimer *time.Timer
 	// needsIdleGoAway is the result of Config.NeedsIdleGoAway for the first call.
 	needsIdleGoAway bool
+	// outputDeadline is set when a drained connection starts to wait for the ACK of a delivery PING.
+	outputDeadline time.Time
 }
 
 // addJitter keeps the connections that were opened together from being replaced together.
@@ -104,6 +106,18 @@ func (s *session) startDrain() {
 		s.drain = drainAwaitingIdle
 		return
 	}
+	s.announceDrain()
+}
+
+// stopAwaitingIdle follows a failed call. The calls of a server that cannot answer always overlap, and only a
+// GOAWAY moves their client to another server.
+func (s *session) stopAwaitingIdle() {
+	if s.drain == drainAwaitingIdle {
+		s.announceDrain()
+	}
+}
+
+func (s *session) announceDrain() {
 	s.drain = drainAnnounced
 	_ = s.framer.WriteGoAway(maxStreamID, http2.ErrCodeNo, nil)
 	_ = s.framer.WritePing(false, goAwayPing)
@@ -158,7 +172,7 @@ func (s *session) ignoresNewStreams() bool { return s.drain >= drainDeferringGoA
 
 // closeOutputIfDrained requires that every queued frame has been written.
 func (s *session) closeOutputIfDrained() {
-	if s.drain != drainFinishing || len(s.calls) > 0 {
+	if s.drain != drainFinishing || len(s.calls) > 0 || s.awaitsDeliveryACK() {
 		return
 	}
 	s.drain = drainLingering
@@ -166,4 +180,17 @@ func (s *session) closeOutputIfDrained() {
 		s.socket.WaitForBacklog(0)
 		_ = s.socket.CloseWrite()
 	}()
+}
+
+// awaitsDeliveryACK is true for at most deliveryTimeout. nginx discards a response if a PING and the end of the
+// connection follow it at once.
+func (s *session) awaitsDeliveryACK() bool {
+	if len(s.sentDeliveries) == 0 {
+		return false
+	}
+	if s.outputDeadline.IsZero() {
+		s.outputDeadline = time.Now().Add(deliveryTimeout)
+		s.runAfter(deliveryTimeout, s.flushFrames)
+	}
+	return time.Now().Before(s.outputDeadline)
 }

@@ -1,0 +1,13 @@
+# BUG-767: a busy Node client never left an isolated proxy
+
+**Finder.** An independent tester (a model) of the fix of BUG-765.
+
+**Symptom.** While one of two proxies was cut off for 100 s, 98% of the calls of three Node clients failed or hung.
+
+**Cause.** A renewal waited for a response that leaves no call open. Hanging calls always overlap.
+
+**Fix.** A reset, `UNAVAILABLE` or `DEADLINE_EXCEEDED` ends that wait, and the connection gets the ordinary GOAWAY.
+
+**Test.** `TestRenewalWithIdleGoAwayStopsWaitingWhenACallFails`.
+
+**Cost.** After such a failure, Node's keepalive can again drop the other open calls, as in BUG-765. A resent write then reports an unknown outcome.
