@@ -15,3 +15,6 @@ A fix of [BUG-111](bug-111-unkeyed-resends.md) caused it; no release had it.
 **Test.** `TestEqualCallsOfPymilvusAllApply`, again with a mock that gets no notices.
 
 **Cost.** The resend of such a delete applies twice again, as in the releases, and follows a name that has moved.
+
+An independent tester (a model) of this fix showed that the first insert after a reconnect is unprotected too, in 5 of 5 runs (`TestKnownBugResendOfTheFirstInsertAfterAReconnectOfPymilvusAppliesTwice`).
+Omitting the hash only for deletes is left to try.

@@ -331,6 +331,13 @@ func TestKnownBugResendOfTheFirstDeleteOfPymilvusAppliesTwice(t *testing.T) {
 	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
 }
 
+func TestKnownBugResendOfTheFirstInsertAfterAReconnectOfPymilvusAppliesTwice(t *testing.T) {
+	server, backend := newRowServer(t, true)
+	require.NoError(t, reconnectSDK(t, server, "grpc-python").insertRow(1))
+	_ = dialForResend(t, server, "grpc-python").insertRow(1)
+	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
+}
+
 func TestResendOfNodeAfterTheConnectOfAnotherClientChangesNoRow(t *testing.T) {
 	server, backend := newRowServer(t, true)
 	client := dialSDK(t, server, "grpc-node-js")

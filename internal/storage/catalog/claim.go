@@ -144,6 +144,11 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 	if _, err := m.swap(ctx, at, entry, stored, storeEpoch); !errors.Is(err, ErrDamaged) {
 		return err
 	}
+	if damage := m.getRecordDamage(at); damage != nil && damage.Missing && !isRequired {
+		// The previous leader's garbage collection has deleted it since the check.
+		entry.stored.Store(&storedRecord{record: newRecord(at.kind)})
+		m.setRecordDamage(at, nil)
+	}
 	return nil
 }
 
