@@ -2,7 +2,8 @@
 
 **Finder.** The developers' own benchmark runs.
 
-**State.** Open. One cause, in `bench`, was changed. [Cheaper checksums](#the-cost-of-a-search) have reduced the outage of `headline`, but have not removed it.
+**State.** Open. One cause, in `bench`, was changed. [Cheaper checksums](#the-cost-of-a-search) have reduced the outage of `headline`, but have not removed it:
+[two of three runs of f22a829](../docs/performance.md) failed searches.
 
 **Symptom.** One run each of bc8222b, on an otherwise idle 32-core AMD EPYC virtual machine, with `--dir` on tmpfs. Neither had a violation.
 
@@ -26,7 +27,7 @@ and the restart of some others was cut short.
 | `write_stall_seconds` | 9.6 and 17.5 | 28.7 |
 | Server CPU ms per search, before the restart | 2.2 and 2.3 | 3.7 |
 
-So a3fa6a5 fails too, but only once the restart begins. On a4df15f, `headline` also saturates the host, and [fails searches](../docs/performance.md) where a3fa6a5 fails none.
+So a3fa6a5 fails too, but only once the restart begins. On a4df15f, `headline` also saturates the host, and [fails searches](#headline-on-a4df15f) where a3fa6a5 fails none.
 The first error of each such run came from a query node, so the findings below may not hold for it.
 
 **Causes.** The figures are from six runs of `pangolin --generation 2 --search-rate 11000 --seed 1 --warmup 3s --baseline 25s`, three of them without the rule of
@@ -40,6 +41,33 @@ The first error of each such run came from a query node, so the findings below m
 | Hedges | 177,345 to 223,373 in a run, about one per answered search of 15 calls. |
 
 The remaining stall was not divided between the servers and `bench`, whose own loopback echo had a p99 of up to 2.5 s.
+
+## Headline on a4df15f
+
+Three alternated runs by the method of [performance.md](../docs/performance.md), before the changes to the checksums and to the lock of `bench`'s model.
+
+| | Previous release (a3fa6a5) | a4df15f | Target |
+| --- | --- | --- | --- |
+| Answered searches per second | 9,014, 9,007, 8,994 | 6,685, 8,211, 6,195 | |
+| Failed searches | 0, 0, 0 | **476,538, 203,066, 579,348** | 0 |
+| Failed writes | 0, 0, 0 | 31,369, 9, 34,658 | |
+| Violations | 0, 0, 0 | 0, 0, 0 | 0 |
+| Search p99 before the upgrade, ms | 25, 15, 15 | 223, 4,860, infinite | |
+| Search p99 of the worst 10 s, ms | 5,058, 265, 54 | **infinite in each run** | 10, and flat |
+| p99 of an idle loopback echo in that window, ms | 52, 126, 9.5 | 32, 819, 150 | |
+| Strong search p99, ms | 144, 64, 40 | **3,750, 3,806, 3,479** | 20 |
+| Write p99, ms | 469, 407, 326 | **infinite, 50,159, infinite** | 400 |
+| Longest write stall, s | 0.8, 1.2, 0.5 | 143, 57, 163 | |
+| Restart, s | 10.5, 8.0, 8.6 | 12.3, 9.2, 13.4 | |
+| Conversion, s | 135, 212, 134 | 153, 212, 152 | 300 |
+| Recall@10 of the lowest stage | 0.972, 0.972, 0.969 | 0.971, 0.962, 0.975 | 0.95 |
+| Server CPU µs per search | 1,645, 1,565, 1,509 | **2,452, 2,987, 3,177** | 600 |
+| Of that, query nodes | 1,223, 1,167, 1,134 | 2,015, 2,424, 2,674 | |
+| Proxies | 350, 328, 308 | 352, 475, 408 | |
+| Data nodes | 58, 57, 55 | 71, 75, 80 | |
+
+Bold figures miss their target. No run of a4df15f was valid. The host was contended in the first run of a3fa6a5. The median CPU time per answered search was 91% higher,
+including the work for refused searches. A request times out after 10 s, so the rest of a longer write stall passed in the load generator.
 
 ## The cost of a search
 
@@ -77,6 +105,7 @@ Single runs of `headline --warmup 5s --baseline 20s`, on two such machines. None
 
 Both whole runs failed searches only from about second 35 to 50 and from 180 to 195. Half of the queries are in a region that moves with time. It probably passes difficult clusters
 then, which was not confirmed. On a contended host, a3fa6a5 had a p99 of 4.9 s at the start of the first period.
+With other seeds, the first searches of f22a829 failed at seconds 110 and 99.
 
 **Failed attempt.** If `isWideSearch` was the only sign, the second pass ended at 5% of expected misses instead of 1%, and used a margin of 2 deviations instead of 3. Similar values made the pass
 about 40% cheaper with 2 million rows. Searches still failed, and the recall of queries from other clusters fell from 0.995 to 0.986 in 200,000 rows, so it was reverted.
