@@ -6,8 +6,10 @@
 
 **Cause.** A renewal waited for a response that leaves no call open. Hanging calls always overlap.
 
-**Fix.** A reset, `UNAVAILABLE` or `DEADLINE_EXCEEDED` ends that wait, and the connection gets the ordinary GOAWAY.
+**Fix.** The eighth reset, `UNAVAILABLE` or `DEADLINE_EXCEEDED` ends that wait, and the connection gets the ordinary GOAWAY.
 
-**Test.** `TestRenewalWithIdleGoAwayStopsWaitingWhenACallFails`.
+**Failed attempt.** At first one failure sufficed. An independent tester (a model) of that version showed that one timed-out query then cut off a running delete by filter.
 
-**Cost.** After such a failure, Node's keepalive can again drop the other open calls, as in BUG-765. A resent write then reports an unknown outcome.
+**Test.** `TestRenewalWithIdleGoAwayStopsWaitingWhenSeveralCallsFail`.
+
+**Cost.** After those failures, Node's keepalive can again drop the other open calls, as in BUG-765. A resent write then reports an unknown outcome.

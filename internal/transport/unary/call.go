@@ -194,7 +194,7 @@ func (c *Call) queueError(err error) {
 	c.session.queueHeaders(c.id, true, ":status", "200", "content-type", contentType,
 		"grpc-status", strconv.Itoa(int(result.Code())), "grpc-message", encodeStatusMessage(result.Message()))
 	if result.Code() == codes.Unavailable || result.Code() == codes.DeadlineExceeded {
-		c.session.stopAwaitingIdle()
+		c.session.countFailedCall()
 	}
 	c.closeStream()
 }

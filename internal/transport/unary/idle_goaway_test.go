@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -135,10 +136,10 @@ func TestKnownBugShutdownWithIdleGoAwayDelaysLaterCalls(t *testing.T) {
 	knownbug.ExpectFailure(t, "BUG-766", violation)
 }
 
-func TestRenewalWithIdleGoAwayStopsWaitingWhenACallFails(t *testing.T) {
+func TestRenewalWithIdleGoAwayStopsWaitingWhenSeveralCallsFail(t *testing.T) {
 	for name, failCall := range map[string]func(*idleGoAwayFixture, *Call){
-		"reset": func(f *idleGoAwayFixture, _ *Call) {
-			require.NoError(t, f.WriteRSTStream(3, http2.ErrCodeCancel))
+		"reset": func(f *idleGoAwayFixture, call *Call) {
+			require.NoError(t, f.WriteRSTStream(call.id, http2.ErrCodeCancel))
 		},
 		"unavailable": func(f *idleGoAwayFixture, call *Call) {
 			f.session.runLocked(func() { call.queueError(status.Error(codes.Unavailable, "no replica")) })
@@ -149,9 +150,11 @@ func TestRenewalWithIdleGoAwayStopsWaitingWhenACallFails(t *testing.T) {
 	} {
 		f := newIdleGoAwayFixture(t)
 		f.session.runLocked(f.session.startDrain)
-		f.startCall(3)
-		failCall(f, <-f.started)
-		require.Contains(t, f.exchangePing(), fmt.Sprint("GOAWAY ", maxStreamID), name)
+		for index := range uint32(8) {
+			f.startCall(3 + 2*index)
+			failCall(f, <-f.started)
+			require.Equal(t, index == 7, slices.Contains(f.exchangePing(), fmt.Sprint("GOAWAY ", maxStreamID)), name)
+		}
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	goAwayTimeout = 5 * time.Second
 	// busyCallCount calls cost far more than a new connection, even with TLS.
 	busyCallCount = 100
+	// maxFailedCallCount failures end drainAwaitingIdle. Fewer can be ordinary timeouts.
+	maxFailedCallCount = 8
 )
 
 // The payloads of the server's PINGs.
@@ -24,7 +26,7 @@ type drainState uint8
 
 const (
 	notDraining drainState = iota
-	// drainAwaitingIdle has sent no GOAWAY, and accepts streams until a response leaves no call open or a call fails.
+	// drainAwaitingIdle has sent no GOAWAY, and accepts streams until a response leaves no call open or several calls fail.
 	drainAwaitingIdle
 	// drainAnnounced accepts the streams that the client has sent before it saw the first GOAWAY.
 	drainAnnounced
@@ -45,6 +47,8 @@ type lifetime struct {
 	goAwayTimer *time.Timer
 	// needsIdleGoAway is the result of Config.NeedsIdleGoAway for the first call.
 	needsIdleGoAway bool
+	// failedCallCount counts the failures in drainAwaitingIdle.
+	failedCallCount int
 	// outputDeadline is set when a drained connection starts to wait for the ACK of a delivery PING.
 	outputDeadline time.Time
 }
@@ -109,10 +113,13 @@ func (s *session) startDrain() {
 	s.announceDrain()
 }
 
-// stopAwaitingIdle follows a failed call. The calls of a server that cannot answer always overlap, and only a
+// countFailedCall bounds drainAwaitingIdle. The calls of a server that cannot answer always overlap, and only a
 // GOAWAY moves their client to another server.
-func (s *session) stopAwaitingIdle() {
-	if s.drain == drainAwaitingIdle {
+func (s *session) countFailedCall() {
+	if s.drain != drainAwaitingIdle {
+		return
+	}
+	if s.failedCallCount++; s.failedCallCount >= maxFailedCallCount {
 		s.announceDrain()
 	}
 }

@@ -201,7 +201,7 @@ func (s *session) processFrame(frame http2.Frame) (*Call, error) {
 		}
 		if call := s.calls[streamID]; call != nil {
 			call.abortCall()
-			s.stopAwaitingIdle()
+			s.countFailedCall()
 		}
 	case *http2.PriorityFrame:
 		if frame.StreamDep == streamID {
