@@ -6,9 +6,9 @@
 
 **Cause.** A renewal waited for a response that leaves no call open. Hanging calls always overlap.
 
-**Fix.** The eighth reset, `UNAVAILABLE` or `DEADLINE_EXCEEDED` ends that wait, and the connection gets the ordinary GOAWAY.
+**Fix.** The eighth consecutive reset, `UNAVAILABLE` or `DEADLINE_EXCEEDED` ends that wait, and the connection gets the ordinary GOAWAY.
 
-**Failed attempt.** At first one failure sufficed. An independent tester (a model) of that version showed that one timed-out query then cut off a running delete by filter.
+**Failed attempt.** At first one failure sufficed. An independent tester (a model) of that version showed that one timed-out query then cut off a running delete by filter, and that frequent timeouts failed stored inserts.
 
 **Test.** `TestRenewalWithIdleGoAwayStopsWaitingWhenSeveralCallsFail`.
 

@@ -169,3 +169,16 @@ func TestDrainedConnectionEndsItsOutputAfterTheACKOfItsDeliveryPing(t *testing.T
 	f.flushFrames()
 	require.Empty(t, f.readEvents())
 }
+
+func TestRenewalWithIdleGoAwayKeepsWaitingWhileCallsSucceed(t *testing.T) {
+	f := newIdleGoAwayFixture(t)
+	f.session.runLocked(f.session.startDrain)
+	for index := range uint32(2 * maxFailedCallCount) {
+		f.startCall(3 + 4*index)
+		<-f.started
+		f.finishCall()
+		waitForFrame[*http2.DataFrame](f.frameClient)
+		f.session.runLocked(f.session.countFailedCall)
+		require.NotContains(t, f.exchangePing(), fmt.Sprint("GOAWAY ", maxStreamID))
+	}
+}

@@ -14,7 +14,7 @@ const (
 	goAwayTimeout = 5 * time.Second
 	// busyCallCount calls cost far more than a new connection, even with TLS.
 	busyCallCount = 100
-	// maxFailedCallCount failures end drainAwaitingIdle. Fewer can be ordinary timeouts.
+	// maxFailedCallCount consecutive failures end drainAwaitingIdle. Fewer can be ordinary timeouts.
 	maxFailedCallCount = 8
 )
 
@@ -47,7 +47,7 @@ type lifetime struct {
 	goAwayTimer *time.Timer
 	// needsIdleGoAway is the result of Config.NeedsIdleGoAway for the first call.
 	needsIdleGoAway bool
-	// failedCallCount counts the failures in drainAwaitingIdle.
+	// failedCallCount counts the failures in drainAwaitingIdle since the last success.
 	failedCallCount int
 	// outputDeadline is set when a drained connection starts to wait for the ACK of a delivery PING.
 	outputDeadline time.Time
