@@ -13,3 +13,6 @@
 **Test.** `TestRenewalWithIdleGoAwayStopsWaitingWhenSeveralCallsFail`.
 
 **Cost.** After those failures, Node's keepalive can again drop the other open calls, as in BUG-765. A resent write then reports an unknown outcome.
+
+**Remains.** An independent tester (a model) of this version saw, in one run, that a health check every 200 ms keeps resetting the count (`TestKnownBugHealthChecksKeepNodeOnAnIsolatedProxy`).
+Ignoring the calls that a proxy answers alone is left to try.
