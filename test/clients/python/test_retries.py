@@ -174,6 +174,36 @@ def test_resend_of_the_collection_api_writes_nothing(
     assert len(read_labels(client, name)) == 6
 
 
+# The resend succeeds, so pytest.raises fails.
+RESEND_APPLIES = pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="BUG-111", strict=True
+)
+
+
+@RESEND_APPLIES
+def test_resend_of_a_first_delete_keeps_a_row_that_follows_an_equal_delete(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    create_collection(client, name)
+    row, expression = {"id": 1, "vector": [1, 2], "label": LABEL}, f"label == '{LABEL}'"
+    client.upsert(name, row)
+
+    def repeat_delete_and_upsert() -> None:
+        client.upsert(name, row)
+        client.delete(name, filter=expression)
+        client.upsert(name, row)
+
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        interrupted = MilvusClient(f"http://{relay.get_address()}", dedicated=True)
+        relay.fault = Fault(
+            BreakPoint.RESPONSE, LABEL.encode(), repeat_delete_and_upsert
+        )
+        with pytest.raises(Exception, match="may be the resend"):
+            interrupted.delete(name, filter=expression)
+        interrupted.close()
+    assert read_labels(client, name) == {1: LABEL}
+
+
 def test_resend_of_a_delete_keeps_a_row_that_follows_an_equal_delete(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
@@ -225,8 +255,6 @@ def test_unkeyed_resend_keeps_the_rows_of_a_collection_that_has_taken_the_name(
     client: MilvusClient, name: str, writer: Writer, operation: str
 ) -> None:
     create_collection(client, name)
-    # A delete of pymilvus logs no hash before the client has the schema (BUG-111).
-    writer.run_command("upsert", id=2)
 
     def replace_collection() -> None:
         client.drop_collection(name)
