@@ -36,7 +36,7 @@ A load copies the list offsets to the heap, and verifies what it has derived reg
 **Failed attempt.** The first tests of damaged codes saw no error. Their searches were right: they used the merged index, which is on the heap and was built before the damage.
 
 **Tests:** `TestApproximateSearchFailsIfDamageHidesARow`, `TestSearchFailsIfADamagedKeyLosesATie`, `TestMergeOfDamagedCodesFailsItsReplica`, `TestCopyOfADamagedColumnFailsItsReplica`.
-`TestHitsDependOnlyOnRecordedBytes` erases every byte that a search has not recorded, and expects the same hits and work. The checks at a load have no test.
+`TestHitsDependOnlyOnRecordedBytes` erases every byte that a search has not recorded, and expects the same hits and work. `load_damage_test.go` fails without any one check of a load, except the second one of the positions, which the codecs have just verified.
 
 **Cost.** Each reranked row costs the checksum of a 4 KiB block. `BenchmarkCase` of `test/searchbench`, median CPU µs of all shards in four alternated runs on an overloaded host, which
 raises the price of memory reads:

@@ -12,4 +12,6 @@ A fix of [BUG-111](bug-111-unkeyed-resends.md) caused it; no release had it.
 
 **Failed attempt.** Exempting calls without a call key from the lookup ended the refusals, but the script stored 2 of 2,337 rows twice. `TestResendOfNodeWithAnIdentifierOfTheFirstReleaseChangesNoRow` fails with that exemption.
 
-**Test and cost.** Those of BUG-765.
+**Test.** `test_connection_renewal.py` with `equal_inserts.js`, which gets the refusal without that fix.
+
+**Cost.** That of BUG-765.

@@ -16,7 +16,8 @@ Its node also tells the log's owner, in the metadata of a read index request. An
 **Result.** In the outage, writes were refused after 18,000 rows, and none of 382 searches failed. On the slow store, none of 2,248 failed.
 
 **Tests.** `TestReplicaAtTheUnflushedLimitRefusesWritesAndAnswersReads`, `TestFullReplicaCausesBackpressureWithoutACoordinator` and
-`TestLargestCollectionThatIsNotFlushedDelaysNoOtherFlush`. `TestReplicaAtTheUnflushedLimitRequestsAFlushAndWaitsForIt` now has a full heap, since only that stops a replica.
+`TestLargestCollectionThatIsNotFlushedDelaysNoOtherFlush`. `TestReplicaAtTheUnflushedLimitRequestsAFlushAndWaitsForIt` now has a full heap, since only that stops a replica. Its limit holds one chunk,
+because a replica above the limit now lags and requests a flush without a further batch. It has its original assertions and delays.
 
 **Cost.** Without a coordinator, one full replica stops the writes of its whole log.
 

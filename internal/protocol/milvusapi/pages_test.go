@@ -76,3 +76,27 @@ func TestOffsetPagesOfAnApproximateSearchHaveEachRowOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestPageAcrossTiersIsOrderedByDistanceAndKey(t *testing.T) {
+	// The distance of a row is a tenth of its key, rounded down.
+	makeTier := func(keysByQuery ...[]int64) SearchResult {
+		tier := SearchResult{Rows: column.Batch{{Width: 8}}}
+		for _, keys := range keysByQuery {
+			tier.HitCounts = append(tier.HitCounts, uint32(len(keys)))
+			for _, key := range keys {
+				tier.Rows[0].AppendInt64(key)
+				tier.Distances = append(tier.Distances, float32(key/10))
+			}
+		}
+		return tier
+	}
+	// The first tier has missed the keys 10 and 20. The second query vector has no hit, and the third has only three.
+	tiers := []SearchResult{
+		makeTier([]int64{15, 16, 21}, nil, []int64{50, 60, 61}),
+		makeTier([]int64{10, 15, 20, 21, 22, 30}, nil, []int64{50, 60, 61}),
+	}
+	page := cutPage(tiers, []int{3, 12}, 2, 3)
+	require.Equal(t, []int64{10, 20, 21, 61}, column.Cast[int64](page.Rows[0].Data))
+	require.Equal(t, []float32{1, 2, 2, 6}, page.Distances)
+	require.Equal(t, []uint32{3, 0, 1}, page.HitCounts)
+}

@@ -369,13 +369,17 @@ func (c *testCluster) compactSegments(plannedSequence uint64, isSelected func() 
 }
 
 func (c *testCluster) trainCodebook(rowCount int) records {
+	return c.trainCodebookForMetric(rowCount, seguepb.Metric_METRIC_L2)
+}
+
+func (c *testCluster) trainCodebookForMetric(rowCount int, metric seguepb.Metric) records {
 	var sample []float32
 	for serial := range rowCount {
 		sample = append(sample, makeVector(-serial)...)
 	}
 	var err error
 	c.codebook, err = ivf.Train(c.t.Context(), sample, ivf.TrainConfig{
-		Dimension: testDimension, Metric: seguepb.Metric_METRIC_L2, CollectionRowCount: rowCount, Seed: uint64(len(c.history)), Parallelism: 1,
+		Dimension: testDimension, Metric: metric, CollectionRowCount: rowCount, Seed: uint64(len(c.history)), Parallelism: 1,
 	})
 	require.NoError(c.t, err)
 	return c.commit(func(collection *seguepb.CollectionRecord, _ *seguepb.ShardContents) {

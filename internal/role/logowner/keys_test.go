@@ -43,8 +43,10 @@ func TestOwnershipKeyIsReadOnlyUnderACurrentLeader(t *testing.T) {
 
 func TestOwnershipKeyIsReadWithoutALeaderIfEveryCoordinatorConfirmsTheEtcd(t *testing.T) {
 	confirmEtcd := func(context.Context) bool { return true }
-	keys := guardedKeys{constantKeys{}, &node.Freshness{}, func() bool { return false }, confirmEtcd}
-	value, err := keys.GetValue(t.Context(), "logs/0")
-	require.NoError(t, err)
-	require.Equal(t, "owner", string(value))
+	for _, isLeaderSilent := range []bool{false, true} {
+		keys := guardedKeys{constantKeys{}, &node.Freshness{}, func() bool { return isLeaderSilent }, confirmEtcd}
+		value, err := keys.GetValue(t.Context(), "logs/0")
+		require.NoError(t, err)
+		require.Equal(t, "owner", string(value))
+	}
 }

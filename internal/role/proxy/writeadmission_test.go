@@ -116,13 +116,14 @@ func (o writeOverload) measureSmallWrites(t *testing.T, duration time.Duration) 
 
 const maxSmallWriteDuration = 3 * time.Second
 
-// burstWriteCount is the number of small writes that can precede or follow the initial burst.
-const burstWriteCount = 2
+// getBurstDuration returns the time in which the log commits one write of each client.
+func (o writeOverload) getBurstDuration() time.Duration {
+	return time.Duration(o.clientCount*o.writeBytes) * time.Second / time.Duration(o.mibPerSecond<<20)
+}
 
 // slowLogOverloads start with a burst that the log cannot commit within maxSmallWriteDuration.
 var slowLogOverloads = []writeOverload{{30, 128, 2 << 20, 1}, {30, 16, 16 << 20, 1}, {30, 2000, 128 << 10, 2}}
 
-// TestKnownBugSmallWriteWaitsForAnAdmittedBurst has the durations that this test leaves out.
 func TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite(t *testing.T) {
 	t.Parallel()
 	for _, overload := range append([]writeOverload{{400, 128, 2 << 20, 1}}, slowLogOverloads...) {
@@ -130,7 +131,8 @@ func TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				durations := overload.measureSmallWrites(t, 30*time.Second)
 				if slices.Contains(slowLogOverloads, overload) {
-					durations = durations[burstWriteCount:]
+					// The second write follows the burst. TestKnownBugSmallWriteWaitsForAnAdmittedBurst subtracts nothing.
+					durations[1] -= overload.getBurstDuration()
 				}
 				require.Less(t, slices.Max(durations), maxSmallWriteDuration)
 			})
@@ -139,11 +141,12 @@ func TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite(t *testing.T) {
 }
 
 func TestKnownBugSmallWriteWaitsForAnAdmittedBurst(t *testing.T) {
+	t.Parallel()
 	for _, overload := range slowLogOverloads {
 		t.Run(fmt.Sprintf("%+v", overload), func(t *testing.T) {
 			var violation error
 			synctest.Test(t, func(t *testing.T) {
-				longest := slices.Max(overload.measureSmallWrites(t, maxSmallWriteDuration)[:burstWriteCount])
+				longest := slices.Max(overload.measureSmallWrites(t, 30*time.Second))
 				if longest >= maxSmallWriteDuration {
 					violation = fmt.Errorf("a small write took %s, expected less than %s", longest, maxSmallWriteDuration)
 				}

@@ -95,7 +95,7 @@ func TestLargeResultsWaitUntilEarlierOnesAreSent(t *testing.T) {
 
 // testMemory replaces the measurements of a component, and records its requests.
 type testMemory struct {
-	limitBytes, heapBytes atomic.Int64
+	limitBytes, heapBytes, unflushedLimitBytes atomic.Int64
 	// flushedIDs has the collections of the flush requests as keys.
 	flushedIDs       sync.Map
 	refusedLogsCount atomic.Int64
@@ -105,11 +105,12 @@ type testMemory struct {
 func runWithMemory(t *testing.T, test func(*fixture, *testMemory)) {
 	m := &testMemory{}
 	m.limitBytes.Store(1 << 30)
+	m.unflushedLimitBytes.Store(2 * measurementStepBytes)
 	runWithConfiguredFixture(t, func(c *component) {
 		c.budget.GetLimitBytes, c.budget.ReadHeapBytes, c.budget.CollectGarbage = m.limitBytes.Load, m.heapBytes.Load, func() {}
 		c.unflushed.flushCollection = func(collectionID uint64) { m.flushedIDs.Store(collectionID, true) }
 		c.unflushed.refuseWrites = func(uint32) { m.refusedLogsCount.Add(1) }
-		c.unflushed.getLimitBytes = func() int64 { return 2 * measurementStepBytes }
+		c.unflushed.getLimitBytes = m.unflushedLimitBytes.Load
 	}, func(f *fixture) { test(f, m) })
 }
 
@@ -149,6 +150,34 @@ func TestReplicaAtTheUnflushedLimitRefusesWritesAndAnswersReads(t *testing.T) {
 
 func TestReplicaAtTheUnflushedLimitRequestsAFlushAndWaitsForIt(t *testing.T) {
 	runWithMemory(t, func(f *fixture, m *testMemory) {
+		// The heap has room for a load of two rows, and not for a copy of the unflushed rows.
+		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Required) - measurementStepBytes)
+		// A large chunk takes 5 measurementStepBytes, which is just below three quarters of this limit.
+		m.unflushedLimitBytes.Store(7 * measurementStepBytes)
+		f.appendLargeChunk(record.Delete, largeRowCount)
+		f.assignManifest(f.updateManifest(func(*seguepb.Manifest) {}))
+		held := f.getReplica()
+		require.False(f.t, m.hasFlushRequest(collectionID))
+		require.False(f.t, held.buildReport().GetLagging())
+		f.appendLargeChunk(record.Delete, 2*largeRowCount)
+		time.Sleep(2 * time.Second)
+		// The segment has the keys 1 and 2.
+		flushed := f.commitManifest(segmentv1.Codec{})
+
+		f.appendLargeChunk(record.Insert, largeRowCount)
+		time.Sleep(2 * time.Second)
+		require.EqualValues(f.t, 3, held.shard.GetEndSequence())
+		require.True(f.t, held.buildReport().GetLagging())
+		require.True(f.t, m.hasFlushRequest(collectionID))
+
+		f.assignManifest(flushed)
+		require.False(f.t, held.buildReport().GetLagging())
+		f.requireRowCount(true, 2+largeRowCount)
+	})
+}
+
+func TestReplicaWhoseAwaitedBatchExceedsTheUnflushedLimitLagsUntilTheNextFlush(t *testing.T) {
+	runWithMemory(t, func(f *fixture, m *testMemory) {
 		// The heap has room for a load of one row, and not for a copy of the unflushed rows.
 		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Required) - measurementStepBytes)
 		f.assignManifest(f.updateManifest(func(*seguepb.Manifest) {}))
@@ -167,6 +196,7 @@ func TestReplicaAtTheUnflushedLimitRequestsAFlushAndWaitsForIt(t *testing.T) {
 
 		f.assignManifest(flushed)
 		f.requireRowCount(true, 1+largeRowCount)
+		require.True(f.t, held.buildReport().GetLagging())
 		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
 		require.False(f.t, held.buildReport().GetLagging())
 	})
