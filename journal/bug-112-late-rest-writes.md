@@ -23,4 +23,7 @@ exists without the client. Stalls under 400 ms and stalled catalog calls are not
 the client writes B, then sends A on the idle connection, and waits. The servers receive the same bytes at the same times. The row must end as B in 1, and as A in 2. A refusal in 2 would refuse every write on a
 reused connection, and the same pair exists for a new connection that is delayed with its request. An exchange with the client would tell them apart, but HTTP/1 obliges a client to none. This proof does not cover stalls that the proxy can observe.
 
+**A redirect closes none of this.** It is such an exchange, but curl, httpx, `urllib` and Java's `HttpClient` follow none by default, and execution 2 is their ordinary use. `User-Agent` does not
+show whether a client follows one, since that is a setting. A slow upload would be as slow after each redirect.
+
 **A false stall** is [BUG-721](bug-721-spare-rest-connection.md).

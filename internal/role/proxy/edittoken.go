@@ -50,6 +50,11 @@ func withEditToken[Client, Request, Response any](
 			}
 			newToken := cmp.Or(trailer.Get(precondition.TokenKey)...)
 			if status.Code(err) != codes.Aborted || newToken == "" {
+				// The leader has stored no change, so a redirect repeats none.
+				if status.Code(err) == codes.Aborted && tokens.attempted == "" && !getStallTime(ctx).IsZero() {
+					recordRESTConflict(ctx)
+					return nil, err
+				}
 				tokens.attempted = cmp.Or(tokens.attempted, tokens.current)
 				return response, err
 			}

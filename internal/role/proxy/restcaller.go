@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
+	"path"
 	"time"
 
 	"github.com/segue-db/segue/internal/transport/rawsocket"
@@ -20,11 +22,12 @@ const minStallDuration = 400 * time.Millisecond
 // requestArrival describes the current request of one REST connection. Only its handler uses it.
 type requestArrival struct {
 	// socket is below TLS, which returns only whole records. It is nil for a connection without a descriptor.
-	socket *rawsocket.Conn
-	// acceptTime is zero after the first request. A pause between requests cannot be told from idleness.
-	acceptTime time.Time
+	socket     *rawsocket.Conn
+	connection restConnection
 	// stallTime is the start of the request's first stall, or zero.
 	stallTime time.Time
+	// hasConflict is set if a log or the leader has refused the token of stallTime.
+	hasConflict bool
 }
 
 type requestArrivalKey struct{}
@@ -34,6 +37,7 @@ type restConnection struct{ *prefixedConnection }
 
 // Write follows the last byte of a request, since the HTTP server discards an unread body before it responds.
 func (c restConnection) Write(data []byte) (int, error) {
+	c.acceptTime = time.Time{}
 	if socket, hasDescriptor := getSocket(c.Conn).(*rawsocket.Conn); hasDescriptor {
 		socket.ResetFirstByteTime()
 	}
@@ -47,22 +51,50 @@ func newRESTConnectionContext(ctx context.Context, connection net.Conn) context.
 	if hasDescriptor {
 		ctx = unary.WithCallerCheck(ctx, socket.CheckPeerOpen)
 	}
-	return context.WithValue(ctx, requestArrivalKey{}, &requestArrival{socket: socket, acceptTime: accepted.acceptTime})
+	return context.WithValue(ctx, requestArrivalKey{}, &requestArrival{socket: socket, connection: accepted})
 }
 
-// observeArrival returns a copy of request whose stalls getStallTime reports.
-func observeArrival(request *http.Request) *http.Request {
+// observeArrival returns a copy of request whose stalls getStallTime reports, and the writer of its response.
+func observeArrival(writer http.ResponseWriter, request *http.Request) (http.ResponseWriter, *http.Request) {
 	arrival := request.Context().Value(requestArrivalKey{}).(*requestArrival)
-	acceptTime := arrival.acceptTime
-	*arrival = requestArrival{socket: arrival.socket}
-	if !acceptTime.IsZero() {
-		arrival.recordWait(acceptTime)
+	arrival.stallTime, arrival.hasConflict = time.Time{}, false
+	if acceptTime := arrival.connection.acceptTime; !acceptTime.IsZero() {
+		if arrival.recordWait(acceptTime); !arrival.stallTime.IsZero() {
+			writer = redirectingWriter{writer, arrival, request.URL}
+		}
 	} else if arrival.socket != nil && arrival.socket.GetFirstByteTime() != nil {
 		arrival.recordWait(*arrival.socket.GetFirstByteTime())
 	}
 	observed := *request
 	observed.Body = observedBody{request.Body, arrival}
-	return &observed
+	return writer, &observed
+}
+
+// redirectingWriter answers a first request that has come long after its connection, which may have been idle in its
+// client's pool. It replaces the refusal after a conflict with a redirect: only a client that still waits follows it.
+type redirectingWriter struct {
+	http.ResponseWriter
+	arrival    *requestArrival
+	requestURL *url.URL
+}
+
+func (w redirectingWriter) WriteHeader(statusCode int) {
+	if statusCode == http.StatusServiceUnavailable && w.arrival.hasConflict {
+		// A relative reference keeps the scheme, host and path prefix of a reverse proxy.
+		location := url.URL{Path: path.Base(w.requestURL.Path), RawQuery: w.requestURL.RawQuery}
+		w.Header().Set("Location", location.String())
+		statusCode = http.StatusTemporaryRedirect
+	}
+	w.ResponseWriter.WriteHeader(statusCode)
+}
+
+// Unwrap serves http.ResponseController.
+func (w redirectingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func recordRESTConflict(ctx context.Context) {
+	if arrival, isREST := ctx.Value(requestArrivalKey{}).(*requestArrival); isREST {
+		arrival.hasConflict = true
+	}
 }
 
 func (a *requestArrival) recordWait(startTime time.Time) {

@@ -19,6 +19,7 @@ import (
 	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/wal"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
@@ -35,8 +36,8 @@ func connectWrappedREST(t *testing.T, wrap func(net.Listener) net.Listener, hand
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := &http.Server{ConnContext: newRESTConnectionContext, ReadHeaderTimeout: time.Minute}
-	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		if request = observeArrival(request); request.URL.Path != "/unread" {
+	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, request = observeArrival(writer, request); request.URL.Path != "/unread" {
 			_, err := io.ReadAll(request.Body)
 			assert.NoError(t, err)
 		}
@@ -157,7 +158,83 @@ func TestIdleTimeAfterAnUnreadBodyIsNoStall(t *testing.T) {
 	}
 }
 
-func TestKnownBugFirstRESTWriteOnASpareConnectionIsRefused(t *testing.T) {
+func TestIdleTimeAfterAnOptionsRequestIsNoStall(t *testing.T) {
+	stallTimes := make(chan time.Time, 1)
+	connection := connectREST(t, func(ctx context.Context) { stallTimes <- getStallTime(ctx) })
+	// The HTTP server answers this request without its handler.
+	sendRESTRequest(t, connection, "OPTIONS * HTTP/1.1\r\nHost: test\r\n\r\n")
+	time.Sleep(2 * minStallDuration)
+	sendTime := time.Now()
+	sendRESTRequest(t, connection, restRequest)
+	stallTime := <-stallTimes
+	assert.True(t, stallTime.IsZero() || stallTime.After(sendTime), "a stall precedes its request")
+}
+
+// newStalledContext returns the context of a REST request whose stall begins now.
+func (f *logFixture) newStalledContext() context.Context {
+	// The owner's history of tokens has a resolution of 10 ms.
+	time.Sleep(50 * time.Millisecond)
+	ctx := context.WithValue(f.Context(), requestArrivalKey{}, &requestArrival{stallTime: time.Now()})
+	time.Sleep(minStallDuration)
+	return ctx
+}
+
+func (f *logFixture) upsertInContext(ctx context.Context, w *writer, value float32, keys ...int64) error {
+	mutation := record.Mutation{Operation: record.Upsert, Rows: makeRows(value, keys...)}
+	_, err := w.Write(ctx, &milvusapi.WriteRequest{Collection: f.collection, Mutation: mutation})
+	return err
+}
+
+var keysOfBothLogs = []int64{1, 2, 3, 4, 5, 6, 7, 8}
+
+func TestStalledRESTWriteWithAConflictInOneLogWritesToNoLog(t *testing.T) {
+	f := startLogFixture(t)
+	w := f.addWriter()
+	require.NoError(t, f.upsertRows(w, 2, keysOfBothLogs...))
+	ctx := f.newStalledContext()
+	require.NoError(t, f.upsertRows(w, 2, 7))
+	require.ErrorIs(t, f.upsertInContext(ctx, w, 1, keysOfBothLogs...), milvusapi.ErrUnavailable)
+	for _, key := range keysOfBothLogs {
+		assert.EqualValues(t, 2, f.readValue(key))
+	}
+}
+
+// pausingLogs calls beforeAppend between the reservations of a write and its appends.
+type pausingLogs struct {
+	logAppender
+	beforeAppend func()
+}
+
+func (l pausingLogs) AppendInBatches(ctx context.Context, requests []*wal.Request) bool {
+	l.beforeAppend()
+	return l.logAppender.AppendInBatches(ctx, requests)
+}
+
+func TestWriteThatFollowsTheReservationOfAStalledRESTWriteWaitsForIt(t *testing.T) {
+	f := startLogFixture(t)
+	stalled, other := f.addWriter(), f.addWriter()
+	require.NoError(t, f.upsertRows(other, 3, keysOfBothLogs...))
+	confirmations, results := make(chan struct{}, maxTokenCount), make(chan error, 1)
+	other.confirmCaller = func(context.Context) error {
+		confirmations <- struct{}{}
+		return nil
+	}
+	stalled.logs = pausingLogs{stalled.logs, func() {
+		go func() {
+			results <- f.upsertRows(other, 2, 7)
+			close(confirmations)
+		}()
+		// The second confirmation follows the response to the first attempt.
+		<-confirmations
+		<-confirmations
+	}}
+	require.NoError(t, f.upsertInContext(f.newStalledContext(), stalled, 1, keysOfBothLogs...))
+	require.NoError(t, <-results)
+	assert.EqualValues(t, 1, f.readValue(1))
+	assert.EqualValues(t, 2, f.readValue(7))
+}
+
+func TestKnownBugFirstRESTWriteOnASpareConnectionNeedsARedirect(t *testing.T) {
 	err := startLogFixture(t).delayRESTUpsert(0, 0, 7)
 	if err != nil {
 		require.ErrorIs(t, err, milvusapi.ErrUnavailable)

@@ -88,7 +88,8 @@ func getSocket(connection net.Conn) unary.Socket {
 // prefixedConnection returns prefix before the input of its connection.
 type prefixedConnection struct {
 	net.Conn
-	prefix     []byte
+	prefix []byte
+	// acceptTime is zero after the first REST response. A pause between requests cannot be told from idleness.
 	acceptTime time.Time
 }
 
