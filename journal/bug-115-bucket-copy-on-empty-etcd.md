@@ -30,18 +30,39 @@ A starting node could also be the witness of another on the same copy, just befo
 
 **Cost.** An operator who changes the store's address and empties etcd in one stop must delete `bucket-names/`.
 
+## An outdated replica with the cluster's own etcd
+
+A stopped cluster that kept its etcd started on a replica with the same name and modification times, however old that was.
+
+**Fix.** The leader keeps in etcd each log's reported end, the revisions of the directory and the cluster record, and the hashes of its nodes' endpoints. A node without a witness, and with
+another endpoint, exits with 77 if its bucket is behind one of these values. After a move, the previous endpoint counts as another one.
+
+| Correct start | Why it passes |
+| --- | --- |
+| After a crash, a rollback, or a term of a released leader | A value reaches etcd only after the bucket, so it can only be too low. |
+| On a replaced etcd, as in the documented move | No value exists. |
+| After a restore in place | The endpoint is listed. The next leader stores the lower values. |
+
+A separate counter in the bucket was rejected: it needs a PUT per update, and a replica can have it without the chunks.
+
+**Tests.** `TestReplicaOfTheBucketIsRefusedUnlessItHasEveryRecordedChange`, `TestBucketThatIsRestoredInPlaceIsAcceptedWithTheSameEtcd` and `TestLeaderStoresTheBucketProgressInEtcd`.
+On real processes, all ten nodes refused a replica that lacked a write from 1.5 s before the crash. They accepted a current replica, then refused the original, and accepted a restore in place.
+
+**Cost.** Four reads of etcd per second, and up to four small writes. One listing per log in a start at a new endpoint.
+
 ## What remains
 
 While no other node runs, three kinds of copy pass. Each gives a node the same responses as a correct start, so no check can separate them.
 
 | Copy | The correct start that it equals |
 | --- | --- |
-| Taken before a node of this release had started | The first start of this release |
+| Taken before a node of this release had started, and used with an empty etcd | The first start of this release |
 | At the same endpoint | A restore in place |
-| With the same name and modification times, used with the cluster's own etcd | A new address of the store, after a crash at the time of the copy |
+| With the same name and modification times, and with every change that etcd has recorded | A new address of the store, after a crash at the time of the copy |
 
-A counter that the leader stores in both etcd and the bucket would expose a copy that is older than its last update. It cannot cover each write, since writes must continue without etcd, so it was not built.
+The last kind can lack the writes of about the last second, or of an outage of etcd or of the coordinators. etcd cannot cover each write, since writes must continue without it.
+The check also reads only the last chunk of each log, and no collection record or manifest. A replica with a gap before that chunk starts, and the audits treat the gap as damage.
 
 **A failed attempt.** Refusing every unknown endpoint refused the last kind, and also a cluster whose store had only changed its address:
 `TestBucketIsAcceptedAfterARestoreInPlaceAndThroughAnotherEndpoint` failed. A standalone node never has a witness, so each such change would stop it.
-`TestKnownBugCopyWithTheSameNameAndModificationTimesIsAccepted` shows the last kind.
+`TestKnownBugReplicaThatLacksOnlyUnrecordedWritesIsAccepted` shows the last kind.

@@ -141,9 +141,11 @@ type NodeRegistration struct {
 	GateChecked bool   `protobuf:"varint,9,opt,name=gate_checked,json=gateChecked,proto3" json:"gate_checked,omitempty"`
 	CoreCount   uint32 `protobuf:"varint,10,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
 	// A feature.Set.
-	Features      uint64 `protobuf:"varint,15,opt,name=features,proto3" json:"features,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Features uint64 `protobuf:"varint,15,opt,name=features,proto3" json:"features,omitempty"`
+	// The first 8 bytes of the SHA-256 of --s3-endpoint, or 0 for an earlier release.
+	BucketEndpointHash uint64 `protobuf:"fixed64,16,opt,name=bucket_endpoint_hash,json=bucketEndpointHash,proto3" json:"bucket_endpoint_hash,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeRegistration) Reset() {
@@ -249,6 +251,13 @@ func (x *NodeRegistration) GetCoreCount() uint32 {
 func (x *NodeRegistration) GetFeatures() uint64 {
 	if x != nil {
 		return x.Features
+	}
+	return 0
+}
+
+func (x *NodeRegistration) GetBucketEndpointHash() uint64 {
+	if x != nil {
+		return x.BucketEndpointHash
 	}
 	return 0
 }
@@ -1872,6 +1881,78 @@ func (x *Assignment) GetCoordinatorIds() []string {
 	return nil
 }
 
+// Lower bounds of what the bucket has stored. The leader keeps them in etcd, so that a starting node recognizes an
+// outdated copy of the bucket.
+type BucketProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// NodeRegistration.bucket_endpoint_hash of the nodes since the cluster last moved to another endpoint.
+	EndpointHashes    []uint64 `protobuf:"fixed64,1,rep,packed,name=endpoint_hashes,json=endpointHashes,proto3" json:"endpoint_hashes,omitempty"`
+	ClusterRevision   uint64   `protobuf:"varint,2,opt,name=cluster_revision,json=clusterRevision,proto3" json:"cluster_revision,omitempty"`
+	DirectoryRevision uint64   `protobuf:"varint,3,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
+	// By log; 0 until its owner has reported.
+	LogEndSequences []uint64 `protobuf:"varint,4,rep,packed,name=log_end_sequences,json=logEndSequences,proto3" json:"log_end_sequences,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *BucketProgress) Reset() {
+	*x = BucketProgress{}
+	mi := &file_seguepb_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketProgress) ProtoMessage() {}
+
+func (x *BucketProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketProgress.ProtoReflect.Descriptor instead.
+func (*BucketProgress) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *BucketProgress) GetEndpointHashes() []uint64 {
+	if x != nil {
+		return x.EndpointHashes
+	}
+	return nil
+}
+
+func (x *BucketProgress) GetClusterRevision() uint64 {
+	if x != nil {
+		return x.ClusterRevision
+	}
+	return 0
+}
+
+func (x *BucketProgress) GetDirectoryRevision() uint64 {
+	if x != nil {
+		return x.DirectoryRevision
+	}
+	return 0
+}
+
+func (x *BucketProgress) GetLogEndSequences() []uint64 {
+	if x != nil {
+		return x.LogEndSequences
+	}
+	return nil
+}
+
 // When the running grace periods of garbage collection began. The leader keeps them in etcd for its successor.
 type GraceTimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1883,7 +1964,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1976,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1989,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -1931,7 +2012,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2024,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2037,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -1993,7 +2074,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2086,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2099,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -2055,7 +2136,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2148,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2161,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -2118,7 +2199,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x15seguepb/control.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\x1a\x11seguepb/log.proto\"2\n" +
 	"\fVersionRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
-	"\x03max\x18\x02 \x01(\rR\x03max\"\xe4\x04\n" +
+	"\x03max\x18\x02 \x01(\rR\x03max\"\x96\x05\n" +
 	"\x10NodeRegistration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -2134,7 +2215,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
 	"core_count\x18\n" +
 	" \x01(\rR\tcoreCount\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x01(\x04R\bfeatures\x1aT\n" +
+	"\bfeatures\x18\x0f \x01(\x04R\bfeatures\x120\n" +
+	"\x14bucket_endpoint_hash\x18\x10 \x01(\x06R\x12bucketEndpointHash\x1aT\n" +
 	"\x11ReadVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
@@ -2321,7 +2403,12 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x13has_lost_query_node\x18\x06 \x01(\bR\x10hasLostQueryNode\x12)\n" +
 	"\x0ehas_query_peer\x18\a \x01(\bH\x00R\fhasQueryPeer\x88\x01\x01\x12'\n" +
 	"\x0fcoordinator_ids\x18\b \x03(\tR\x0ecoordinatorIdsB\x11\n" +
-	"\x0f_has_query_peer\"\xaf\x01\n" +
+	"\x0f_has_query_peer\"\xbf\x01\n" +
+	"\x0eBucketProgress\x12'\n" +
+	"\x0fendpoint_hashes\x18\x01 \x03(\x06R\x0eendpointHashes\x12)\n" +
+	"\x10cluster_revision\x18\x02 \x01(\x04R\x0fclusterRevision\x12-\n" +
+	"\x12directory_revision\x18\x03 \x01(\x04R\x11directoryRevision\x12*\n" +
+	"\x11log_end_sequences\x18\x04 \x03(\x04R\x0flogEndSequences\"\xaf\x01\n" +
 	"\n" +
 	"GraceTimes\x12D\n" +
 	"\vcollections\x18\x01 \x03(\v2\".segue.GraceTimes.CollectionsEntryR\vcollections\x1a[\n" +
@@ -2372,7 +2459,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(*VersionRange)(nil),            // 1: segue.VersionRange
@@ -2396,72 +2483,73 @@ var file_seguepb_control_proto_goTypes = []any{
 	(*CollectionRequest)(nil),       // 19: segue.CollectionRequest
 	(*CollectionState)(nil),         // 20: segue.CollectionState
 	(*Assignment)(nil),              // 21: segue.Assignment
-	(*GraceTimes)(nil),              // 22: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 23: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 24: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 25: segue.DrainRecord
-	nil,                             // 26: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 27: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 28: segue.NodeReport.FilterUsesEntry
-	nil,                             // 29: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 30: segue.Routing.AliasesEntry
-	nil,                             // 31: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 32: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 33: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 34: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 35: segue.GraceTimes.CollectionsEntry
-	nil,                             // 36: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 37: segue.LogReport
-	(*ClusterRecord)(nil),           // 38: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 39: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 40: segue.CollectionRecord
-	(*Manifest)(nil),                // 41: segue.Manifest
-	(*PathStep)(nil),                // 42: segue.PathStep
-	(*Schema)(nil),                  // 43: segue.Schema
-	(*Segment)(nil),                 // 44: segue.Segment
-	(*Shard)(nil),                   // 45: segue.Shard
-	(Metric)(0),                     // 46: segue.Metric
+	(*BucketProgress)(nil),          // 22: segue.BucketProgress
+	(*GraceTimes)(nil),              // 23: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 24: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 25: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 26: segue.DrainRecord
+	nil,                             // 27: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 28: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 29: segue.NodeReport.FilterUsesEntry
+	nil,                             // 30: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 31: segue.Routing.AliasesEntry
+	nil,                             // 32: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 33: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 34: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 35: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 36: segue.GraceTimes.CollectionsEntry
+	nil,                             // 37: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 38: segue.LogReport
+	(*ClusterRecord)(nil),           // 39: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 40: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 41: segue.CollectionRecord
+	(*Manifest)(nil),                // 42: segue.Manifest
+	(*PathStep)(nil),                // 43: segue.PathStep
+	(*Schema)(nil),                  // 44: segue.Schema
+	(*Segment)(nil),                 // 45: segue.Segment
+	(*Shard)(nil),                   // 46: segue.Shard
+	(Metric)(0),                     // 47: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
-	26, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	27, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	27, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	28, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	2,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	4,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	37, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
-	28, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	24, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	29, // 7: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	38, // 8: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	39, // 9: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	38, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
+	29, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	25, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	30, // 7: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	39, // 8: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	40, // 9: segue.NodeDirective.logs:type_name -> segue.LogAssignment
 	6,  // 10: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
 	9,  // 11: segue.NodeDirective.routing:type_name -> segue.Routing
-	40, // 12: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	41, // 13: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	41, // 12: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	42, // 13: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
 	7,  // 14: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
 	8,  // 15: segue.FilterUses.uses:type_name -> segue.FilterUse
 	0,  // 16: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	42, // 17: segue.FilterUse.path:type_name -> segue.PathStep
+	43, // 17: segue.FilterUse.path:type_name -> segue.PathStep
 	10, // 18: segue.Routing.collections:type_name -> segue.CollectionRoute
-	30, // 19: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	31, // 20: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	40, // 21: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	31, // 19: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	32, // 20: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	41, // 21: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
 	11, // 22: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	43, // 23: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	32, // 24: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	33, // 25: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	34, // 26: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	44, // 27: segue.CollectionState.segments:type_name -> segue.Segment
-	24, // 28: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	25, // 29: segue.Assignment.drains:type_name -> segue.DrainRecord
-	35, // 30: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	36, // 31: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	45, // 32: segue.ShardAssignment.shard:type_name -> segue.Shard
+	44, // 23: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	33, // 24: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	34, // 25: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	35, // 26: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	45, // 27: segue.CollectionState.segments:type_name -> segue.Segment
+	25, // 28: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	26, // 29: segue.Assignment.drains:type_name -> segue.DrainRecord
+	36, // 30: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	37, // 31: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	46, // 32: segue.ShardAssignment.shard:type_name -> segue.Shard
 	2,  // 33: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
 	1,  // 34: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
 	1,  // 35: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
 	7,  // 36: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	46, // 37: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	23, // 38: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	47, // 37: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	24, // 38: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
 	3,  // 39: segue.Coordinator.Sync:input_type -> segue.NodeReport
 	12, // 40: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
 	14, // 41: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
@@ -2505,7 +2593,7 @@ func file_seguepb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,7 +45,7 @@ func (p *process) recordBucketName(ctx context.Context, hasWitness, isEtcdEmpty 
 func (p *process) recordBucketLocation(
 	ctx context.Context, nameObject objstore.ObjectInfo, objects []objstore.ObjectInfo, hasWitness, isEtcdEmpty bool,
 ) error {
-	endpointPrefix := fmt.Sprintf("%s=%.8x=", nameObject.Key, sha256.Sum256([]byte(p.config.S3.Endpoint)))
+	endpointPrefix := fmt.Sprintf("%s=%016x=", nameObject.Key, hashEndpoint(p.config.S3.Endpoint))
 	timeSuffix := fmt.Sprintf("=%d", nameObject.ModifiedUnixSeconds)
 	var locationKeys []string
 	for _, object := range objects {
@@ -62,6 +63,11 @@ func (p *process) recordBucketLocation(
 		return p.createBucketMarker(ctx, key)
 	}
 	return nil
+}
+
+func hashEndpoint(endpoint string) uint64 {
+	digest := sha256.Sum256([]byte(endpoint))
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // createBucketMarker stores an object whose content is its key below catalog.BucketNamesPrefix.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/dev/emulatortest"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -97,14 +95,4 @@ func TestBucketIsAcceptedAfterARestoreInPlaceAndThroughAnotherEndpoint(t *testin
 	store.config.Endpoint = strings.Replace(store.config.Endpoint, "127.0.0.1", "localhost", 1)
 	require.NoError(t, store.recordBucketName(false))
 	require.Len(t, store.readMarkers(), 4, "the name and three locations")
-}
-
-func TestKnownBugCopyWithTheSameNameAndModificationTimesIsAccepted(t *testing.T) {
-	var violation error
-	if err := startCopy(t, 0).recordBucketName(false); err == nil {
-		violation = errors.New("a node without a witness has accepted a replica of its bucket at another endpoint")
-	} else {
-		require.ErrorIs(t, err, ErrBucketCopy)
-	}
-	knownbug.ExpectFailure(t, "BUG-115", violation)
 }

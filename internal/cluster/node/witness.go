@@ -47,7 +47,12 @@ func (p *process) checkBucket(ctx context.Context, others []*seguepb.NodeRegistr
 		return err
 	}
 	hasCheckedWitness := slices.ContainsFunc(witnesses, (*seguepb.NodeRegistration).GetGateChecked)
-	err = p.recordBucketName(ctx, hasCheckedWitness, knownName == nil)
+	if !hasCheckedWitness {
+		err = p.checkBucketProgress(ctx)
+	}
+	if err == nil {
+		err = p.recordBucketName(ctx, hasCheckedWitness, knownName == nil)
+	}
 	if errors.Is(err, ErrBucketCopy) && len(witnesses) > 0 {
 		// The caller retries until the starting witness has passed its own check, or has exited.
 		return fmt.Errorf("node %s has not finished its check of the bucket", witnesses[0].GetId())

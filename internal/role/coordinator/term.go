@@ -111,6 +111,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.running.Go(t.pollCluster)
 	t.running.Go(t.pollRegistrations)
 	t.running.Go(t.storeAssignments)
+	t.running.Go(t.recordBucketProgress)
 	return t, nil
 }
 

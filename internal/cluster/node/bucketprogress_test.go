@@ -1,0 +1,87 @@
+package node
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+// newReplicaFixture returns a node whose etcd knows the bucket's name, and whose bucket has the markers of another
+// endpoint. Log 0 ends with chunk 4, log 1 is trimmed up to its end of 9, and the directory has revision 1.
+func newReplicaFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	original := &markerStore{t: t, config: f.config.S3}
+	original.config.Endpoint = strings.Replace(original.config.Endpoint, "127.0.0.1", "localhost", 1)
+	require.NoError(t, original.recordBucketName(false))
+	_, err := f.bucket.UpdateCluster(t.Context(), func(cluster *seguepb.ClusterRecord) error {
+		cluster.ClusterId, cluster.Gate, cluster.LogCount, cluster.ConvertedGeneration = "test", gate.New(1), 3, 1
+		return nil
+	})
+	require.NoError(t, err)
+	_, err = catalog.LoadMirror(t.Context(), f.bucket, 1)
+	require.NoError(t, err)
+	require.NoError(t, objstore.Create(t.Context(), original.connect(), catalog.FormatChunkKey(0, 4), []byte("chunk"), nil))
+	_, err = f.bucket.RaiseTrimPoint(t.Context(), 1, 9)
+	require.NoError(t, err)
+	require.NoError(t, f.registry.PutValue(t.Context(), bucketNameValue, []byte(f.config.S3.Bucket)))
+	return f
+}
+
+func (f *fixture) storeBucketProgress(progress *seguepb.BucketProgress) {
+	data, err := proto.Marshal(progress)
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.registry.PutValue(f.t.Context(), BucketProgressValue, data))
+}
+
+func TestReplicaOfTheBucketIsRefusedUnlessItHasEveryRecordedChange(t *testing.T) {
+	f := newReplicaFixture(t)
+	for missingChange, progress := range map[string]*seguepb.BucketProgress{
+		"chunk 5 of log 0":                 {LogEndSequences: []uint64{6, 9}},
+		"chunk 9 of log 1":                 {LogEndSequences: []uint64{5, 10}},
+		"chunk 1 of log 2":                 {LogEndSequences: []uint64{3, 4, 2}},
+		"revision 2 of the directory":      {DirectoryRevision: 2},
+		"revision 7 of the cluster record": {ClusterRevision: 7},
+	} {
+		f.storeBucketProgress(progress)
+		f.addNode(f.config.ID).requireRefusal(ErrBucketCopy, "it lacks "+missingChange)
+	}
+	require.Len(t, (&markerStore{t: t, config: f.config.S3}).readMarkers(), 2, "the name and the original's location")
+
+	f.storeBucketProgress(&seguepb.BucketProgress{ClusterRevision: 1, DirectoryRevision: 1, LogEndSequences: []uint64{5, 9, 0}})
+	f.startNode()
+	f.waitForStart()
+}
+
+func TestBucketThatIsRestoredInPlaceIsAcceptedWithTheSameEtcd(t *testing.T) {
+	f := newReplicaFixture(t)
+	f.storeBucketProgress(&seguepb.BucketProgress{
+		EndpointHashes:  []uint64{1, hashEndpoint(f.config.S3.Endpoint)},
+		ClusterRevision: 7, DirectoryRevision: 2, LogEndSequences: []uint64{50, 90, 7},
+	})
+	f.startNode()
+	f.waitForStart()
+}
+
+// The original bucket has chunk 5 of log 0, and the cluster has stopped before its leader recorded that.
+func TestKnownBugReplicaThatLacksOnlyUnrecordedWritesIsAccepted(t *testing.T) {
+	f := newReplicaFixture(t)
+	f.storeBucketProgress(&seguepb.BucketProgress{LogEndSequences: []uint64{5, 9}})
+	f.startNode()
+	var violation error
+	select {
+	case <-f.started:
+		violation = errors.New("a node without a witness has accepted a replica of its bucket at another endpoint")
+	case err := <-f.result:
+		require.ErrorIs(t, err, ErrBucketCopy)
+	}
+	knownbug.ExpectFailure(t, "BUG-115", violation)
+}

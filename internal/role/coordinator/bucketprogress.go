@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/node"
+)
+
+const bucketProgressInterval = 250 * time.Millisecond
+
+// recordBucketProgress keeps node.BucketProgressValue current until the term ends.
+func (t *term) recordBucketProgress() {
+	for syncutil.Sleep(t.ctx, bucketProgressInterval) {
+		if err := t.storeBucketProgress(); err != nil {
+			t.logger.Debug("cannot store the bucket's progress in etcd", "error", err)
+		}
+	}
+}
+
+// storeBucketProgress also replaces higher values, because a restore in place lowers each of them.
+func (t *term) storeBucketProgress() error {
+	stored := &seguepb.BucketProgress{}
+	data, err := t.registry.GetValue(t.ctx, node.BucketProgressValue)
+	if err == nil {
+		err = proto.Unmarshal(data, stored)
+	}
+	if err != nil {
+		return err
+	}
+	progress, ownHash := t.scheduler.getBucketProgress(), t.registration.GetBucketEndpointHash()
+	progress.ClusterRevision = t.keeper.GetCluster().GetHeader().GetRevision()
+	progress.DirectoryRevision = t.mirror.GetDirectory().GetHeader().GetRevision()
+	progress.EndpointHashes = append(progress.EndpointHashes, ownHash)
+	// After a move to another endpoint, the earlier ones may lead to the previous store.
+	if slices.Contains(stored.GetEndpointHashes(), ownHash) {
+		progress.EndpointHashes = append(progress.EndpointHashes, stored.GetEndpointHashes()...)
+	}
+	slices.Sort(progress.EndpointHashes)
+	progress.EndpointHashes = slices.Compact(progress.EndpointHashes)
+	if proto.Equal(progress, stored) {
+		return nil
+	}
+	if data, err = proto.Marshal(progress); err != nil {
+		return err
+	}
+	return t.registry.PutValue(t.ctx, node.BucketProgressValue, data)
+}
+
+// getBucketProgress returns the reported ends of the logs, and the endpoints of the live nodes.
+func (s *scheduler) getBucketProgress() *seguepb.BucketProgress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	progress := &seguepb.BucketProgress{}
+	for log := range s.logs {
+		progress.LogEndSequences = append(progress.LogEndSequences, s.logs[log].reportedEnd)
+	}
+	for _, member := range s.nodes {
+		if hash := member.registration.GetBucketEndpointHash(); member.live && hash != 0 {
+			progress.EndpointHashes = append(progress.EndpointHashes, hash)
+		}
+	}
+	return progress
+}
