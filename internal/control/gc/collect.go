@@ -47,6 +47,11 @@ type collectionState struct {
 	listDelay         time.Duration
 	unreferencedBytes uint64
 
+	// checkpoint is nil, or that of the last pass with remaining garbage. checkpointTime is its earliest next collection.
+	checkpoint             *checkpoint
+	checkpointTime         time.Time
+	isCollectingCheckpoint bool
+
 	// Every file outside snapshots is of cleanGeneration. While suspects is not nil, it has
 	// the unreferenced files that may not be of suspectGeneration.
 	cleanGeneration, suspectGeneration format.Generation
@@ -66,6 +71,10 @@ func (c *collectionState) applyChanges() {
 	c.listDelay, c.ListingRequestTime = jobs.OrphanListingDelay, time.Time{}
 }
 
+func (c *collectionState) getPassInterval() time.Duration {
+	return max(passInterval, time.Duration(len(c.Shards))*passIntervalPerShard)
+}
+
 // referencesOldFilesLocked reports whether a manifest or a running task can have a file of another generation.
 func (s *Service) referencesOldFilesLocked(collection *collectionState, generation format.Generation) bool {
 	for _, attempt := range s.runner.ListAttemptsLocked(collection.ID) {
@@ -81,6 +90,7 @@ func (s *Service) SchedulePassesLocked(now time.Time) {
 	for _, collection := range s.collections {
 		collection.applyChanges()
 		s.schedulePassLocked(collection, now)
+		s.scheduleCheckpointLocked(collection, now)
 	}
 }
 
@@ -117,7 +127,7 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 	}, func(err error) {
 		s.passCount--
 		collection.running = false
-		collection.passTime = time.Now().Add(max(passInterval, time.Duration(len(collection.Shards))*passIntervalPerShard))
+		collection.passTime = time.Now().Add(collection.getPassInterval())
 		collection.backoff.Record(err)
 		if err != nil {
 			collection.isPending = true
@@ -241,7 +251,7 @@ func (s *Service) listCollection(ctx context.Context, collection *collectionStat
 
 // readCollectionState fills an Input in the order that the package comment requires.
 func (s *Service) readCollectionState(ctx context.Context, collection *collectionState) (Input, error) {
-	input := Input{Listing: collection.listing, Epoch: s.cluster.Mirror.Epoch(), Pins: map[uint32]uint64{}}
+	input := Input{Listing: collection.listing, Epoch: s.cluster.Mirror.Epoch()}
 	s.cluster.Mutex.Lock()
 	input.GraceTimes = s.graceTimes[collection.ID].GetStartUnixMs()
 	for _, attempt := range s.runner.ListAttemptsLocked(collection.ID) {
@@ -260,22 +270,33 @@ func (s *Service) readCollectionState(ctx context.Context, collection *collectio
 		return input, err
 	}
 	input.CollectionRecords = s.cluster.Mirror.GetCollectionRecords(collection.ID)
+	var err error
+	input.Pins, err = s.readPins(input.CollectionRecords)
+	return input, err
+}
+
+// readPins returns the value of Input.Pins.
+func (s *Service) readPins(records catalog.CollectionRecords) (map[uint32]uint64, error) {
 	if !s.cluster.Host.HasCompletePins() {
-		return input, errors.New("a query node has not reported its pins")
+		return nil, errors.New("a query node has not reported its pins")
 	}
-	for shardID := range input.Manifests {
-		for _, replica := range s.cluster.Host.ListReplicas(collection.ID, shardID) {
-			if pin, known := input.Pins[shardID]; !known || replica.Report.GetPinnedRevision() < pin {
-				input.Pins[shardID] = replica.Report.GetPinnedRevision()
+	pins := map[uint32]uint64{}
+	for shardID := range records.Manifests {
+		for _, replica := range s.cluster.Host.ListReplicas(records.ID, shardID) {
+			if pin, known := pins[shardID]; !known || replica.Report.GetPinnedRevision() < pin {
+				pins[shardID] = replica.Report.GetPinnedRevision()
 			}
 		}
 	}
-	return input, nil
+	return pins, nil
 }
 
 func (s *Service) applyPlan(ctx context.Context, collection *collectionState, input Input, plan Plan) error {
 	deletedKeys, intentError := s.storeIntent(ctx, collection, input, plan)
 	if err := errors.Join(intentError, s.deleteFiles(ctx, collection.ID, deletedKeys)); err != nil {
+		return err
+	}
+	if err := s.recordCheckpoint(ctx, collection, input, plan); err != nil {
 		return err
 	}
 	for shardID, keys := range plan.ReleasedKeys {

@@ -19,8 +19,8 @@ type Service struct {
 	gracePeriod time.Duration
 
 	// The cluster's mutex guards the following fields.
-	collections map[uint64]*collectionState
-	passCount   int
+	collections                   map[uint64]*collectionState
+	passCount, checkpointJobCount int
 	// graceTimes is nil until those of the previous leader have been read. Its values are never modified.
 	graceTimes map[uint64]*seguepb.CollectionGraceTimes
 }

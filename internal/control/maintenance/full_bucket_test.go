@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -45,7 +46,17 @@ func TestOutputOfAFailedTaskIsDeletedFromAFullBucket(t *testing.T) {
 	})
 }
 
-// checkEarlierGarbageIsDeleted fails the PUTs under prefix, with an error that is retried, from a second compaction on.
+// failLeaderPuts fails the PUTs under prefix with an error that is retried.
+func (c *testCluster) failLeaderPuts(prefix string) {
+	c.leaderStore.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+		if request.Method == "PUT" && strings.HasPrefix(request.Key, prefix) {
+			return errors.New("status 507")
+		}
+		return apply()
+	})
+}
+
+// checkEarlierGarbageIsDeleted fails the PUTs under prefix from a second compaction on.
 func checkEarlierGarbageIsDeleted(t *testing.T, prefix string) (violation error) {
 	config := newTestConfig()
 	config.GracePeriod = 30 * time.Second
@@ -54,12 +65,7 @@ func checkEarlierGarbageIsDeleted(t *testing.T, prefix string) (violation error)
 		c.compact(1)
 		c.insertAndFlush(1, 200, 100)
 		time.Sleep(3 * time.Second)
-		c.leaderStore.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-			if request.Method == "PUT" && strings.HasPrefix(request.Key, prefix) {
-				return errors.New("status 507")
-			}
-			return apply()
-		})
+		c.failLeaderPuts(prefix)
 		c.compact(1)
 		require.Contains(t, c.listKeys(""), inputKey)
 		time.Sleep(settleDelay)
@@ -74,6 +80,69 @@ func TestFailingIntentDoesNotKeepEarlierGarbage(t *testing.T) {
 	require.NoError(t, checkEarlierGarbageIsDeleted(t, deletionIntentPrefix))
 }
 
-func TestKnownBugFailingShadowKeepsEarlierGarbage(t *testing.T) {
-	knownbug.ExpectFailure(t, "BUG-761", checkEarlierGarbageIsDeleted(t, catalog.ShadowsPrefix+manifestKey))
+func TestFailingShadowDoesNotKeepEarlierGarbage(t *testing.T) {
+	require.NoError(t, checkEarlierGarbageIsDeleted(t, catalog.ShadowsPrefix+manifestKey))
+}
+
+func TestPendingSwapKeepsEarlierGarbageOnlyWhileAReaderPinsIt(t *testing.T) {
+	config := newTestConfig()
+	config.GracePeriod = 10 * time.Second
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		inputKey := c.createTwoSegments()
+		c.change(func() { c.heldPins[shardKey{1, 1}] = 1 })
+		c.compact(1)
+		time.Sleep(3 * time.Second)
+		c.failLeaderPuts("")
+		c.write(1, makeKeys(200, 100), false)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := c.manager.FlushCollection(ctx, &seguepb.CollectionRequest{CollectionId: 1})
+		require.Error(t, err)
+		require.Contains(t, c.listKeys(""), inputKey)
+
+		c.change(func() { clear(c.heldPins) })
+		time.Sleep(config.GracePeriod / 2)
+		require.Contains(t, c.listKeys(""), inputKey)
+		time.Sleep(config.GracePeriod)
+		require.NotContains(t, c.listKeys(""), inputKey)
+
+		c.leaderStore.SetInterceptor(nil)
+		time.Sleep(settleDelay)
+		require.True(t, c.hasNoGarbage(1))
+		c.requireExpectedRows(1)
+	})
+}
+
+func TestFailingReleaseOfDeletedFilesDoesNotKeepLaterGarbage(t *testing.T) {
+	config := newTestConfig()
+	config.GracePeriod = time.Minute
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		c.createTwoSegments()
+		c.compact(1)
+		time.Sleep(4 * time.Second)
+		laterKey := c.getFirstSegmentKey()
+		c.write(1, makeKeys(0, 100), true)
+		c.insertAndFlush(1, 200, 100)
+		c.compact(1)
+		time.Sleep(2 * time.Second)
+		c.failLeaderPuts("")
+		require.Contains(t, c.listKeys(""), laterKey)
+		time.Sleep(config.GracePeriod + 5*time.Second)
+		require.NotContains(t, c.listKeys(""), laterKey)
+		c.requireExpectedRows(1)
+	})
+}
+
+func TestKnownBugFileThatIsRetiredAsTheBucketBecomesFullIsKept(t *testing.T) {
+	var violation error
+	runWithCluster(t, newTestConfig(), func(_ *testing.T, c *testCluster) {
+		inputKey := c.createTwoSegments()
+		c.failLeaderPuts(deletionIntentPrefix)
+		c.compact(1)
+		time.Sleep(settleDelay)
+		if slices.Contains(c.listKeys(""), inputKey) {
+			violation = errors.New("the input of the compaction is not deleted")
+		}
+	})
+	knownbug.ExpectFailure(t, "BUG-761", violation)
 }
