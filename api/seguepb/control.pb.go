@@ -2006,8 +2006,10 @@ type CollectionGraceTimes struct {
 	// Unless it is 0, only the files with these key hashes can be unreferenced and older than this generation.
 	SuspectGeneration uint32   `protobuf:"varint,2,opt,name=suspect_generation,json=suspectGeneration,proto3" json:"suspect_generation,omitempty"`
 	SuspectKeyHashes  []uint64 `protobuf:"fixed64,3,rep,packed,name=suspect_key_hashes,json=suspectKeyHashes,proto3" json:"suspect_key_hashes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The snapshot references in manifests that had an older file. If fewer remain, the suspects are incomplete.
+	OldSnapshotReferenceCount uint32 `protobuf:"varint,4,opt,name=old_snapshot_reference_count,json=oldSnapshotReferenceCount,proto3" json:"old_snapshot_reference_count,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *CollectionGraceTimes) Reset() {
@@ -2059,6 +2061,13 @@ func (x *CollectionGraceTimes) GetSuspectKeyHashes() []uint64 {
 		return x.SuspectKeyHashes
 	}
 	return nil
+}
+
+func (x *CollectionGraceTimes) GetOldSnapshotReferenceCount() uint32 {
+	if x != nil {
+		return x.OldSnapshotReferenceCount
+	}
+	return 0
 }
 
 type ShardAssignment struct {
@@ -2414,11 +2423,12 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\vcollections\x18\x01 \x03(\v2\".segue.GraceTimes.CollectionsEntryR\vcollections\x1a[\n" +
 	"\x10CollectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.segue.CollectionGraceTimesR\x05value:\x028\x01\"\x85\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.segue.CollectionGraceTimesR\x05value:\x028\x01\"\xc6\x02\n" +
 	"\x14CollectionGraceTimes\x12P\n" +
 	"\rstart_unix_ms\x18\x01 \x03(\v2,.segue.CollectionGraceTimes.StartUnixMsEntryR\vstartUnixMs\x12-\n" +
 	"\x12suspect_generation\x18\x02 \x01(\rR\x11suspectGeneration\x12,\n" +
-	"\x12suspect_key_hashes\x18\x03 \x03(\x06R\x10suspectKeyHashes\x1a>\n" +
+	"\x12suspect_key_hashes\x18\x03 \x03(\x06R\x10suspectKeyHashes\x12?\n" +
+	"\x1cold_snapshot_reference_count\x18\x04 \x01(\rR\x19oldSnapshotReferenceCount\x1a>\n" +
 	"\x10StartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"}\n" +

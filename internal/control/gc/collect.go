@@ -121,8 +121,12 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 		collection.listDelay = min(2*collection.listDelay, listingInterval)
 	}
 	var plan Plan
+	var oldReferenceCount uint32
+	isConverting := generation > s.cluster.Record.GetConvertedGeneration()
 	s.runner.StartJob(func() (err error) {
-		plan, err = s.runPass(collection, lists)
+		if plan, err = s.runPass(collection, lists); isConverting && !hasOldFiles {
+			oldReferenceCount = countOldSnapshotReferences(s.cluster.Mirror.GetCollectionRecords(collection.ID), generation)
+		}
 		return err
 	}, func(err error) {
 		s.passCount--
@@ -145,7 +149,7 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 			collection.unreferencedBytes += sizeBytes
 		}
 		if verifies && !s.referencesOldFilesLocked(collection, generation) {
-			collection.suspects = selectSuspects(plan.Remaining, s.graceTimes[collection.ID], generation)
+			collection.suspects = selectSuspects(plan.Remaining, s.graceTimes[collection.ID], generation, oldReferenceCount)
 			collection.suspectGeneration = generation
 		}
 		if collection.suspects != nil {
@@ -157,7 +161,7 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 				collection.cleanGeneration, collection.suspects = collection.suspectGeneration, nil
 			}
 		}
-		s.recordGraceTimesLocked(collection, plan.GraceTimes)
+		s.recordGraceTimesLocked(collection, plan.GraceTimes, oldReferenceCount)
 	})
 }
 

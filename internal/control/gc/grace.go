@@ -62,14 +62,14 @@ func (s *Service) collectGraceTimes() *seguepb.GraceTimes {
 }
 
 // recordGraceTimesLocked records the result of a pass. During a conversion it adds the suspects.
-func (s *Service) recordGraceTimesLocked(collection *collectionState, startTimes GraceTimes) {
+func (s *Service) recordGraceTimesLocked(collection *collectionState, startTimes GraceTimes, oldReferenceCount uint32) {
 	times := &seguepb.CollectionGraceTimes{StartUnixMs: startTimes}
 	generation := collection.cleanGeneration
 	if collection.suspects != nil {
 		generation = collection.suspectGeneration
 	}
 	if generation > s.cluster.Record.GetConvertedGeneration() {
-		times.SuspectGeneration = generation
+		times.SuspectGeneration, times.OldSnapshotReferenceCount = generation, oldReferenceCount
 		for key := range collection.suspects {
 			times.SuspectKeyHashes = append(times.SuspectKeyHashes, xxhash.Sum64String(key))
 		}
@@ -80,9 +80,13 @@ func (s *Service) recordGraceTimesLocked(collection *collectionState, startTimes
 
 // selectSuspects returns the unreferenced files that may be older than generation. Under writes some file
 // is always in its grace period, so a leader that suspected them all would need a term longer than that.
-func selectSuspects(unreferenced map[string]uint64, inherited *seguepb.CollectionGraceTimes, generation format.Generation) map[string]uint64 {
+// A lower oldReferenceCount than the inherited one shows that a snapshot was released after that selection.
+func selectSuspects(
+	unreferenced map[string]uint64, inherited *seguepb.CollectionGraceTimes, generation format.Generation,
+	oldReferenceCount uint32,
+) map[string]uint64 {
 	suspects := maps.Clone(unreferenced)
-	if inherited.GetSuspectGeneration() == generation {
+	if inherited.GetSuspectGeneration() == generation && oldReferenceCount >= inherited.GetOldSnapshotReferenceCount() {
 		maps.DeleteFunc(suspects, func(key string, _ uint64) bool {
 			_, isSuspect := slices.BinarySearch(inherited.GetSuspectKeyHashes(), xxhash.Sum64String(key))
 			return !isSuspect

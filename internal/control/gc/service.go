@@ -53,7 +53,7 @@ func (s *Service) IsCleanLocked(generation format.Generation) bool {
 			return false
 		}
 	}
-	return true
+	return generation <= s.cluster.Record.GetConvertedGeneration() || !s.hasUnreleasedOldSnapshot(generation)
 }
 
 // FillStatusLocked adds the unreferenced bytes and the failing passes to storage.

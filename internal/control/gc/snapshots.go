@@ -8,6 +8,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/control/compaction"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -37,14 +38,44 @@ func (s *Service) releaseSnapshots(ctx context.Context, collectionID uint64) err
 	return nil
 }
 
+func containsOldFile(files []*seguepb.FileReference, generation format.Generation) bool {
+	return slices.ContainsFunc(files, func(file *seguepb.FileReference) bool { return compaction.IsOldFile(file, generation) })
+}
+
+// countOldSnapshotReferences returns the value of CollectionGraceTimes.old_snapshot_reference_count.
+func countOldSnapshotReferences(records catalog.CollectionRecords, generation format.Generation) (count uint32) {
+	for _, manifest := range records.Manifests {
+		for _, contents := range manifest.GetSnapshots() {
+			if containsOldFile(catalog.ListFiles(contents), generation) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// hasUnreleasedOldSnapshot reports whether a dropped snapshot still references a file that is older than generation.
+func (s *Service) hasUnreleasedOldSnapshot(generation format.Generation) bool {
+	for _, snapshot := range s.cluster.Mirror.GetDirectory().GetSnapshots() {
+		if !catalog.IsSnapshotDropping(snapshot) {
+			continue
+		}
+		for _, manifest := range s.cluster.Mirror.GetCollectionRecords(snapshot.GetCollection().GetId()).Manifests {
+			if containsOldFile(catalog.ListFiles(manifest.GetSnapshots()[snapshot.GetId()]), generation) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // invalidateSuspects makes an unfinished conversion select the collection's suspects again, if one of
 // releasedFiles has an old format. It also discards the suspects of an earlier leader.
 func (s *Service) invalidateSuspects(collectionID uint64, releasedFiles []*seguepb.FileReference) {
 	s.cluster.Mutex.Lock()
 	defer s.cluster.Mutex.Unlock()
 	collection, generation := s.collections[collectionID], gate.GetConversionTarget(s.cluster.Record.GetGate())
-	isOld := func(file *seguepb.FileReference) bool { return compaction.IsOldFile(file, generation) }
-	if collection == nil || generation <= s.cluster.Record.GetConvertedGeneration() || !slices.ContainsFunc(releasedFiles, isOld) {
+	if collection == nil || generation <= s.cluster.Record.GetConvertedGeneration() || !containsOldFile(releasedFiles, generation) {
 		return
 	}
 	collection.cleanGeneration, collection.suspects = 0, nil

@@ -174,7 +174,8 @@ func (m *Manager) hasReachedGoalLocked(unflushedBytes uint64) bool {
 
 // isConvertedLocked reports whether this term has found no old file, and has trimmed the old records.
 func (m *Manager) isConvertedLocked() bool {
-	return m.conversion.filesConverted && m.areLogsConvertedLocked()
+	// A snapshot may have been dropped since the last step.
+	return m.conversion.filesConverted && m.areLogsConvertedLocked() && m.garbage.IsCleanLocked(m.conversion.generation)
 }
 
 func (m *Manager) areLogsConvertedLocked() bool {

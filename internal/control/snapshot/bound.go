@@ -32,6 +32,15 @@ func (s *Service) holdLowerBound() (release func()) {
 	}
 }
 
+// fenceConversionSwap makes a pending swap that raises converted_generation fail, and check its conditions again.
+func (s *Service) fenceConversionSwap(ctx context.Context) error {
+	if gate.IsConverted(s.cluster.Env.Gate.GetCluster()) {
+		return nil
+	}
+	_, err := s.cluster.Env.Gate.Update(ctx, func(*seguepb.ClusterRecord) error { return nil })
+	return err
+}
+
 // admitFiles ensures that every node, also one that starts later, reads files. It lowers converted_generation
 // first and lists the nodes second, while a node registers first and reads that value second. The caller has
 // called holdLowerBound.

@@ -219,6 +219,9 @@ func (s *Service) DropSnapshot(ctx context.Context, request *seguepb.SnapshotReq
 		catalog.MarkSnapshotDropping(directory, snapshot)
 		return nil
 	})
+	if err == nil {
+		err = s.fenceConversionSwap(ctx)
+	}
 	if err != nil {
 		return nil, state.ConvertError(err)
 	}
