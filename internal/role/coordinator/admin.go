@@ -161,6 +161,9 @@ func (e *catalogEditor) confirmRestore(ctx context.Context, name string) error {
 	collectionID := e.mirror.GetDirectory().GetCollections()[name]
 	err := e.runExclusively(ctx, func(ctx context.Context) error {
 		defer func() { changeNumber = e.lastNameChange }()
+		if err := e.mirror.CompleteCreation(ctx, name); err != nil {
+			return err
+		}
 		if err := e.storePredecessors(ctx, collectionID, name); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,4 +50,28 @@ func TestServedCollectionOfAFailedCreationIsNotPurgedAfterTheLossOfItsName(t *te
 			})
 		})
 	}
+}
+
+func TestUnclearedCreationMarkBlocksOnlyTheCallsOfItsCollection(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		var bucket *objstore.Memory
+		var putCount atomic.Int32
+		c.runLocked(func() { bucket = c.nodes[c.leaderID].bucket })
+		bucket.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			if request.Method == "PUT" && request.Key == catalog.FormatCollectionKey(1) && putCount.Add(1) > 1 {
+				return errors.New("status 503")
+			}
+			return apply()
+		})
+		for range 2 {
+			_, err := c.getLeader().CreateCollection(c.ctx, newCreateRequest("items", 1))
+			require.Error(c, err)
+		}
+		time.Sleep(2 * barrierCheckInterval)
+		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		defer cancel()
+		_, err := c.getLeader().CreateCollection(ctx, newCreateRequest("other", 1))
+		require.NoError(c, err)
+	})
 }

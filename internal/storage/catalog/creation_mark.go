@@ -34,16 +34,12 @@ func (c *Creation) setMark(record *seguepb.CollectionRecord, contents map[uint32
 	record.Attributes[creationMarkAttribute] = computeCreationMark(c.ID, c.mirror.Epoch(), contents)
 }
 
-// ClearCreationMarks completes each creation that has failed after the directory had got its name. Clients can use
-// such a collection, so no later leader may purge it.
-func (m *Mirror) ClearCreationMarks(ctx context.Context) error {
-	for name, collectionID := range m.GetDirectory().GetCollections() {
-		if IsReservedName(name) || !hasCreationMark(m.GetCollection(collectionID)) || m.CheckIntact(collectionID) != nil {
-			continue
-		}
-		if err := m.clearCreationMark(ctx, collectionID); err != nil {
-			return err
-		}
+// CompleteCreation clears the mark of the collection with name, if its creation has failed after the directory had
+// got that name. Clients can use such a collection, so no later leader may purge it.
+func (m *Mirror) CompleteCreation(ctx context.Context, name string) error {
+	collectionID := m.GetDirectory().GetCollections()[name]
+	if !IsReservedName(name) && hasCreationMark(m.GetCollection(collectionID)) && m.CheckIntact(collectionID) == nil {
+		return m.clearCreationMark(ctx, collectionID)
 	}
 	return nil
 }
