@@ -45,6 +45,21 @@ func (m *shardMargin) findDependentProxy(node *Node) string {
 	return ""
 }
 
+// describeUncountedReplica names another node than node whose replica serves and is not counted, or returns "".
+func (m *shardMargin) describeUncountedReplica(node *Node) string {
+	for _, other := range m.servingNodes {
+		if other == node || other.canReplaceOthers() {
+			continue
+		}
+		reason := "its readiness or its connections are unconfirmed"
+		if other.Faulty {
+			reason = "it has a fault"
+		}
+		return fmt.Sprintf("%s also serves %s, but does not count while %s", other.ID, m.key, reason)
+	}
+	return ""
+}
+
 type drainPlanner struct {
 	readyCounts map[string]int
 	// nodeCounts includes the nodes that are not ready or are restarting.
@@ -184,10 +199,14 @@ func (p *drainPlanner) findBlocker(node *Node) string {
 			"(`segue --help` lists the capabilities of each role)", node.Capabilities[index])
 	}
 	for _, margin := range p.marginsByNode[node.ID] {
+		isRequired := margin.servingCount == 0 || node.isCountedReplica(margin.key) && margin.servingCount <= margin.requiredCount
+		if blocker := margin.describeUncountedReplica(node); isRequired && blocker != "" {
+			return blocker
+		}
 		if margin.servingCount == 0 {
 			return fmt.Sprintf("%s has no other serving replica, and this node's is loaded", margin.key)
 		}
-		if node.isCountedReplica(margin.key) && margin.servingCount <= margin.requiredCount {
+		if isRequired {
 			return fmt.Sprintf("%s has %d other serving replicas and needs %d", margin.key, margin.servingCount-1, margin.requiredCount)
 		}
 		if proxyID := margin.findDependentProxy(node); proxyID != "" {
