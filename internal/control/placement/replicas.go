@@ -33,10 +33,12 @@ func (s *shardPlan) getPermanentHolders() []*queryNode {
 	return s.holders[:min(len(s.holders), s.ReplicaCount)]
 }
 
-func (s *shardPlan) canAssign(node *queryNode) bool { return !node.Faulty && s.canLoadOn(node) }
+func (s *shardPlan) canAssign(node *queryNode) bool {
+	return !node.Faulty && !node.Leaving && s.canLoadOn(node)
+}
 
 func (s *shardPlan) canLoadOn(node *queryNode) bool {
-	return node.IsAvailable() && !node.Leaving && node.Reads.Covers(&s.Versions) && !slices.Contains(s.holders, node)
+	return node.IsAvailable() && node.Reads.Covers(&s.Versions) && !slices.Contains(s.holders, node)
 }
 
 type replicaPlanner struct {
@@ -121,7 +123,8 @@ func appendHolder(shard *shardPlan, node *queryNode) {
 func (p *replicaPlanner) findTarget(shard *shardPlan) *queryNode {
 	target := p.findLeastLoaded(shard.canAssign)
 	if target == nil && !slices.ContainsFunc(shard.holders, (*queryNode).isRunning) {
-		return p.findLeastLoaded(func(node *queryNode) bool { return node.IsLastResort && shard.canLoadOn(node) })
+		// This includes a leaving node, whose permit then waits for a successor.
+		return p.findLeastLoaded(func(node *queryNode) bool { return (node.IsLastResort || !node.Faulty) && shard.canLoadOn(node) })
 	}
 	return target
 }

@@ -238,3 +238,40 @@ func (s *scheduler) includeDrainedOwnersLocked(nodes []placement.Node, now time.
 	}
 	return candidates
 }
+
+// includeDrainedQueryNodesLocked makes each query node that an operator has drained and not stopped a last resort,
+// while no other one runs. After its restart timeout, it stays one until other nodes serve its shards.
+func (s *scheduler) includeDrainedQueryNodesLocked(nodes []placement.Node) []placement.Node {
+	hasSuccessor := slices.ContainsFunc(nodes, func(node placement.Node) bool {
+		return node.HasCapability(placement.CapabilityQuery) && !node.Permitted && (node.Live || node.Reconnecting)
+	})
+	for _, drained := range s.listLiveNodesLocked(placement.CapabilityQuery) {
+		if !drained.drain.granted || drained.isLeaving || drained.report.GetDrainRequested() {
+			continue
+		}
+		id := drained.registration.GetId()
+		hasID := func(node placement.Node) bool { return node.ID == id }
+		if hasSuccessor && (slices.ContainsFunc(nodes, hasID) || !s.hasOnlyServingReplicaLocked(id)) {
+			continue
+		}
+		nodes = append(slices.DeleteFunc(slices.Clone(nodes), hasID), placement.Node{
+			ID: id, Capabilities: drained.registration.GetCapabilities(), Reads: drained.reads, Serving: drained.serving,
+			Live: true, DrainRequested: true, Faulty: true, IsLastResort: true,
+		})
+	}
+	return nodes
+}
+
+// hasOnlyServingReplicaLocked reports whether the node with id serves a shard that no other holder serves.
+func (s *scheduler) hasOnlyServingReplicaLocked(id string) bool {
+	for key := range s.nodes[id].serving {
+		isOtherServing := func(otherID string) bool {
+			other := s.nodes[otherID]
+			return otherID != id && other != nil && other.live && !other.drain.granted && other.serving[key]
+		}
+		if slices.Contains(s.replicas[key], id) && !slices.ContainsFunc(s.replicas[key], isOtherServing) {
+			return true
+		}
+	}
+	return false
+}

@@ -249,7 +249,8 @@ func (s *scheduler) runPass() bool {
 	nodes := s.listPlacementNodesLocked(now)
 	s.grantPermitsLocked(nodes, shards, now)
 	previous := s.replicas
-	s.replicas = placement.PlanReplicas(nodes, shards, previous, s.bucketReachable && now.Sub(s.queryDisruptionTime) > rebalanceDelay)
+	rebalance := s.bucketReachable && now.Sub(s.queryDisruptionTime) > rebalanceDelay
+	s.replicas = placement.PlanReplicas(s.includeDrainedQueryNodesLocked(nodes), shards, previous, rebalance)
 	s.releaseReplicasLocked(previous, slices.Concat(states, releasedParents), now)
 	s.assignLogsLocked(nodes, states, now)
 	s.updateAssignmentLocked(states)
