@@ -19,5 +19,10 @@
 The same tester found that a grace period of an hour left 255 intents after 5 minutes, and that reading them delayed a snapshot by 10 s. A leader now reads only those of other terms,
 and concurrently (`TestLeaderDoesNotReadItsOwnDeletionIntents`).
 
-**Remains.** A pass also needs current shadows, and the outcome of every swap. Both take a PUT (`TestKnownBugFailingShadowKeepsEarlierGarbage`). Under steady upserts, and before the second fix, writes stayed stopped in 11 of 14 trials,
-and in 6 of 14 on a3fa6a5. Deleting the files that neither the shadow nor any outcome needs was not tried.
+**Third fix.** A pass also needs PUTs for current shadows, for the outcome of every swap, and to remove deleted files from a manifest. Under steady upserts, writes therefore stayed stopped in 11 of 14 trials, and in 6 of 14 on a3fa6a5.
+The leader now keeps the records of the last pass that had completed those PUTs. Their garbage can never be referenced again. While later passes fail or are overdue, a separate job deletes it, with the current pins and the same grace period.
+
+**Tests.** `TestFailingShadowDoesNotKeepEarlierGarbage`, `TestPendingSwapKeepsEarlierGarbageOnlyWhileAReaderPinsIt` and `TestFailingReleaseOfDeletedFilesDoesNotKeepLaterGarbage`.
+
+**Remains.** A file that is retired after the last complete pass, about 1 s before the bucket is full, has no intent and stays (`TestKnownBugFileThatIsRetiredAsTheBucketBecomesFullIsKept`).
+So do the inputs and outputs of a commit that the full bucket refuses, since that swap counts as one with an unknown outcome.
