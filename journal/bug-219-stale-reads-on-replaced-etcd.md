@@ -38,6 +38,9 @@ Two designs exclude C by giving up A or B. Neither was built, because each break
 | The key renews a lease for at most T after the last bucket request, and a successor on a new etcd waits for T. | Every bucket outage above T stops all reads. With T above the tested 60 s, a start on an empty etcd after a crash refuses writes for that long. |
 | A successor on a new etcd waits until the previous owner or an operator confirms. | After the loss of a zone, or on a copy of the bucket, writes never resume without an operator. |
 
+Two further signals do not separate the executions either. A claim could call the old nodes, but they are as silent in C as in B. The leader could count the loss of a node of any role, but in C the zone
+can hold every old node. That rule would also stop all reads when any node crashes in a bucket outage.
+
 ## Follow-up: BUG-655
 
 An independent tester (a model) of failover found that reads failed in a bucket outage within a minute after a standby was replaced under another ID. Only the same ID cleared a loss.

@@ -15,6 +15,9 @@ would then delete a backup. The message now names an interrupted drop as a cause
 contents, a snapshot is created, and the directory is rolled back to before that. The manifests record no revision of the directory, and fe14de3 stores no shadow, so the buckets have the same records.
 A later release can only treat both alike, and it keeps the backup.
 
+A standby of a later release that polls the directory cannot decide either. It sees the entry, and then a higher revision without it. A drop produces that, and so does a rollback to before the creation,
+followed by a few swaps, because fe14de3 continues from whatever version it reads.
+
 **A failed attempt.** Garbage collection released the references without an entry, as fe14de3 does. The false damage ended, and an outdated directory then lost its snapshot without a report:
 `TestSnapshotThatAnOldDirectoryLacksKeepsItsFilesAndIsRecovered` failed.
 
