@@ -125,6 +125,8 @@ type SearchRequest struct {
 	IsContinuation bool
 	// AvoidsRebuiltViews asks the other replicas of each shard whose preferred one has lost the view of the first page.
 	AvoidsRebuiltViews bool
+	// UsesFloat32 selects the distances of the first two releases, also if every node has feature.Float64Ranking.
+	UsesFloat32 bool
 }
 
 // GetQueryCount returns the number of query vectors.
@@ -143,4 +145,6 @@ type SearchResult struct {
 	Views []*seguepb.IterationView
 	// HasFailedCall is set for an iteration if a query node has failed, and another one has answered instead.
 	HasFailedCall bool
+	// HasFloat64Distances is set for an iteration if Distances were computed in float64 and then rounded.
+	HasFloat64Distances bool
 }

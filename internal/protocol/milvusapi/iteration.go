@@ -52,6 +52,10 @@ type iteration struct {
 	fingerprintOffset, maxFingerprintOffset uint32
 	// canRestart is set while the client has no rows, so that any view is right.
 	canRestart bool
+	// usesFloat32 is set once the first page is known to have float32 distances.
+	usesFloat32 bool
+	// proxyFeatures is Routing.proxy_features.
+	proxyFeatures feature.Set
 }
 
 func newIteration(backend DataBackend, collection *Collection, token iterationToken) *iteration {
@@ -64,10 +68,10 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 	if i.handle == 0 {
 		return i.searchFirstPage(ctx, search)
 	}
-	result, err := i.searchViews(ctx, search, nil)
+	result, err := i.searchAtFirstPagePrecision(ctx, search, nil)
 	repeatSearch := func() {
 		hasFailedCall := result.HasFailedCall
-		result, err = i.searchViews(ctx, search, i.views)
+		result, err = i.searchAtFirstPagePrecision(ctx, search, i.views)
 		result.HasFailedCall = result.HasFailedCall || hasFailedCall
 	}
 	if err == nil && !i.hasSameRows(result) && i.views != nil && result.Views != nil {
@@ -90,7 +94,8 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 			"the query node with the rows of the search iterator has not answered; retry after a backoff")
 	default:
 		return SearchResult{}, newInvalidError("the search iterator has expired, and must be started again: " +
-			"its view was idle for too long or its query node has restarted, and matching rows have changed since")
+			"its view was idle for too long or its query node has restarted, and matching rows have changed since, " +
+			"or a node was rolled back to an earlier release")
 	}
 	if i.views == nil {
 		i.views, i.outputFingerprint = result.Views, sumOutputFingerprints(result.Views)
@@ -160,8 +165,12 @@ func (i *iteration) searchViews(
 	// The first protocol adds the keys that it has returned to the filter of each page.
 	rowFilter := filter.RemoveKeyExclusions(getSchema(i.collection), search.Filter)
 	search.Iteration = &seguepb.Iteration{Id: iterationIDCount + uint64(i.id), Filter: rowFilter, Views: views}
-	search.IsContinuation = i.handle != 0
-	return i.backend.Search(ctx, i.collection, &search)
+	search.IsContinuation, search.UsesFloat32 = i.handle != 0, i.usesFloat32
+	result, err := i.backend.Search(ctx, i.collection, &search)
+	if result.HasFloat64Distances && result.Fingerprint != nil {
+		result.Fingerprint = new(*result.Fingerprint + float64FingerprintSalt)
+	}
+	return result, err
 }
 
 // hasSameRows reports whether the views of result have the rows of the first page.

@@ -1,6 +1,7 @@
 package milvusapi
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 )
 
 // maxTieRows bounds the rows of equal distance that one page of a search iterator can hold.
@@ -122,37 +124,48 @@ func (i *iteration) searchPage(
 		}
 		i.candidateIDs, i.hasMultirowPages = fullFingerprintIDs, search.Limit > 1
 	}
-	page, err := i.searchWholeTies(ctx, search, min(maxRowCount, maxTieRows))
+	// Node omits it too. It takes an expiry for the end, so it gets the views whenever every proxy can parse them.
+	if isNodeSDK(getHeader(ctx, userAgentHeader)) && !i.proxyFeatures.Contains(feature.IterationRestore) {
+		i.candidateIDs, omitsViews = fullFingerprintIDs, true
+	}
+	page, nextDistance, err := i.searchWholeTies(ctx, search, min(maxRowCount, maxTieRows))
 	if omitsViews {
 		i.views = nil
 	}
 	cursor.Token = i.formatToken()
 	if len(page.Distances) > 0 {
-		cursor.LastBound = convertScore(page.Distances[len(page.Distances)-1], search.Metric)
+		distance := page.Distances[len(page.Distances)-1]
+		if page.HasFloat64Distances {
+			distance = computeCursorDistance(distance, nextDistance)
+		}
+		cursor.LastBound = convertScore(distance, search.Metric)
 	}
 	return page, cursor, err
 }
 
 // searchWholeTies never ends a page between two rows of equal distance, since the cursor has no key. The page
-// ends before such a group, or consists of the whole group if that exceeds search.Limit.
-func (i *iteration) searchWholeTies(ctx context.Context, search SearchRequest, maxRowCount int) (SearchResult, error) {
+// ends before such a group, or consists of the whole group if that exceeds search.Limit. It also returns a lower bound
+// of the distances of the later pages.
+func (i *iteration) searchWholeTies(
+	ctx context.Context, search SearchRequest, maxRowCount int,
+) (SearchResult, float32, error) {
 	for {
 		// One more row shows whether the last group continues.
 		extended := search
 		extended.Limit++
 		page, err := i.runSearch(ctx, extended)
 		if err != nil || len(page.Distances) <= search.Limit {
-			return page, err
+			return page, *cmp.Or(search.MaxDistance, new(float32(math.MaxFloat32))), err
 		}
 		rowCount, tiedDistance := search.Limit, page.Distances[search.Limit]
 		for rowCount > 0 && page.Distances[rowCount-1] == tiedDistance {
 			rowCount--
 		}
 		if rowCount > 0 {
-			return truncateResult(page, rowCount), nil
+			return truncateResult(page, rowCount), tiedDistance, nil
 		}
 		if search.Limit >= maxRowCount {
-			return SearchResult{}, newInvalidError("search iterator: more than %d rows have the score %v; narrow the filter or name fewer output_fields",
+			return SearchResult{}, 0, newInvalidError("search iterator: more than %d rows have the score %v; narrow the filter or name fewer output_fields",
 				maxRowCount, convertScore(tiedDistance, search.Metric))
 		}
 		group := search
@@ -171,7 +184,10 @@ func truncateResult(result SearchResult, rowCount int) SearchResult {
 	for index := range rows {
 		rows[index] = result.Rows[index].Select(rowIndexes)
 	}
-	return SearchResult{Rows: rows, Distances: result.Distances[:rowCount], HitCounts: []uint32{uint32(rowCount)}}
+	return SearchResult{
+		Rows: rows, Distances: result.Distances[:rowCount], HitCounts: []uint32{uint32(rowCount)},
+		HasFloat64Distances: result.HasFloat64Distances,
+	}
 }
 
 func listRowIndexes(rowCount int) []uint32 {

@@ -22,7 +22,8 @@ const (
 	radiusOffsetCount = 1 << 16
 	radiusIDCount     = iterationIDCount * radiusOffsetCount >> 32
 	// The offset hides the low bits of the fingerprint, so that number is those bits plus one of radiusIDChoices.
-	radiusIDChoices = 16
+	// With the two precisions, 16 numbers match.
+	radiusIDChoices = 8
 )
 
 func sumAllFingerprints(result SearchResult) uint32 {

@@ -55,3 +55,22 @@ func TestRecallHoldsIfDistancesLeaveTheFloat32Range(t *testing.T) {
 		}
 	}
 }
+
+func TestIteratorPageSelectsRowsOfEqualScoreByKey(t *testing.T) {
+	vectors, _ := newClusteredRows(dimension, 10, 1).drawVectors(3000)
+	for key, vector := range vectors {
+		// The distance from the origin decreases with the key, and always rounds to 1.
+		clear(vector)
+		vector[0], vector[1+key%(dimension-1)] = 1e-8*float32(2*len(vectors)-key), 1
+	}
+	view, _ := newCollection(t, collectionConfig{metric: metricL2, vectors: vectors}).replicas[0].AcquireView()
+	defer view.Release()
+	for _, iteration := range []*seguepb.Iteration{nil, {Id: 1}} {
+		response := executor.Execute(t.Context(), []*shard.View{view}, &seguepb.ReadRequest{
+			Limit: 10, RequiredFeatures: uint64(feature.Float64Ranking), Iteration: iteration,
+			Search: &seguepb.Search{FieldId: vectorFieldID, Metric: metricL2, Vectors: make([]byte, 4*dimension), Exact: true},
+		})
+		require.Equal(t, slices.Repeat([]float32{1}, 10), response.GetDistances())
+		require.Equal(t, iteration != nil, slices.IsSorted(column.Cast[int64](response.GetColumns()[0].GetData())))
+	}
+}

@@ -86,6 +86,8 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		MinDistance: search.MinDistance, MaxDistance: search.MaxDistance, HashFraction: search.GetHashFraction(), CompareTies: e.compareHits,
 		ReturnsShare: search.GetReturnsShare(), Checkpoint: &e.checkpoint,
 		UsesFloat32: !feature.Set(e.request.GetRequiredFeatures()).Contains(feature.Float64Ranking),
+		// An iterator returns rows of equal score by key, also across pages.
+		OmitsResiduals: e.request.GetIteration() != nil,
 	}
 	if search.GetIsProbeCountFixed() {
 		e.query.ProbeCount = int(search.GetProbeCount())

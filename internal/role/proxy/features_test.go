@@ -65,24 +65,25 @@ func TestSearchIsRankedInFloat64OnlyIfEveryProxyAndReplicaHasTheFeature(t *testi
 	nodes := startNodes(t, 2)
 	collection := makeCollection(nodes)
 	r := newTestReader(t, Config{}, collection)
-	isRankedInFloat64 := func(iteration *seguepb.Iteration) bool {
+	isRankedInFloat64 := func(iteration *seguepb.Iteration, usesFloat32 bool) bool {
 		plan := planSearch(collection, &milvusapi.SearchRequest{
-			Field: &seguepb.Field{Dimension: 1}, Vectors: []float32{1}, Iteration: iteration,
+			Field: &seguepb.Field{Dimension: 1}, Vectors: []float32{1}, Iteration: iteration, UsesFloat32: usesFloat32,
 		})
 		operation, err := r.admitRead(collection, &plan, &r.metrics.search, time.Time{})
 		require.NoError(t, err)
 		defer operation.finishRead(context.Canceled, nil)
 		return operation.requiredFeatures.Contains(feature.Float64Ranking)
 	}
-	require.False(t, isRankedInFloat64(nil))
+	require.False(t, isRankedInFloat64(nil, false))
 	r.router.applyRouting(&seguepb.Routing{
 		Collections: []*milvusapi.Collection{collection}, ProxyFeatures: uint64(feature.GetSupported()),
 	}, 1)
-	require.Eventually(t, func() bool { return isRankedInFloat64(nil) }, testTimeout, time.Millisecond)
-	require.False(t, isRankedInFloat64(&seguepb.Iteration{}))
+	require.Eventually(t, func() bool { return isRankedInFloat64(nil, false) }, testTimeout, time.Millisecond)
+	require.True(t, isRankedInFloat64(&seguepb.Iteration{}, false))
+	require.False(t, isRankedInFloat64(&seguepb.Iteration{}, true))
 
 	nodes[0].restartWithFeatures(t, feature.GetSupported()&^feature.Float64Ranking)
-	require.Eventually(t, func() bool { return !isRankedInFloat64(nil) }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return !isRankedInFloat64(nil, false) }, testTimeout, time.Millisecond)
 }
 
 func TestCollectionWithAnUnknownFieldTypeIsRefused(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -78,6 +79,7 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 		result.Fingerprint = sumFingerprints(answers)
 		result.Views = listIterationViews(answers)
 		result.HasFailedCall = len(answers) > 0 && answers[0].read.lastFailure != ""
+		result.HasFloat64Distances = len(answers) > 0 && answers[0].read.requiredFeatures.Contains(feature.Float64Ranking)
 	}
 	selected := make([]selectedRow, 0, 128)
 	for queryIndex := range plan.queryCount {

@@ -92,4 +92,7 @@ func (s *Searcher) setDistance(hit *Hit, limit float32) {
 		return
 	}
 	hit.Distance, hit.Residual = splitDistance(s.scorer.computeFloat64Distance(row))
+	if s.query.OmitsResiduals {
+		hit.Residual = 0
+	}
 }

@@ -98,6 +98,8 @@ type Query struct {
 	Exact bool
 	// UsesFloat32 computes the float32 distances of the first two releases, and leaves each Hit.Residual 0.
 	UsesFloat32 bool
+	// OmitsResiduals leaves each Hit.Residual 0, so that CompareTies orders the hits of equal Distance. It needs Exact.
+	OmitsResiduals bool
 	// Only rows with MinDistance <= distance < MaxDistance match. Nil means no bound.
 	MinDistance, MaxDistance *float32
 	// HashFraction is the share of a hash-sharded collection that the sources hold; 0 means 1.

@@ -71,6 +71,31 @@ def test_search_iterator_orders_every_row_by_score_and_key(
     ]
 
 
+@pytest.mark.filterwarnings("ignore:.*ORM-style")
+@pytest.mark.parametrize("metric", ["L2", "IP", "COSINE"])
+def test_search_iterators_have_the_scores_of_a_search(
+    cluster: LocalCluster, client: MilvusClient, name: str, metric: str
+) -> None:
+    client.create_collection(name, 128, metric_type=metric, consistency_level="Strong")
+    query, *vectors = np.random.default_rng(1).standard_normal((201, 128)).tolist()
+    client.insert(name, [{"id": key, "vector": row} for key, row in enumerate(vectors)])
+    hits = client.search(name, [query], limit=len(vectors))[0]
+    expected = [(hit["id"], hit["distance"]) for hit in hits]
+    connections.connect(name, uri=cluster.get_uri())
+    for row_count in [20, 21, 22, 23, len(vectors)]:
+        bounds = {"radius": expected[row_count][1]} if row_count < len(vectors) else {}
+        parameters = {"metric_type": metric, "params": bounds}
+        for iterator in [
+            client.search_iterator(name, [query], 9, search_params=parameters),
+            Collection(name, using=name).search_iterator(
+                [query], "vector", parameters, batch_size=9
+            ),
+        ]:
+            actual = [(hit["id"], hit["distance"]) for hit in read_pages(iterator)]
+            assert actual == expected[:row_count]
+    connections.disconnect(name)
+
+
 def test_iterators_continue_on_restarted_proxies(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
