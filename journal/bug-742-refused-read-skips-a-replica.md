@@ -22,6 +22,10 @@ of about twice their rate for 8 s. Runs of one build varied widely, so the first
 | Hold the read until the skipped replica has refused no new read for 100 ms, and then ask it. | No more refused calls, but the excess load queues in the proxy. In the `overload` scenario, with 200,000 rows and one core per node, the admitted p99 was 3.1 and 4.7 s, against 0.09 and 0.16 s. |
 
 In a sustained overload, an excess read either asks every replica, waits, or fails without asking. The first multiplies the refused calls, and the second defeats the shedding, so the third was kept.
-Skipping a replica only for refusals of the same collection and class would narrow the bug without closing it, and was not built.
 
-**Test.** `TestKnownBugRefusedReadFailsWithoutAskingEveryReplica`.
+**Partial fix.** A proxy remembers a node's refusals by collection and class, like the node's queues. An overloaded collection, or its scans, thus no longer excludes a replica for other reads.
+The rule for one queue is unchanged.
+
+**Cost.** If several queues are overloaded, a refused read can ask more replicas. That was not measured.
+
+**Tests.** `TestRefusalExcludesAReplicaOnlyForItsCollectionAndClass` and `TestKnownBugRefusedReadFailsWithoutAskingEveryReplica`.

@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"maps"
+	"sync"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -30,13 +32,43 @@ func (r *read) findRefusedCall(shardIndex int) *call {
 	return nil
 }
 
-// recordRefusal takes the time at which the proxy admitted the refused read. A refusal can arrive after the node's
-// overload has ended, so its own time says nothing about a later read.
-func (n *queryNode) recordRefusal(readStartTime time.Duration) {
-	n.refusalTime.Store(int64(readStartTime))
+// refusalRetention is the age at which an entry of refusalHistory expires.
+const refusalRetention = time.Minute
+
+// queueKey identifies a queue of a query node's scheduler, each of which sheds reads independently.
+type queueKey struct {
+	collectionID uint64
+	class        readClass
 }
 
-// hasRefusedSince reports whether the node's last refusal for overload was of a read admitted at or after startTime.
-func (n *queryNode) hasRefusedSince(startTime time.Duration) bool {
-	return time.Duration(n.refusalTime.Load()) >= startTime
+func (r *read) getQueueKey() queueKey { return queueKey{r.collectionID, r.class} }
+
+// refusalHistory has, for each queue of a node, the admission time of the read that it last refused for overload.
+type refusalHistory struct {
+	mutex      sync.Mutex
+	startTimes map[queueKey]time.Duration
+}
+
+// recordRefusal takes the time at which the proxy admitted the refused read. A refusal can arrive after the node's
+// overload has ended, so its own time says nothing about a later read.
+func (h *refusalHistory) recordRefusal(queue queueKey, readStartTime time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.startTimes == nil {
+		h.startTimes = map[queueKey]time.Duration{}
+	}
+	h.startTimes[queue] = readStartTime
+}
+
+// hasRefusedSince reports whether the last refusal of queue was of a read admitted at or after startTime.
+func (h *refusalHistory) hasRefusedSince(queue queueKey, startTime time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.startTimes[queue] >= startTime
+}
+
+func (h *refusalHistory) expireEntries(now time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	maps.DeleteFunc(h.startTimes, func(_ queueKey, startTime time.Duration) bool { return now-startTime > refusalRetention })
 }

@@ -45,7 +45,7 @@ func TestRefusedReadSkipsOnlyTheReplicasThatHaveRefusedOthersMeanwhile(t *testin
 	newRefusedRead := func(node *queryNode, startTime time.Duration) *read {
 		refused := &call{node: node, startTime: startTime, shardIndexes: []uint32{0}, state: callFailed}
 		refused.getResponse().Error = seguepb.ReadError_READ_ERROR_OVERLOADED
-		node.recordRefusal(readClock())
+		node.refusals.recordRefusal(queueKey{}, readClock())
 		r := &read{route: target}
 		r.calls = []*call{refused}
 		return r
@@ -124,6 +124,36 @@ func TestLateRefusalOfAnEarlierReadExcludesNoReplica(t *testing.T) {
 	require.Same(t, idleNode, r.chooseNode(0, readClock()))
 }
 
+func TestRefusalExcludesAReplicaOnlyForItsCollectionAndClass(t *testing.T) {
+	collection := makeCollection(startNodes(t, 2))
+	otherCollection := proto.CloneOf(collection)
+	otherCollection.Name, otherCollection.Collection.Id = "other", 2
+	reader := newTestReader(t, Config{}, collection)
+	reader.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection, otherCollection}}, 1)
+	admitRead := func(collection *milvusapi.Collection, class readClass) *read {
+		admitted, err := reader.admitRead(collection, &readPlan{class: class}, &reader.metrics.count, time.Time{})
+		require.NoError(t, err)
+		return admitted
+	}
+	r := admitRead(collection, lightRead)
+	r.resetShards(r.admittedRoute)
+	nodes := r.route.shards[0].nodes
+	r.calls = []*call{{node: nodes[0], startTime: r.startTime, shardIndexes: []uint32{0}, state: callFailed}}
+	r.calls[0].getResponse().Error = seguepb.ReadError_READ_ERROR_OVERLOADED
+	frame, err := proto.Marshal(r.calls[0].getResponse())
+	require.NoError(t, err)
+	chooseAfterRefusal := func(later *read) *queryNode {
+		require.NoError(t, nodes[1].finishCall(&call{read: later, node: nodes[1]}, frame, readClock()))
+		return r.chooseNode(0, readClock())
+	}
+	require.Same(t, nodes[1], chooseAfterRefusal(admitRead(otherCollection, lightRead)))
+	require.Same(t, nodes[1], chooseAfterRefusal(admitRead(collection, heavyRead)))
+	require.Nil(t, chooseAfterRefusal(admitRead(collection, lightRead)))
+
+	nodes[1].refusals.expireEntries(readClock() + 2*refusalRetention)
+	require.Empty(t, nodes[1].refusals.startTimes)
+}
+
 func TestKnownBugRefusedReadFailsWithoutAskingEveryReplica(t *testing.T) {
 	reader := newTestReader(t, Config{}, makeCollection(startNodes(t, 2)))
 	now := readClock()
@@ -134,8 +164,7 @@ func TestKnownBugRefusedReadFailsWithoutAskingEveryReplica(t *testing.T) {
 	r.calls[0].getResponse().Error = seguepb.ReadError_READ_ERROR_OVERLOADED
 	require.Same(t, nodes[1], r.chooseNode(0, now))
 
-	// That later read can belong to another collection, and so to another queue.
-	nodes[1].recordRefusal(now + 1)
+	nodes[1].refusals.recordRefusal(r.getQueueKey(), now+1)
 	var violation error
 	if r.chooseNode(0, now+2) == nil {
 		violation = errors.New("the read does not ask the second replica, which has refused only another read")
