@@ -46,12 +46,22 @@ files in JSON Lines, Parquet and NumPy were each imported three times, before an
 **Cost.** One strong query per 4,096 rows with hashed keys, so the whole import needs the replicas. A repeated import no longer undoes an application's update of such a row: it reports the row.
 
 **Remains.** Two rows with equal values and one key, in different requests, are stored once: a repeated import finds the same row under that key, and must not add one.
-Two concurrent imports can both read a key before either writes it, because the Milvus protocol has no conditional write.
+`TestKnownBugEqualRowsWithOneHashedKeyAreStoredOnce` shows it.
 
-`TestKnownBugEqualRowsWithOneHashedKeyAreStoredOnce` and `TestKnownBugImportReplacesACollidingRowThatFollowsItsRead` show them. Both need a collision of the hash.
-
-**Proof for the first.** An import keeps no state outside the rows. A collection with row R under key K results from an earlier run of this file, where R must not be added, and from another file whose equal row has that key, where
+**Proof.** An import keeps no state outside the rows. A collection with row R under key K results from an earlier run of this file, where R must not be added, and from another file whose equal row has that key, where
 it must. The import reads the same in both. There are more pairs of path and row number than keys, so every function of them has such a pair.
 
-**Proof for the second.** With only reads and unconditional writes, one import can pause between its last read of K and its write, while the other runs to its end. The write then erases the other row, and no later read shows that it existed.
-A fix needs a conditional write, which is a new feature of the protocol.
+## Concurrent imports
+
+**Finder.** An independent tester (a model) of the fix of BUG-764.
+
+**Symptom and cause.** Two imports both read a key before either wrote it. Both succeeded, and one replaced the other's rows: in 20 of 30 runs with two `npy` files.
+
+**Fix.** An upsert of keys that the import has chosen has the header `segue-keep-stored-rows`. The proxy reads the keys under the log's token, as for automatic keys, and refuses the
+request if one holds other values. The resend of a logged request still succeeds. No row was lost in 30 runs, and two imports of one file both succeed. Released proxies ignore the header.
+
+**Rejected.** A reservation in the collection's properties would outlive a killed import, and block the next. Resending a refused request without the colliding rows could undo a delete, as in BUG-762.
+
+**Tests.** `TestImportKeepsRowsThatAreWrittenAfterItsRead` fails if the proxy ignores the header. `TestImportKeepsACollidingRowThatFollowsItsRead` replaces the expected failure.
+
+**Cost.** One more strong read for each such request. Six imports of 24 to 307 MB took 54 s instead of 52 s, in one run on a shared host. Two files with the same first row can both be refused, each after some rows.

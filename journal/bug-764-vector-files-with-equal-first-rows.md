@@ -12,4 +12,4 @@
 
 **Cost.** One sequential read for each 4,096 rows; not measured. A repetition after a change of a stored row needs `--first-key 0`.
 
-**Remains, as part of [BUG-113](bug-113-hashed-import-keys.md).** An independent tester (a model) of this fix started two imports together. In 6 of 20 runs, both read before either wrote, and both succeeded. That needs a conditional write.
+**Concurrent imports** are part of [BUG-113](bug-113-hashed-import-keys.md#concurrent-imports).

@@ -15,6 +15,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -85,13 +86,21 @@ func (s *memoryService) checkFault() error {
 	return s.injectFault()
 }
 
-func (s *memoryService) Upsert(_ context.Context, request *milvuspb.UpsertRequest, _ ...grpc.CallOption) (*milvuspb.MutationResult, error) {
+func (s *memoryService) Upsert(ctx context.Context, request *milvuspb.UpsertRequest, _ ...grpc.CallOption) (*milvuspb.MutationResult, error) {
 	if err := s.checkFault(); err != nil {
 		return nil, err
 	}
 	rows, err := milvusapi.ConvertRows(s.schema, request.GetFieldsData(), int(request.GetNumRows()))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if headers, _ := metadata.FromOutgoingContext(ctx); len(headers.Get(milvusapi.KeepStoredRowsHeader)) > 0 {
+		for row := range rows.Len() {
+			stored, isStored := s.rowsByKey[string(rows.Keys().Bytes(row))]
+			if isStored && !hasEqualValues(s.rows, int(stored), rows, row) {
+				return &milvuspb.MutationResult{Status: newRefusal(milvusapi.ErrKeyHoldsOtherValues)}, nil
+			}
+		}
+	}
 	for row := range rows.Len() {
 		s.rowsByKey[string(rows.Keys().Bytes(row))] = uint32(s.rows.Len())
 		for index := range rows {

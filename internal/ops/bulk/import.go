@@ -176,6 +176,8 @@ type decodedChunk struct {
 	fraction   float64
 	// hashedPath is the path of the file if its keys are hashed, or "".
 	hashedPath string
+	// keepsStoredRows is set if the import has chosen the keys, so that no row may replace one with other values.
+	keepsStoredRows bool
 }
 
 func (i *importer) hasKeys(file *input) bool {
@@ -205,7 +207,7 @@ func (i *importer) importFile(ctx context.Context, file *input) error {
 				}
 			}
 			fraction := next.fraction * float64(file.size) / float64(i.totalBytes)
-			return decodedChunk{builder.rows, builder.rowNumbers, fraction, hashedPath}, err
+			return decodedChunk{builder.rows, builder.rowNumbers, fraction, hashedPath, !hasKeys && i.options.FirstKey == nil}, err
 		}, err
 	}
 	return runOrdered(ctx, getCoderCount(), nextTask, func(decoded decodedChunk) error {
@@ -257,7 +259,7 @@ func (c decodedChunk) selectRows(start, end int) decodedChunk {
 		selected[index] = uint32(start + index)
 	}
 	fraction := c.fraction * float64(end-start) / float64(len(c.rowNumbers))
-	return decodedChunk{c.rows.Select(selected), c.rowNumbers[start:end], fraction, c.hashedPath}
+	return decodedChunk{c.rows.Select(selected), c.rowNumbers[start:end], fraction, c.hashedPath, c.keepsStoredRows}
 }
 
 func getBatchBytes(rows column.Batch) (byteCount int) {
@@ -331,7 +333,17 @@ func (i *importer) upsertRows(ctx context.Context, decoded decodedChunk, request
 	}
 	// Without a key, a resend would undo the writes that have followed an applied attempt.
 	ctx = metadata.AppendToOutgoingContext(ctx, "idempotency-key", rand.Text())
-	if _, err := callWithRetry(ctx, i.client, i.client.service.Upsert, request); err != nil {
+	if decoded.keepsStoredRows {
+		// Another client can write a key after this import has read it.
+		ctx = metadata.AppendToOutgoingContext(ctx, milvusapi.KeepStoredRowsHeader, "true")
+	}
+	_, err := callWithRetry(ctx, i.client, i.client.service.Upsert, request)
+	switch {
+	case isAlreadyExists(err) && decoded.hashedPath != "":
+		return 0, fmt.Errorf("%s: another client has written one of the hashed keys; repeat the import", decoded.hashedPath)
+	case isAlreadyExists(err):
+		return 0, fmt.Errorf("another client has written one of the keys: %w", i.newNumberingError())
+	case err != nil:
 		return 0, fmt.Errorf("write to collection %q: %w", i.options.Collection, err)
 	}
 	return int(request.GetNumRows()), nil

@@ -41,7 +41,7 @@ func TestKnownBugEqualRowsWithOneHashedKeyAreStoredOnce(t *testing.T) {
 	knownbug.ExpectFailure(t, "BUG-113", violation)
 }
 
-func TestKnownBugImportReplacesACollidingRowThatFollowsItsRead(t *testing.T) {
+func TestImportKeepsACollidingRowThatFollowsItsRead(t *testing.T) {
 	path, probe := writeInput(t, "rows.jsonl", `{"vector":[1,2]}`), &memoryService{}
 	callCount := 0
 	probe.injectFault = func() error { callCount++; return nil }
@@ -59,10 +59,7 @@ func TestKnownBugImportReplacesACollidingRowThatFollowsItsRead(t *testing.T) {
 	}
 	err := service.importFile(t, path)
 	require.NoError(t, otherError)
-	require.Positive(t, service.rows.Len())
-	var violation error
-	if err == nil && service.rows.Len() == 2 && len(service.rowsByKey) == 1 {
-		violation = errors.New("both imports have succeeded, and one row has replaced the other")
-	}
-	knownbug.ExpectFailure(t, "BUG-113", violation)
+	require.ErrorContains(t, err, "repeat the import")
+	require.ErrorContains(t, service.importFile(t, path), "rows.jsonl: row 1: key")
+	require.Contains(t, service.exportText(t), "[7.0,8.0]")
 }

@@ -62,7 +62,7 @@ func TestCollisionWithinOneRequestIsReported(t *testing.T) {
 	require.NoError(t, err)
 	rows := service.rows.Select([]uint32{0, 1})
 	copy(column.Cast[int64](rows.Keys().Data), []int64{5, 5})
-	remaining, err := i.omitCollidingRows(t.Context(), decodedChunk{rows, []int64{1, 2}, 1, "rows.jsonl"})
+	remaining, err := i.omitCollidingRows(t.Context(), decodedChunk{rows, []int64{1, 2}, 1, "rows.jsonl", true})
 	require.NoError(t, err)
 	require.Equal(t, []int64{1}, remaining.rowNumbers)
 	require.ErrorContains(t, i.collisions.getError(), "rows.jsonl: row 2: key 5")

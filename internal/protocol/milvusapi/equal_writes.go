@@ -1,7 +1,6 @@
 package milvusapi
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -70,29 +69,12 @@ func (s *Server) writeUnlessEqual(
 // isMutationInEffect reports whether a strong read shows that mutation would change no row.
 func (s *Server) isMutationInEffect(ctx context.Context, collection *Collection, mutation record.Mutation) bool {
 	keys := mutation.Rows.Keys()
-	options := makeKeyLookup(collection, keys)
-	for _, values := range mutation.Rows[1:] {
-		options.OutputFieldIDs = append(options.OutputFieldIDs, values.FieldID)
+	lastRows := indexLastRows(keys)
+	storedCount, err := s.countEqualRows(ctx, collection, keys, mutation.Rows, lastRows)
+	if mutation.Operation == record.Delete {
+		return err == nil && storedCount == 0
 	}
-	stored, err := s.backend.Query(ctx, collection, options)
-	if err != nil || mutation.Operation == record.Delete {
-		return err == nil && stored.Len() == 0
-	}
-	lastRows := make(map[string]int, keys.Len())
-	for row := range keys.Len() {
-		lastRows[string(keys.Bytes(row))] = row
-	}
-	for storedRow := range stored.Len() {
-		row := lastRows[string(stored.Keys().Bytes(storedRow))]
-		for index := range stored {
-			actual, expected := &stored[index], &mutation.Rows[index]
-			isEqual := bytes.Equal(actual.Bytes(storedRow), expected.Bytes(row))
-			if !isEqual || actual.IsNull(storedRow) != expected.IsNull(row) {
-				return false
-			}
-		}
-	}
-	return stored.Len() == len(lastRows)
+	return err == nil && storedCount == len(lastRows)
 }
 
 // makeKeyLookup returns the strong read of the rows with keys, which is not empty.

@@ -98,6 +98,9 @@ func (s *Server) writeExplicitKeys(ctx context.Context, collection *Collection, 
 	if mutation.Rows.Len() == 0 {
 		return nil
 	}
+	if mutation.Operation == record.Upsert && getHeader(ctx, KeepStoredRowsHeader) == "true" {
+		return s.writeUnlessRowsDiffer(ctx, collection, mutation)
+	}
 	return s.writeResendable(ctx, collection, mutation)
 }
 
