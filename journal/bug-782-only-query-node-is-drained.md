@@ -9,6 +9,6 @@ A new collection did not load either while the only query node waited for its de
 
 **Fix.** Both are now the last resort for a shard without a running holder. A drained node keeps its permit, as a [log node](bug-620-drained-log-node-not-reused.md) does, and keeps its replicas until other nodes serve them.
 
-**Tests.** `TestDrainedQueryNodeServesEveryShardWhileNoOtherRuns` and `TestNewCollectionLoadsOnTheOnlyQueryNodeDespiteItsDrainRequest`.
+**Tests.** `TestDrainedQueryNodeServesEveryShardWhileNoOtherRuns` and `TestNewCollectionLoadsOnTheOnlyQueryNodeDespiteItsDrainRequest`. The first case was repeated on real processes, before and after the fix.
 
 **Cost.** None.

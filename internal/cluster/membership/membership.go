@@ -66,7 +66,7 @@ func New(config Config, logger *slog.Logger) (*Client, error) {
 		MinConnectTimeout: requestTimeout,
 	})}
 	connections := newConnectionSet(config.Dial)
-	options = append(options, grpc.WithContextDialer(connections.dialEndpoint))
+	options = append(options, grpc.WithContextDialer(connections.dialEndpoint), grpc.WithChainUnaryInterceptor(skipLeaderlessMembers))
 	if config.GetExpectedID == nil {
 		config.GetExpectedID = func() string { return "" }
 	}
