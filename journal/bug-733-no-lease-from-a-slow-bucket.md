@@ -14,4 +14,7 @@
 
 **Cost.** A probe that hangs is repeated after up to 5 s instead of 1 s.
 
-**Remaining.** At 1.5 s of latency, that test's owner is not active after 30 s. By the code, the requests that store its first end share a timeout of 5 s.
+**Second fix.** At 1.5 s of latency, the four requests that store a term's first end exceeded their common timeout of 5 s. Later attempts have 10 s. The test has that latency too.
+
+**Remaining.** Above 2 s, each read is abandoned once, and so takes over 4 s. The read of the directory has 3 s, so the takeover does not pass it. Timeouts of 30 s for the first end and for the probe
+did not help, and were undone. `TestKnownBugTakeoverStallsAtALatencyOfTwoSeconds` shows it.

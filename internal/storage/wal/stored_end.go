@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 // A log that has lost its last chunks looks as if they had never been written. So an owner acknowledges a chunk only
 // after it has stored an end above it. That PUT overlaps the next chunk's.
+
+// firstEndTimeout bounds the later attempts at a term's first end, which takes two PUTs and two reads in sequence.
+const firstEndTimeout = 2 * putAttemptTimeout
 
 // unacknowledgedChunk is written and published, and waits for the stored end.
 type unacknowledgedChunk struct {
@@ -67,15 +71,15 @@ func (t *term) acknowledgeChunks(ctx context.Context, writer *catalog.LogEndWrit
 
 // storeEnd retries until it succeeds, and returns false if ctx ends first.
 func (t *term) storeEnd(ctx context.Context, writer *catalog.LogEndWriter, end uint64) bool {
-	raiseEnd := func(ctx context.Context) (struct{}, error) {
-		ctx, cancel := context.WithTimeout(ctx, putAttemptTimeout)
-		defer cancel()
-		return struct{}{}, writer.RaiseEnd(ctx, end)
-	}
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		_, err := runHedged(ctx, hedgeDelay, raiseEnd, raiseEnd)
-		if err == nil {
+	raiseEnd := func(ctx context.Context) (struct{}, error) { return struct{}{}, writer.RaiseEnd(ctx, end) }
+	for delay, timeout := minRetryDelay, putAttemptTimeout; ; delay = min(2*delay, maxRetryDelay) {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		_, err := runHedged(attemptContext, hedgeDelay, raiseEnd, raiseEnd)
+		if cancel(); err == nil {
 			return true
+		}
+		if errors.Is(err, context.DeadlineExceeded) && !syncutil.IsClosed(t.fenceEndStored) {
+			timeout = firstEndTimeout
 		}
 		if delay == minRetryDelay && ctx.Err() == nil {
 			t.logger.Warn("writes wait for the stored end", "end_sequence", end, "error", err)
