@@ -9,7 +9,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/storage/catalog"
-	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // BucketProgressValue names the seguepb.BucketProgress that the leader keeps in etcd.
@@ -62,7 +61,7 @@ func (p *process) checkLogEnd(ctx context.Context, log uint32, endSequence uint6
 		return nil
 	}
 	lastSequence := endSequence - 1
-	chunks, err := objstore.List(ctx, p.store, catalog.FormatLogPrefix(log), catalog.FormatChunkKey(log, lastSequence-1), 1)
+	chunks, err := p.env.Catalog.ListChunks(ctx, log, lastSequence, 1)
 	if err != nil || len(chunks) > 0 {
 		return err
 	}

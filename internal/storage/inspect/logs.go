@@ -92,11 +92,11 @@ func (c *checker) checkRequestArchives(ctx context.Context, log uint32) error {
 // checkTrimPoint reports a trim point that is not above a deleted chunk of those below flushedEnd.
 func (c *checker) checkTrimPoint(ctx context.Context, log uint32, flushedEnd uint64) (isOutdated bool, err error) {
 	sequence := c.trimPoints[log]
-	objects, err := objstore.List(ctx, c.store, catalog.FormatLogPrefix(log), catalog.FormatChunkKey(log, sequence-1), 0)
+	objects, err := c.catalog.ListChunks(ctx, log, sequence, 0)
 	if err != nil {
 		return false, err
 	}
-	for len(objects) > 0 && objects[0].Key == catalog.FormatChunkKey(log, sequence) {
+	for len(objects) > 0 && objects[0].Sequence == sequence {
 		objects, sequence = objects[1:], sequence+1
 	}
 	// The first unlisted chunk has existed if a shard has flushed it, or if a later one is listed.

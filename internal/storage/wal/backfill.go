@@ -9,8 +9,6 @@ import (
 
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/chunk"
-	"github.com/segue-db/segue/internal/storage/catalog"
-	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 const (
@@ -77,13 +75,13 @@ func (t *term) backfillTail() error {
 // readLastChunks returns the longest untrimmed suffix of [from, end) whose objects fit in maxBytes.
 // The listing only supplies the sizes: a chunk that it omits shortens the suffix.
 func (b bucketLog) readLastChunks(ctx context.Context, from, end uint64, maxBytes int) ([]tailChunk, error) {
-	objects, err := objstore.List(ctx, b.store, catalog.FormatLogPrefix(b.log), catalog.FormatChunkKey(b.log, from-1), int(end-from))
+	objects, err := b.catalog.ListChunks(ctx, b.log, from, int(end-from))
 	if err != nil {
 		return nil, err
 	}
 	start := end
 	for _, object := range slices.Backward(objects) {
-		if object.Key != catalog.FormatChunkKey(b.log, start-1) {
+		if object.Sequence != start-1 {
 			continue
 		}
 		if maxBytes -= int(object.SizeBytes); maxBytes < 0 {

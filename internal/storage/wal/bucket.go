@@ -86,8 +86,8 @@ func (b bucketLog) probeChunk(ctx context.Context, sequence uint64) (prefix []by
 }
 
 // listChunks returns one page of the chunks at or above from.
-func (b bucketLog) listChunks(ctx context.Context, from uint64) ([]objstore.ObjectInfo, error) {
-	return objstore.List(ctx, b.store, catalog.FormatLogPrefix(b.log), catalog.FormatChunkKey(b.log, from-1), listPageSize)
+func (b bucketLog) listChunks(ctx context.Context, from uint64) ([]catalog.ListedChunk, error) {
+	return b.catalog.ListChunks(ctx, b.log, from, listPageSize)
 }
 
 // createChunk writes data at sequence, with retries until ctx ends. It returns errFenced if the key

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -65,9 +64,7 @@ func (b bucketLog) findListedEnd(ctx context.Context, from uint64) (uint64, erro
 		}
 		sequences := make([]uint64, len(objects))
 		for i, object := range objects {
-			if sequences[i], err = catalog.ParseChunkKey(object.Key); err != nil {
-				return 0, fmt.Errorf("list log %d: %w", b.log, err)
-			}
+			sequences[i] = object.Sequence
 		}
 		lastIndex := len(sequences) - 1
 		confirmedEnd, err := b.probeSequences(ctx, sequences[lastIndex:])

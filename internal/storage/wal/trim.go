@@ -99,14 +99,10 @@ func (b bucketLog) deleteChunks(ctx context.Context, from, end uint64) error {
 		}
 		var sequences []uint64
 		for _, object := range objects {
-			sequence, err := catalog.ParseChunkKey(object.Key)
-			if err != nil {
-				return err
+			if object.Sequence < end && object.SizeBytes > chunk.FenceSize {
+				sequences = append(sequences, object.Sequence)
 			}
-			if sequence < end && object.SizeBytes > chunk.FenceSize {
-				sequences = append(sequences, sequence)
-			}
-			from = sequence + 1
+			from = object.Sequence + 1
 		}
 		err = b.deleteListedChunks(ctx, sequences)
 		if err != nil || len(objects) < listPageSize {
@@ -116,7 +112,7 @@ func (b bucketLog) deleteChunks(ctx context.Context, from, end uint64) error {
 	return nil
 }
 
-func (b bucketLog) listChunksWithTimeout(ctx context.Context, from uint64) ([]objstore.ObjectInfo, error) {
+func (b bucketLog) listChunksWithTimeout(ctx context.Context, from uint64) ([]catalog.ListedChunk, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, trimListingTimeout, errListingTimeout)
 	defer cancel()
 	objects, err := b.listChunks(ctx, from)
