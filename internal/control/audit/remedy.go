@@ -101,6 +101,8 @@ func (a *Auditor) planRemedies(collectionID uint64) (remedies []remedy) {
 func (a *Auditor) planRemedy(records catalog.CollectionRecords, damage catalog.Damage) remedy {
 	r := newRemedy(damage)
 	switch {
+	case damage.Copy != nil && damage.HasDiverged && damage.Key != catalog.FormatCollectionKey(records.ID):
+		return a.addLossMark(records.ID, a.planRestoration(damage, damage.Copy))
 	case damage.Copy != nil:
 		return a.planRestoration(damage, damage.Copy)
 	case damage.Kind == catalog.DamageCodebookEntry || damage.IsDerived():
@@ -158,6 +160,19 @@ func (a *Auditor) planShardRestart(records catalog.CollectionRecords, damage cat
 		r.Remedy += fmt.Sprintf(". Saves the later writes; loses the shard's writes and deletes in chunks [%d, %d), and "+
 			"deletes the files that hold them. To keep them, restore the manifest's last version instead",
 			flushSequence, trimPoint)
+		return a.addLossMark(records.ID, r)
+	}
+	return r
+}
+
+// addLossMark makes r change the collection's loss mark first, so that a failure of the leader cannot omit it.
+func (a *Auditor) addLossMark(collectionID uint64, r remedy) remedy {
+	apply := r.apply
+	r.apply = func(ctx context.Context) error {
+		if err := a.cluster.Mirror.MarkLoss(ctx, collectionID); err != nil {
+			return err
+		}
+		return apply(ctx)
 	}
 	return r
 }

@@ -36,6 +36,10 @@ type Manager struct {
 	garbage  *gc.Service
 	auditor  *audit.Auditor
 	trimWake chan struct{}
+	// trimRequests is unbuffered. The trimmer receives from it between two rounds.
+	trimRequests chan struct{}
+	// trimFailures is guarded by cluster.Mutex.
+	trimFailures jobs.Backoff
 
 	// The cluster's mutex guards the following fields.
 	collections map[uint64]*collectionState
@@ -71,7 +75,8 @@ func newManager(
 		Service: snapshot.NewService(cluster, runner, listRegistrations, config.SegmentBytes),
 		garbage: gc.NewService(cluster, runner, auditor, values, config.GracePeriod),
 		config:  config, cluster: cluster, runner: runner, auditor: auditor,
-		trimWake: make(chan struct{}, 1), collections: map[uint64]*collectionState{},
+		trimWake: make(chan struct{}, 1), trimRequests: make(chan struct{}),
+		collections: map[uint64]*collectionState{},
 	}
 }
 
@@ -132,9 +137,13 @@ func (m *Manager) AcquireBudget(ctx context.Context, request *seguepb.BudgetRequ
 // ListDamages returns the known damage of the catalog and of the files.
 func (m *Manager) ListDamages() []*seguepb.Damage { return m.auditor.ListDamages() }
 
-// RepairCatalog is audit.Auditor.Repair.
+// RepairCatalog is audit.Auditor.Repair. A final result without damage also covers the trim points.
 func (m *Manager) RepairCatalog(ctx context.Context, apply, verifyFiles bool) (*seguepb.RepairResult, error) {
-	return m.auditor.Repair(ctx, apply, verifyFiles)
+	result, err := m.auditor.Repair(ctx, apply, verifyFiles)
+	if err == nil && len(result.Remaining) == 0 && (apply || verifyFiles) {
+		m.waitForTrimPoints(ctx)
+	}
+	return result, err
 }
 
 // RequestSweep requests an audit of the objects outside collections.

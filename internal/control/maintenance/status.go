@@ -119,6 +119,7 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 		}
 	}
 	blockers = m.conversion.backoff.AppendBlocker(blockers, "the completion of conversion")
+	blockers = m.trimFailures.AppendBlocker(blockers, "the trimming of the logs")
 	required := map[string]bool{}
 	for _, collection := range m.collections {
 		required[node.CapabilityIndex] = required[node.CapabilityIndex] || collection.training.planned != nil

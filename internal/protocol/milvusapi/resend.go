@@ -14,6 +14,7 @@ import (
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 const (
@@ -31,14 +32,16 @@ func getHeader(ctx context.Context, name string) string {
 	return strings.Join(metadata.ValueFromIncomingContext(ctx, name), ",")
 }
 
-// findIdempotencyKey returns the call key that the application has set, or "".
+// findIdempotencyKey returns the call key that the application has set, or "". A repair that loses writes changes it,
+// so that their replay applies.
 func findIdempotencyKey(ctx context.Context, collection *Collection) string {
+	lossMark := catalog.GetLossMark(collection.GetCollection())
 	if key := getHeader(ctx, "idempotency-key"); key != "" {
-		return "key:" + key
+		return lossMark + "key:" + key
 	}
 	if isPropertyEnabled(collection, requestIDProperty) {
 		if requestID := getHeader(ctx, "client-request-id"); requestID != "" {
-			return "request:" + requestID
+			return lossMark + "request:" + requestID
 		}
 	}
 	return ""

@@ -23,9 +23,7 @@ func GetLogRepairMark(record *seguepb.CollectionRecord, log uint32) []byte {
 func (m *Mirror) MarkLogRepair(ctx context.Context, log uint32) error {
 	mark := []byte(rand.Text())
 	setMark := func(record *seguepb.CollectionRecord) error {
-		if record.Attributes == nil {
-			record.Attributes = map[string][]byte{}
-		}
+		ChangeLossMark(record)
 		record.Attributes[formatLogRepairAttribute(log)] = mark
 		return nil
 	}

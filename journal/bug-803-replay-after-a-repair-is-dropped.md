@@ -1,0 +1,15 @@
+# BUG-803: after a repair with a loss, a keyed replay was acknowledged and not applied
+
+**Finder.** An independent tester (a model) of the operator's tools.
+
+**Symptom.** `repair --yes` discarded a corrupt chunk. The application replayed its writes with the same idempotency keys. They succeeded, but 5 of 5 rows were absent and 2 of 2 deleted rows remained. a3fa6a5 has it too.
+
+**Cause.** The log's owner kept the request IDs of the lost writes. It does so too after the removal of a segment, a tombstone file or a manifest.
+
+**Fix.** Each remedy that loses writes first changes the collection's loss mark, and the request ID of an idempotency key includes that mark. A collection without a loss has no mark, so its IDs equal those of released proxies.
+
+**Rejected.** To forget only the IDs of the lost chunk. A replay would then apply a lost write and drop a later, saved delete of the same row. It also does not cover segments.
+
+**Tests.** `TestKeyedWriteAppliesOnceAfterEachLoss`, `TestOnlyARepairThatLosesWritesChangesTheLossMark`.
+
+**Cost.** A keyed resend across such a repair can apply twice. Afterwards, released proxies and these do not recognize each other's keyed writes to that collection.
