@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **Remaining.** No system call renames two files. A crash between the two consecutive renames, or a failure of the second, leaves the new
-schema with the earlier rows. A Parquet export is one file.
+schema with the earlier rows. A Parquet export is one file. `TestKnownBugFailureBetweenTwoRenamesMixesTwoExports` shows it.
