@@ -15,7 +15,7 @@ A flush itself does not wait for memory, because nothing else would free any.
 
 **Cost.** An owner with less than 12 GiB per log refuses writes before 1 GiB is unflushed, so it outlasts a shorter outage of the flushes. A collection that cannot be flushed fills that limit sooner. Throughput was not measured.
 
-**Remaining.** Queued requests still have 128 MiB per log. A node that takes over, or flushes, the logs of a larger node can get more records than it can flush.
+**Remaining.** Queued requests are [BUG-812](bug-812-queued-writes-end-a-log-owner.md). A node that takes over, or flushes, the logs of a larger node can get more records than it can flush.
 
 **In a coordinator outage.** With both coordinators killed, an owner of 600 MiB refused writes after 14,300 rows of 768 dimensions, or 41 MiB. A Strong count had every row, and writes resumed
 0.5 s after the coordinators' restart began. That is the documented backpressure, and a higher limit would exhaust the node in the next flush, so it is unchanged.

@@ -194,7 +194,7 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 		t.server.putAverage.addDuration(duration)
 	}
 	t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.getDuration())
-	t.unacknowledged = append(t.unacknowledged, unacknowledgedChunk{sequence, appends, t.config.Clock()})
+	t.unacknowledged = append(t.unacknowledged, unacknowledgedChunk{sequence, appends, t.writingBytes, t.config.Clock()})
 	syncutil.Notify(t.chunkWritten)
 	return nil
 }

@@ -34,8 +34,13 @@ func (s *Server) getTailLimitBytes() int {
 
 // exceedsMemoryLocked reports whether the owner has reached its limit, and the log its share, both scaled to percent.
 func (t *term) exceedsMemoryLocked(percent int) bool {
-	t.owned.unflushedBytes.Store(int64(t.usage.totalBytes))
-	if int64(t.usage.totalBytes)*100/int64(percent) < t.server.getMemoryShareBytes() {
+	unflushedBytes := int64(t.usage.totalBytes + t.pendingBytes)
+	for _, written := range t.unacknowledged {
+		// Both sums have this chunk.
+		unflushedBytes -= int64(written.byteCount)
+	}
+	t.owned.unflushedBytes.Store(unflushedBytes)
+	if unflushedBytes*100/int64(percent) < t.server.getMemoryShareBytes() {
 		return false
 	}
 	var totalBytes int64

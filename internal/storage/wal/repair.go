@@ -27,6 +27,9 @@ const (
 	repairTimeout = 10 * time.Minute
 	// repairOwnerTimeout is how long a repair waits for the log to get an owner.
 	repairOwnerTimeout = 20 * time.Second
+	// restorationDelay is the time after a preview at which the owner stores the faulty chunks that it has in memory.
+	// A repair that follows its preview directly comes first, and reports them.
+	restorationDelay = time.Second
 	// planDigestHeader is the gRPC metadata with the result of digestLosses for the caller's plan. It is no field of the
 	// request, because earlier releases refuse unknown ones.
 	planDigestHeader = "segue-repair-plan"
@@ -108,11 +111,17 @@ func (s *Server) RepairLog(ctx context.Context, request *seguepb.RepairLogReques
 	return &seguepb.RepairLogResponse{Damages: damages}, nil
 }
 
-// previewRepair changes neither the bucket nor the term.
+// previewRepair applies no remedy, but schedules those that need no operator.
 func (t *term) previewRepair(ctx context.Context) ([]*seguepb.Damage, error) {
 	faults, err := t.findFaults(ctx, firstSequence, math.MaxUint64)
 	if err != nil {
 		return nil, err
+	}
+	t.mutex.Lock()
+	tailStart := t.tail.start
+	t.mutex.Unlock()
+	if index := slices.IndexFunc(faults, func(fault Fault) bool { return fault.Sequence >= tailStart }); index >= 0 {
+		time.AfterFunc(restorationDelay, func() { t.requestAudit(faults[index].Sequence, faults[len(faults)-1].Sequence+1) })
 	}
 	replacements, err := t.planReplacements(ctx, faults)
 	return describeReplacements(t.bucket.log, replacements), err
@@ -187,13 +196,14 @@ func (t *term) planRestoration(fault Fault) (planned replacement, isInMemory boo
 	if isInMemory {
 		remembered = t.tail.chunks[fault.Sequence-t.tail.start]
 	}
+	requestIDs := t.requests.findChunkIDs(fault.Sequence)
 	t.mutex.Unlock()
 	identity := t.makeIdentity(fault.Sequence)
 	if fault.Sequence < t.fenceSequence {
 		identity.OwnerNonce = remembered.inheritedNonce
 	}
 	return replacement{
-		fault: fault, data: encodeReplacement(identity, remembered.records),
+		fault: fault, data: encodeReplacement(identity, requestIDs, remembered.records),
 		remedy: fmt.Sprintf("all of its %d rows are saved from the owner's memory", countRows(remembered.records)),
 	}, isInMemory
 }
@@ -223,7 +233,11 @@ func (b bucketLog) planSalvage(ctx context.Context, fault Fault, successor *chun
 		rowCount := lostRowCounts[collectionID]
 		remedy += fmt.Sprintf("; %d written or deleted rows of collection %d are lost", rowCount, collectionID)
 	}
-	return replacement{fault, encodeReplacement(index.Identity, records), remedy, len(lostRowCounts) > 0}, nil
+	var requestIDs []chunk.RequestID
+	if len(lostRowCounts) == 0 {
+		requestIDs = index.RequestIDs
+	}
+	return replacement{fault, encodeReplacement(index.Identity, requestIDs, records), remedy, len(lostRowCounts) > 0}, nil
 }
 
 // planPlaceholder replaces a chunk of which nothing is known. The nonce makes its successor valid.
@@ -235,11 +249,11 @@ func (b bucketLog) planPlaceholder(ctx context.Context, fault Fault, successor *
 		remedy = "it was a fence, so every acknowledged write of its owner is saved"
 	}
 	identity := chunk.Identity{Log: b.log, Sequence: fault.Sequence, OwnerNonce: successor.OwnerNonce}
-	return replacement{fault, encodeReplacement(identity, nil), remedy, !wasFence}, err
+	return replacement{fault, encodeReplacement(identity, nil, nil), remedy, !wasFence}, err
 }
 
 // encodeReplacement returns a fence if records is empty, since the lost chunk may have been one.
-func encodeReplacement(identity chunk.Identity, records []*seguepb.LogRecord) []byte {
+func encodeReplacement(identity chunk.Identity, requestIDs []chunk.RequestID, records []*seguepb.LogRecord) []byte {
 	if len(records) == 0 {
 		return chunk.EncodeFence(identity)
 	}
@@ -248,7 +262,7 @@ func encodeReplacement(identity chunk.Identity, records []*seguepb.LogRecord) []
 	for i, record := range records {
 		copies[i] = proto.CloneOf(record)
 	}
-	data, _ := chunk.EncodeData(identity, nil, copies)
+	data, _ := chunk.EncodeData(identity, requestIDs, copies)
 	return data
 }
 

@@ -103,6 +103,16 @@ func (r *requestTable) findUndelivered(id chunk.RequestID) (loggedRequest, bool)
 	return oldest, exists
 }
 
+// findChunkIDs returns the request IDs of the chunk at sequence, or nil if the table lacks it.
+func (r *requestTable) findChunkIDs(sequence uint64) []chunk.RequestID {
+	for _, requests := range slices.Backward(r.chunks) {
+		if requests.sequence == sequence {
+			return requests.ids
+		}
+	}
+	return nil
+}
+
 // addChunk adds the newest chunk.
 func (r *requestTable) addChunk(index *chunk.Index, now time.Duration) {
 	requests := chunkRequests{index.Sequence, index.RequestIDs, now}

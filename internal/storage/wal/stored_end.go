@@ -22,6 +22,7 @@ const firstEndTimeout = 2 * putAttemptTimeout
 type unacknowledgedChunk struct {
 	sequence  uint64
 	appends   []*pendingAppend
+	byteCount int
 	writtenAt time.Duration
 }
 
