@@ -53,3 +53,5 @@ so the answered call of BUG-664 does not count.
 The mock of `TestNodeWriteThroughAnAliasAppliesBesideAnEqualOneToItsFormerTarget` had an outdated signature, so it ran no lookup; it does again.
 
 **Cost.** Such a call makes four more calls to each log of each former target.
+An independent tester (a model) of repeated writes measured a p99 of 1.2 to 1.5 s for Node's upserts after 60 recreations of a name, because each lookup revoked tokens. Since e6ed01d a connection revokes them once
+(`TestRenewedConnectionRevokesTheTokensOfAFormerTargetOnce`), and that no longer reproduces. One run of 46ff8ef had a p99 of 216 ms and a maximum of 1.1 s, against 164 ms and 0.3 s for another name.

@@ -20,4 +20,4 @@ Node now also acknowledged the delivery PING after the last response, in every r
 **Cost.**
 
 - A Node connection whose calls always overlap is renewed only after several failed calls ([BUG-767](bug-767-node-stays-on-an-isolated-proxy.md)). An idle one is renewed at its next call.
-- In a drain, Node's new calls wait for the running calls of their connection, at most 8 s. One above 1 MiB uses one of the SDK's retries. With `maxRetries: 0`, it fails with `UNAVAILABLE` and has no effect.
+- In a drain, [some](bug-766-node-calls-wait-in-a-drain.md) of Node's new calls wait for the running calls of their connection, at most 8 s. One above 1 MiB uses one of the SDK's retries. With `maxRetries: 0`, it fails with `UNAVAILABLE` and has no effect.

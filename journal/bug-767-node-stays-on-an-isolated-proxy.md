@@ -14,5 +14,11 @@
 
 **Cost.** After those failures, Node's keepalive can again drop the other open calls, as in BUG-765. A resent write then reports an unknown outcome.
 
-**Remains.** An independent tester (a model) of this version saw, in one run, that a health check every 200 ms keeps resetting the count (`TestKnownBugHealthChecksKeepNodeOnAnIsolatedProxy`).
-Ignoring the calls that a proxy answers alone is left to try.
+## Health checks and parallel timeouts
+
+| Finder | Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- | --- |
+| An independent tester (a model) of that fix | A client with a health check every 200 ms stayed. | Every success reset the count. | Only a search, query, insert, upsert or delete does. Such clients then left after 7 and 11 s. | `TestHealthChecksDoNotKeepNodeOnAnIsolatedProxy` |
+| A developer (a model) | On a healthy proxy, 16 parallel timeouts cut off 3 of 3 deletes by filter. | They reached the count at once. | The GOAWAY waits for the deletes that run at the eighth failure, and their success resets the count. 3 of 3 then succeeded. | `TestRenewalAfterFailedCallsWaitsOnlyForEarlierLongWrites` |
+
+**Cost.** A client with a hanging delete leaves an isolated proxy only after that delete has failed.

@@ -28,7 +28,7 @@ func NewTransportConfig(budget *MemoryBudget, inlineBackend InlineBackend) unary
 		RefuseMethod: refuseUnknownMethod, Reserve: budget.reserveMessage, BodyTimeout: BodyTimeout,
 		MaxResponseBytes: MaxResponseBytes, Interceptor: interceptCall,
 		// After a GOAWAY, Node cancels the next keepalive PING of grpc-js, which then drops its open calls.
-		NeedsIdleGoAway: isNodeSDK,
+		NeedsIdleGoAway: isNodeSDK, MethodTraits: listMethodTraits(),
 	}
 	if inlineBackend != nil {
 		server := &inlineServer{backend: inlineBackend}

@@ -2,7 +2,6 @@ package milvusapi
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -16,7 +15,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
@@ -41,7 +39,7 @@ func (s *isolatedService) Insert(ctx context.Context, _ *milvuspb.InsertRequest)
 	return nil, ctx.Err()
 }
 
-func TestKnownBugHealthChecksKeepNodeOnAnIsolatedProxy(t *testing.T) {
+func TestHealthChecksDoNotKeepNodeOnAnIsolatedProxy(t *testing.T) {
 	countConnections := func(checksHealth bool) int32 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
@@ -73,9 +71,5 @@ func TestKnownBugHealthChecksKeepNodeOnAnIsolatedProxy(t *testing.T) {
 		return connectionCount.Load()
 	}
 	require.Greater(t, countConnections(false), int32(1))
-	var violation error
-	if countConnections(true) == 1 {
-		violation = errors.New("the connection was not renewed after 300 refused queries")
-	}
-	knownbug.ExpectFailure(t, "BUG-767", violation)
+	require.Greater(t, countConnections(true), int32(1))
 }

@@ -26,9 +26,12 @@ type idleGoAwayFixture struct {
 	releases chan struct{}
 }
 
-func newIdleGoAwayFixture(t *testing.T) *idleGoAwayFixture {
+func newIdleGoAwayFixture(t *testing.T) *idleGoAwayFixture { return newFixtureWithTraits(t, nil) }
+
+func newFixtureWithTraits(t *testing.T, traits map[string]MethodTraits) *idleGoAwayFixture {
+	config := Config{NeedsIdleGoAway: func(string) bool { return true }, MethodTraits: traits}
 	f := &idleGoAwayFixture{started: make(chan *Call, 8), releases: make(chan struct{})}
-	f.server = startServer(t, Config{NeedsIdleGoAway: func(string) bool { return true }}, func(ctx context.Context) error {
+	f.server = startServer(t, config, func(ctx context.Context) error {
 		RunAfterDelivery(ctx, func() {})
 		f.started <- FindCall(ctx)
 		select {
@@ -44,6 +47,15 @@ func newIdleGoAwayFixture(t *testing.T) *idleGoAwayFixture {
 }
 
 func (f *idleGoAwayFixture) finishCall() { f.releases <- struct{}{} }
+
+func (f *idleGoAwayFixture) startShutdown(timeout time.Duration) {
+	f.session.runLocked(func() { f.session.startShutdown(time.Now().Add(timeout)) })
+}
+
+func (f *idleGoAwayFixture) isCallOpen(streamID uint32) (isOpen bool) {
+	f.session.runLocked(func() { isOpen = f.session.calls[streamID] != nil })
+	return isOpen
+}
 
 // readEvents lists the GOAWAYs, trailers and PINGs that precede a PING's ACK or the end of the connection.
 func (f *idleGoAwayFixture) readEvents() (events []string) {
@@ -123,7 +135,7 @@ func TestShutdownWithIdleGoAwayRefusesLaterCallsWithoutRunningThem(t *testing.T)
 
 func TestKnownBugShutdownWithIdleGoAwayDelaysLaterCalls(t *testing.T) {
 	f := newIdleGoAwayFixture(t)
-	f.session.runLocked(f.session.startShutdown)
+	f.startShutdown(testTimeout)
 	f.startCall(3)
 	events := f.exchangePing()
 	var violation error
@@ -181,4 +193,54 @@ func TestRenewalWithIdleGoAwayKeepsWaitingWhileCallsSucceed(t *testing.T) {
 		f.session.runLocked(f.session.countFailedCall)
 		require.NotContains(t, f.exchangePing(), fmt.Sprint("GOAWAY ", maxStreamID))
 	}
+}
+
+func TestShutdownServesShortCallsBesideAnEarlierCallAndRefusesTheOthers(t *testing.T) {
+	f := newFixtureWithTraits(t, map[string]MethodTraits{inlineMethod: {IsShort: true}})
+	f.startShutdown(testTimeout)
+	f.startCall(3)
+	f.queueHeaders(5, inlineMethod)
+	require.Equal(t, []string{"ACK"}, f.exchangePing())
+	require.True(t, f.isCallOpen(5))
+	require.NoError(t, f.WriteData(5, true, makePrefix(0)))
+	f.flushFrames()
+	require.Equal(t, "0", f.waitForStatus())
+	f.finishCall()
+	require.EqualValues(t, 5, waitForFrame[*http2.GoAwayFrame](f.frameClient).LastStreamID)
+	reset := waitForFrame[*http2.RSTStreamFrame](f.frameClient)
+	require.EqualValues(t, 3, reset.StreamID)
+	require.Equal(t, http2.ErrCodeRefusedStream, reset.ErrCode)
+	require.Empty(t, f.started)
+}
+
+func TestShortCallsDoNotProlongAShutdown(t *testing.T) {
+	traits := map[string]MethodTraits{echoMethod: {IsShort: true}}
+	f := newFixtureWithTraits(t, traits)
+	f.startShutdown(testTimeout)
+	f.startCall(3)
+	require.NoError(t, f.WriteRSTStream(1, http2.ErrCodeCancel))
+	f.flushFrames()
+	require.Eventually(t, func() bool { return !f.isCallOpen(1) }, testTimeout, time.Millisecond)
+	f.startCall(5)
+	require.NotContains(t, f.exchangePing(), "GOAWAY 1")
+	f.finishCall()
+	require.EqualValues(t, 3, waitForFrame[*http2.GoAwayFrame](f.frameClient).LastStreamID)
+
+	f = newFixtureWithTraits(t, traits)
+	f.startShutdown(shortCallDuration)
+	f.startCall(3)
+	require.Equal(t, []string{"ACK"}, f.exchangePing())
+	require.False(t, f.isCallOpen(3))
+}
+
+func TestRenewalAfterFailedCallsWaitsOnlyForEarlierLongWrites(t *testing.T) {
+	f, goAway := newFixtureWithTraits(t, map[string]MethodTraits{echoMethod: {IsLongWrite: true}}), fmt.Sprint("GOAWAY ", maxStreamID)
+	f.session.runLocked(f.session.startDrain)
+	for range 2 * maxFailedCallCount {
+		f.session.runLocked(f.session.countFailedCall)
+	}
+	f.startCall(3)
+	require.NotContains(t, f.exchangePing(), goAway)
+	require.NoError(t, f.WriteRSTStream(1, http2.ErrCodeCancel))
+	require.Contains(t, f.exchangePing(), goAway)
 }

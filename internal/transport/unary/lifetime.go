@@ -16,6 +16,8 @@ const (
 	busyCallCount = 100
 	// maxFailedCallCount consecutive failures end drainAwaitingIdle. Fewer can be ordinary timeouts.
 	maxFailedCallCount = 8
+	// shortCallDuration is the time that a shutdown must have left to start a call with MethodTraits.IsShort.
+	shortCallDuration = 2 * time.Second
 )
 
 // The payloads of the server's PINGs.
@@ -30,7 +32,7 @@ const (
 	drainAwaitingIdle
 	// drainAnnounced accepts the streams that the client has sent before it saw the first GOAWAY.
 	drainAnnounced
-	// drainDeferringGoAway has sent no GOAWAY. It and the later states ignore new streams.
+	// drainDeferringGoAway has sent no GOAWAY. Unless canServeShortCalls, it and the later states ignore new streams.
 	drainDeferringGoAway
 	drainFinishing
 	// drainLingering has ended the output, and waits for the client's close. Closing first would answer the
@@ -47,8 +49,14 @@ type lifetime struct {
 	goAwayTimer *time.Timer
 	// needsIdleGoAway is the result of Config.NeedsIdleGoAway for the first call.
 	needsIdleGoAway bool
-	// failedCallCount counts the failures in drainAwaitingIdle since the last success.
+	// failedCallCount counts the failures in drainAwaitingIdle since the last success without MayBeLocal.
 	failedCallCount int
+	// lastAwaitedID is lastStreamID at the start of the shutdown, or when failedCallCount reached its limit.
+	lastAwaitedID uint32
+	// shutdownDeadline is zero for a shutdown without a timeout.
+	shutdownDeadline time.Time
+	// deferredStreamIDs has the streams that openOrDeferStream has not opened.
+	deferredStreamIDs []uint32
 	// outputDeadline is set when a drained connection starts to wait for the ACK of a delivery PING.
 	outputDeadline time.Time
 }
@@ -119,8 +127,26 @@ func (s *session) countFailedCall() {
 	if s.drain != drainAwaitingIdle {
 		return
 	}
-	if s.failedCallCount++; s.failedCallCount >= maxFailedCallCount {
+	if s.failedCallCount++; s.failedCallCount == maxFailedCallCount {
+		s.lastAwaitedID = s.lastStreamID
+	}
+	if s.failedCallCount >= maxFailedCallCount && !s.awaitsLongWrite() {
 		s.announceDrain()
+	}
+}
+
+func (s *session) awaitsLongWrite() bool {
+	for id, call := range s.calls {
+		if id <= s.lastAwaitedID && call.isRunning && !call.isClosed && call.method.traits.IsLongWrite {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *session) countSuccessfulCall(call *Call) {
+	if !call.method.traits.MayBeLocal {
+		s.failedCallCount = 0
 	}
 }
 
@@ -132,11 +158,36 @@ func (s *session) announceDrain() {
 }
 
 // startShutdown starts a drain that overlapping calls cannot prolong.
-func (s *session) startShutdown() {
+func (s *session) startShutdown(deadline time.Time) {
 	s.startDrain()
 	if s.drain == drainAwaitingIdle {
-		s.drain = drainDeferringGoAway
+		s.drain, s.lastAwaitedID, s.shutdownDeadline = drainDeferringGoAway, s.lastStreamID, deadline
 	}
+}
+
+// canServeShortCalls is true while a call that has preceded the shutdown delays the GOAWAY. Once false in a shutdown,
+// it stays false, so lastStreamID passes no ignored stream.
+func (s *session) canServeShortCalls() bool {
+	if s.drain != drainDeferringGoAway || len(s.deferredStreamIDs) >= maxStreams {
+		return false
+	}
+	for id := range s.calls {
+		if id <= s.lastAwaitedID {
+			return s.shutdownDeadline.IsZero() || time.Until(s.shutdownDeadline) > shortCallDuration
+		}
+	}
+	return false
+}
+
+// openOrDeferStream starts no call that the shutdown's deadline is likely to interrupt.
+func (s *session) openOrDeferStream(frame *http2.MetaHeadersFrame) {
+	if method := s.server.methods[findHeader(frame.Fields, ":path")]; method != nil && method.traits.IsShort {
+		s.lastStreamID = frame.StreamID
+		s.openStream(frame)
+		return
+	}
+	// Before the GOAWAY, the client would repeat a refused call on this connection.
+	s.highestResetID, s.deferredStreamIDs = frame.StreamID, append(s.deferredStreamIDs, frame.StreamID)
 }
 
 // forceShutdown closes the session. The GOAWAY tells the client which of its streams were ignored.
@@ -173,6 +224,11 @@ func (s *session) queueGoAwayIfIdle() {
 func (s *session) queueLastGoAway() {
 	s.drain = drainFinishing
 	_ = s.framer.WriteGoAway(s.lastStreamID, http2.ErrCodeNo, nil)
+	for _, streamID := range s.deferredStreamIDs {
+		if streamID < s.lastStreamID {
+			s.resetStream(streamID, http2.ErrCodeRefusedStream)
+		}
+	}
 }
 
 func (s *session) ignoresNewStreams() bool { return s.drain >= drainDeferringGoAway }

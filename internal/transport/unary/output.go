@@ -76,7 +76,7 @@ func (s *session) queueData(call *Call) (isComplete bool) {
 	}
 	if call.isGRPC {
 		s.queueHeaders(call.id, true, "grpc-status", "0")
-		s.failedCallCount = 0
+		s.countSuccessfulCall(call)
 	}
 	call.closeStream()
 	return true

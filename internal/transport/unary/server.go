@@ -60,9 +60,22 @@ type Config struct {
 	// NeedsIdleGoAway reports whether a client can drop its open calls after a GOAWAY. Such a client gets a single
 	// GOAWAY when its calls have finished, which refuses the streams in transit. It may be nil.
 	NeedsIdleGoAway func(userAgent string) bool
+	// MethodTraits is keyed by the full name of a registered method.
+	MethodTraits map[string]MethodTraits
+}
+
+// MethodTraits decides how the calls of a method affect the GOAWAY of a client with Config.NeedsIdleGoAway.
+type MethodTraits struct {
+	// IsShort lets a call start in a shutdown, while an earlier call delays the GOAWAY.
+	IsShort bool
+	// MayBeLocal is set if a success does not show that the server reaches its cluster.
+	MayBeLocal bool
+	// IsLongWrite makes a renewal wait for a call, although other calls fail.
+	IsLongWrite bool
 }
 
 type method struct {
+	traits        MethodTraits
 	handler       grpc.MethodHandler
 	inlineHandler InlineHandler
 	service       any
@@ -91,6 +104,7 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 		name := "/" + description.ServiceName + "/" + described.MethodName
 		s.methods[name] = &method{
 			handler: described.Handler, inlineHandler: s.config.InlineHandlers[name], service: service,
+			traits: s.config.MethodTraits[name],
 		}
 	}
 }
@@ -129,10 +143,11 @@ func (s *Server) removeSession(served *session) {
 // Shutdown refuses new connections, asks each client to finish its calls and close, and returns when all have.
 // When ctx ends, it closes the remaining connections.
 func (s *Server) Shutdown(ctx context.Context) {
+	deadline, _ := ctx.Deadline()
 	s.mutex.Lock()
 	s.isDraining = true
 	for served := range s.sessions {
-		served.runLocked(served.startShutdown)
+		served.runLocked(func() { served.startShutdown(deadline) })
 		defer context.AfterFunc(ctx, func() { served.runLocked(served.forceShutdown) })()
 	}
 	s.mutex.Unlock()

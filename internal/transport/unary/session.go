@@ -263,6 +263,8 @@ func (s *session) processHeaders(frame *http2.MetaHeadersFrame) error {
 	case streamID <= s.highestResetID:
 	case streamID <= s.lastStreamID:
 		return errProtocol
+	case s.canServeShortCalls():
+		s.openOrDeferStream(frame)
 	case s.ignoresNewStreams():
 	default:
 		s.lastStreamID = streamID

@@ -1,0 +1,30 @@
+package milvusapi
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/segue-db/segue/internal/transport/unary"
+)
+
+// listMethodTraits returns the value of unary.Config.MethodTraits.
+func listMethodTraits() map[string]unary.MethodTraits {
+	traitsByMethod := map[string]unary.MethodTraits{}
+	for _, method := range milvuspb.MilvusService_ServiceDesc.Methods {
+		var traits unary.MethodTraits
+		switch name := method.MethodName; name {
+		case "Search", "Query", "Insert", "Upsert":
+			traits.IsShort = true
+		case "Delete":
+			traits.IsLongWrite = true
+		default:
+			isPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+			traits.IsShort = slices.ContainsFunc([]string{"Check", "Describe", "Get", "Has", "List", "Show"}, isPrefix)
+			traits.MayBeLocal = true
+		}
+		traitsByMethod[MethodPrefix+method.MethodName] = traits
+	}
+	return traitsByMethod
+}
