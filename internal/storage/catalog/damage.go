@@ -159,11 +159,16 @@ func (m *Mirror) setRecordDamage(at location, damage *Damage) {
 // damaged object. It requires the entry's slot.
 func (m *Mirror) reportRecordDamage(ctx context.Context, entry *mirrorEntry, etag string, damage *Damage) error {
 	// To a deposed coordinator, a deletion by its successor looks like damage.
-	if err := m.VerifyEpoch(ctx); errors.Is(err, ErrFenced) {
-		return err
+	epochError := m.VerifyEpoch(ctx)
+	if errors.Is(epochError, ErrFenced) {
+		return epochError
 	}
 	entry.stored.Store(&storedRecord{cmp.Or(damage.Copy, newRecord(damage.at.kind)), etag})
 	m.setRecordDamage(damage.at, damage)
+	// The shadow may be lost too. An operator replaces that of a diverged record to keep the stored version.
+	if epochError == nil && entry.hadShadow.Load() && !damage.HasDiverged {
+		m.requestShadowWrite(damage.at)
+	}
 	return nil
 }
 

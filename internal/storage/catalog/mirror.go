@@ -54,6 +54,8 @@ type mirrorEntry struct {
 	// shadowSlot serializes the writes of the shadow, and guards shadow, the last version of it that was seen.
 	shadowSlot *semaphore.Weighted
 	shadow     storedRecord
+	// hadShadow is set once the shadow has been current in this term. Before that, the record may be an outdated one.
+	hadShadow atomic.Bool
 }
 
 func newEmptyMirror(catalog *Catalog, epoch uint64) *Mirror {

@@ -94,6 +94,7 @@ func (m *Mirror) writeShadow(ctx context.Context, at location, mustRead bool) (e
 	record := m.getRecord(at)
 	if record != nil && (mustRead || entry.shadow.record == nil || isOlder(entry.shadow.record, record)) {
 		entry.shadow, err = m.catalog.writeShadow(ctx, at, record, entry.shadow)
+		entry.hadShadow.CompareAndSwap(false, err == nil)
 	}
 	return err
 }
