@@ -74,3 +74,25 @@ func TestNewLeaderContinuesARolledBackClusterRecordFromItsShadow(t *testing.T) {
 		require.Greater(c, cluster.GetHeader().GetEpoch(), leader.mirror.Epoch())
 	})
 }
+
+func TestRunningOwnersKeepTheirLogsWhileTheDirectoryIsDamaged(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		c.createCollection("items", 1)
+		time.Sleep(time.Minute)
+		ownerIDs, mirror := c.listLogOwners(), c.getTerm().mirror
+		require.NoError(c, c.store.Delete(c.ctx, catalog.DirectoryKey))
+		require.ErrorIs(c, mirror.ClaimDirectory(c.ctx), catalog.ErrDamaged)
+		c.startNode("log-2", 1, "log")
+		time.Sleep(time.Minute)
+		require.Equal(c, ownerIDs, c.listLogOwners())
+		c.requestDrain("log-0")
+		time.Sleep(time.Minute)
+		require.Equal(c, ownerIDs, c.listLogOwners())
+		require.Contains(c, c.getDirective("log-0").GetDrainBlocker(), "directory is damaged")
+
+		damage := mirror.ListDamages(0)[0]
+		require.NoError(c, mirror.RestoreRecord(c.ctx, damage, damage.Copy))
+		c.waitForPermit("log-0")
+	})
+}

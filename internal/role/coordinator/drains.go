@@ -110,12 +110,15 @@ func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placemen
 		s.replicas[key] = append(slices.Clone(s.replicas[key]), id)
 	}
 	arePortsConfirmed := len(plan.Granted) > 0 && s.confirmPortsLocked(plan.Granted, now)
+	directoryDamage := s.mirror.CheckIntact(0)
 	for _, id := range plan.Granted {
 		node := s.nodes[id]
 		switch outage := s.describeOutageLocked(); {
 		// A node that stops now cannot start again, since it needs both etcd and the bucket for that.
 		case outage != "":
 			node.drain.blocker = outage
+		case directoryDamage != nil && node.hasCapability(placement.CapabilityLog):
+			node.drain.blocker = directoryDamage.Error()
 		case plan.Saturations[id] != "":
 			node.drain.blocker = fmt.Sprintf("%s lacks the cores for its searches: add a query node or lower the "+
 				"load, or wait for the restart timeout of %s", plan.Saturations[id], s.config.RestartTimeout)

@@ -386,7 +386,9 @@ func (s *scheduler) excludeFailedOwnersLocked(
 func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardState, now time.Time) {
 	// A takeover needs both the bucket and etcd. Without them it would only stop an owner that may still work.
 	canTakeOver := s.describeOutageLocked() == ""
-	nodes = s.excludeFailedOwnersLocked(s.includeDrainedOwnersLocked(nodes, now), canTakeOver, now)
+	// A new owner also reads the directory before it becomes active.
+	canReplaceLiveOwner := canTakeOver && s.mirror.CheckIntact(0) == nil
+	nodes = s.excludeFailedOwnersLocked(s.includeDrainedOwnersLocked(nodes, now), canReplaceLiveOwner, now)
 	rebalance := canTakeOver && now.Sub(s.logDisruptionTime) > rebalanceDelay && s.areLogsActiveLocked()
 	laggingLogs := s.findRefusingLogsLocked(shards)
 	for log, ownerID := range placement.PlanLogs(nodes, s.listLogOwnersLocked(), rebalance) {
@@ -395,7 +397,7 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 		// A broken stream does not show that the owner has stopped, so it is fenced only if its successor can finish.
 		// The partition that hides the owner may also hide etcd, which only a later probe shows.
 		isTakeover := ownerID != "" && ownerID != state.ownerID && previous != nil
-		if isTakeover && (!canTakeOver || !s.confirmWritesLocked(previous.downSince)) {
+		if isTakeover && (!canTakeOver || previous.live && !canReplaceLiveOwner || !s.confirmWritesLocked(previous.downSince)) {
 			ownerID = state.ownerID
 		}
 		// Without a successor the previous owner stays: it may be cut off from the coordinator alone.
