@@ -63,7 +63,7 @@ a saturated cluster was not measured. [BUG-638](bug-638-false-resends.md) now al
 
 **Proof for such a balancer.** It acknowledges the PING itself, and keeps its connection. The proxy receives the same frames if the client loses the response and resends, as if it gets the response and makes an equal call, which must apply.
 
-**Not tried.** Suspecting a pymilvus connection also after `DescribeCollection`. A script that is run again after a crash would then get an unknown outcome.
+A `DescribeCollection` is the subject of [the last section](#the-first-rows-of-a-pymilvus-connection).
 
 ## Overlapping connections
 
@@ -93,3 +93,20 @@ Independent testers (models) of that fix showed the first case with the SDK, and
 The client of `TestEqualCallsOnTheFirstConnectionOfAnSDKAllApply` now sends the identifier that it has received, as the SDKs do.
 
 A connection remembers each hash that it has answered, and Node's may never be renewed, so that set has a limit (`TestHistoryOfALongLivedConnectionIsBounded`).
+
+## The first rows of a pymilvus connection
+
+| Case | Cause | Fix | Test that fails without it |
+| --- | --- | --- | --- |
+| The first insert or upsert after a reconnect is resent. | It logged no hash, because of [BUG-707](bug-707-rerun-of-a-delete-refused.md). | Only deletes omit the hash. A new process describes the collection before its rows, so it is not suspected. | `TestResendOfTheFirstRowsAfterAReconnectOfPymilvusChangesNoRow`, and `test_resend_of_the_first_insert_on_a_connection_writes_nothing` with the SDK |
+| Another thread describes another collection before the resend. | Any description counted as a new client. | For rows, only that of their own name does. | `TestResendOfPymilvusAfterTheDescriptionOfAnotherCollectionChangesNoRow` |
+
+`TestEqualCallsOfPymilvusAllApply` had exactly the calls of the first case, with a mock that gets no notices. That one insert now gets its notice.
+
+**Cost.** [BUG-638](bug-638-false-resends.md) now covers that insert too. Of 300 short-lived clients of one process with an equal insert, none was refused.
+
+**Proof for the first delete.** In execution 1, a client connects and deletes, the connection closes before the ACK, and the SDK connects and resends. In execution 2, the process exits before the ACK, and the program runs again.
+In pymilvus 3.0.5, `Connect` has the host, the user and the time, but no process ID or earlier identifier, and each attempt has a new timestamp. So the proxy receives the same calls. A row that was written in between must stay in 1, and be deleted in 2.
+An unknown outcome is true of both, but fails the valid run: that was BUG-707.
+
+**Proof for a description of the same collection.** `Connect`, another thread's `DescribeCollection` and the resend are also the calls of a program that runs again after such an exit, whose rows must apply.

@@ -5,7 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
 
@@ -18,13 +21,17 @@ const maxHistorySetSize = 1 << 14
 // connectionHistory is what the earlier calls of one gRPC connection show about whether a write is a resend.
 type connectionHistory struct {
 	mutex sync.Mutex
-	// reconnectTime is that of a Connect, unless the client has proved to be new.
+	// reconnectTime is that of the last Connect.
 	reconnectTime time.Time
-	// hasSentRows is set by the first insert or upsert after that Connect.
+	// describedNames has the names that the client has described after that Connect.
+	describedNames map[string]bool
+	// hasSentRows is set by an insert or upsert with followsReconnect, whose schema is from before that Connect.
 	hasSentRows bool
 	// answeredHashes has the content hashes of the writes that were answered as possible resends.
 	answeredHashes map[uint64]bool
 	unmarkedResends
+	// connectionIdentifier is 0 until getConnectionIdentifier.
+	connectionIdentifier int64
 
 	// nodeCallKey is that of the latest write of the Node SDK. The next fields describe the writes that share it.
 	nodeCallKey string
@@ -38,33 +45,50 @@ func getConnectionHistory(ctx context.Context) *connectionHistory {
 	return unary.GetConnectionState[connectionHistory](ctx)
 }
 
+// getConnectionIdentifier returns a substitute for the identifier of a client that has none.
+func (h *connectionHistory) getConnectionIdentifier() int64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.connectionIdentifier == 0 {
+		h.connectionIdentifier = newClientIdentifier()
+	}
+	return h.connectionIdentifier
+}
+
 // recordCall tells a new pymilvus client from one that reconnects, as it does before each resend. Both call Connect,
-// but only a new one needs the schema before its first insert or upsert.
-func recordCall(ctx context.Context, method string) {
-	if method != "Connect" && method != "DescribeCollection" {
+// but only a new one needs the schema of a collection before its first insert or upsert there.
+func recordCall(ctx context.Context, request any) {
+	_, isConnect := request.(*milvuspb.ConnectRequest)
+	description, isDescription := request.(*milvuspb.DescribeCollectionRequest)
+	if !isConnect && !isDescription {
 		return
 	}
 	h := getConnectionHistory(ctx)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if method == "Connect" {
-		h.reconnectTime, h.hasSentRows, h.answeredHashes, h.hasConnectCall = time.Now(), false, nil, true
-	} else if !h.hasSentRows {
-		h.reconnectTime = time.Time{}
+	if name := description.GetCollectionName(); isConnect {
+		h.reconnectTime, h.hasSentRows, h.hasConnectCall = time.Now(), false, true
+		h.describedNames, h.answeredHashes = nil, nil
+	} else if time.Since(h.reconnectTime) < reconnectWindow && catalog.CollectionNamePattern.MatchString(name) {
+		h.describedNames = addHistoryKey(h.describedNames, name)
 	}
 }
 
 type followsReconnectKey struct{}
 
 // markReconnectedWrite decides followsReconnect at the arrival of a write, which can outlast reconnectWindow.
-func markReconnectedWrite(ctx context.Context, method string) context.Context {
-	if method != "Insert" && method != "Upsert" && method != "Delete" {
+func markReconnectedWrite(ctx context.Context, request any) context.Context {
+	put, isPut := request.(putRequest)
+	_, isDelete := request.(*milvuspb.DeleteRequest)
+	if !isPut && !isDelete {
 		return ctx
 	}
 	h := getConnectionHistory(ctx)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if time.Since(h.reconnectTime) >= reconnectWindow {
+	// A delete needs no schema, so the description of any collection is the only sign of a new client.
+	isNewClient := isDelete && len(h.describedNames) > 0 || isPut && h.describedNames[put.GetCollectionName()]
+	if isNewClient && !h.hasSentRows || time.Since(h.reconnectTime) >= reconnectWindow {
 		return ctx
 	}
 	return context.WithValue(ctx, followsReconnectKey{}, true)
@@ -73,7 +97,7 @@ func markReconnectedWrite(ctx context.Context, method string) context.Context {
 func followsReconnect(ctx context.Context) bool { return ctx.Value(followsReconnectKey{}) != nil }
 
 // recordUnkeyedWrite reports whether this connection has answered an equal write as a possible resend, and
-// whether an insert or upsert has preceded this write since the last Connect.
+// whether hasSentRows was set before this write.
 func (h *connectionHistory) recordUnkeyedWrite(hash uint64, sendsRows bool) (isAnswered, followsRows bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

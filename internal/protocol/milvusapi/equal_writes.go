@@ -42,11 +42,12 @@ func (s *Server) writeUnlessEqual(
 		return s.backend.Write(ctx, &request)
 	}
 	history, hash := getConnectionHistory(ctx), hashContent(findNodeCallKey(ctx), request.Collection, content)
-	isAnswered, followsRows := history.recordUnkeyedWrite(hash, content.Operation != record.Delete)
+	isDelete := content.Operation == record.Delete
+	isAnswered, followsRows := history.recordUnkeyedWrite(hash, !isDelete && followsReconnect(ctx))
 	periodHash := hash + uint64(time.Now().UnixNano()/int64(contentHashPeriod))
 	request.ContentHash, request.NeedsDeliveryNotice = periodHash, true
 	// A program that needs no schema looks like a resend in each run, and can exit before it acknowledges a response.
-	if sdk == pythonSDK && !followsRows && followsReconnect(ctx) {
+	if sdk == pythonSDK && isDelete && !followsRows && followsReconnect(ctx) {
 		request.ContentHash = 0
 	}
 	if isAnswered || !isPossibleUnkeyedResend(ctx) {

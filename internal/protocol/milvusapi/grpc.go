@@ -46,8 +46,8 @@ func interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 	if err := checkRequest(ctx, request); err != nil {
 		return encodeError(method, err)
 	}
-	recordCall(ctx, method)
-	response, err := runHandler(markReconnectedWrite(ctx, method), method, request, handler)
+	recordCall(ctx, request)
+	response, err := runHandler(markReconnectedWrite(ctx, request), method, request, handler)
 	if err != nil {
 		return encodeError(method, err)
 	}
