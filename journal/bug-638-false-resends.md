@@ -21,12 +21,15 @@ without records, so chunks, checkpoints and archives keep it in their released f
 **Cost.** For each unkeyed write of pymilvus, one PING, and for each of its logs one unbatched call and a second request ID. A handover can take one more PUT. An owner of a3fa6a5
 can write a chunk for each notice. The effect on throughput was not measured.
 
-**Remaining.** Such a client still gets an unknown outcome, and writes nothing, if the equal write's ACK never came, or its proxy or owner crashed before the notice was stored.
-Nothing then tells the call from a resend. `TestKnownBugCrashBeforeTheNextChunkLosesADeliveryNotice` shows it.
+**Remaining.** Such a client still gets an unknown outcome, and writes nothing, if the equal write's ACK never came, or its proxy crashed before the notice was stored.
+Nothing then tells the call from a resend. `TestKnownBugCrashOfAProxyAfterItsResponseLosesTheDeliveryNotice` shows it.
 
 **Proof for a missing ACK.** In execution 1, the proxy crashes before the response leaves, and the SDK reconnects and resends. In execution 2, it crashes after the response has left and before the ACK, and a new client
 sends an equal delete. The surviving nodes have the same state, and receive the same calls. If another client has written the row meanwhile, it must stay in 1 and be deleted in 2, so only an unknown outcome is right in both.
-A notice that a crashed owner has received and not stored leaves the survivors in that same state.
+A broken connection or a client's exit before the ACK gives the same pair of executions. So does an owner's crash within 2 s of a notice, if that notice's proxy ends too.
+
+**A crash of the owner alone** is not covered by that proof, since the proxy has had the ACK. It now keeps each notice until the same term has answered 5 s later, and repeats it to any other term
+(`TestDeliveryNoticeIsRepeatedAfterEachCrashBeforeTheNextChunk`, which fails without that). That costs two status calls per second for each log with recent notices, and their repetition after each change of owner.
 
 **An idle log** kept a notice in memory until its next write, so a crash minutes later still lost it. The owner now writes a chunk for it after 2 s (`TestIdleOwnerLogsADeliveryNotice`, which fails without that).
 A log with one unkeyed write in more than 2 s gets two chunks for each.

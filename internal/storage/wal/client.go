@@ -161,6 +161,8 @@ type logClient struct {
 
 	feed    feed
 	trimmer trimmer
+
+	recentNotices recentNotices
 }
 
 func (c *Client) getLog(log uint32) *logClient {

@@ -51,16 +51,20 @@ func (c *Client) ForgetRequestPrefix(request *Request) {
 	c.unsentNoticeCount.Add(1)
 	go func() {
 		defer c.unsentNoticeCount.Add(-1)
-		c.sendNotice(notice)
+		c.SendNotice(c.ctx, notice)
 	}()
 }
 
-func (c *Client) sendNotice(notice *Request) {
+// SendNotice adds the ID of a request without records to its log, unless that fails. It takes ownership of notice.
+func (c *Client) SendNotice(ctx context.Context, notice *Request) {
 	for range maxNoticeTokenCount {
-		if err := c.AcquireToken(c.ctx, notice); err != nil || notice.token == nil {
+		if err := c.AcquireToken(ctx, notice); err != nil || notice.token == nil {
 			return
 		}
-		if _, err := c.AppendIf(addNumericHeader(c.ctx, noticeHeader, 1), notice); !errors.Is(err, ErrConflict) {
+		if _, err := c.AppendIf(addNumericHeader(ctx, noticeHeader, 1), notice); !errors.Is(err, ErrConflict) {
+			if err == nil {
+				c.getLog(notice.Log).retainNotice(notice)
+			}
 			return
 		}
 	}
@@ -121,7 +125,7 @@ func (c *Client) listUndelivered(ctx context.Context, lookup Request, latestSequ
 func (c *Client) sendMissingNotices(lookup Request, latestSequence uint64) {
 	for logged, err := range c.listUndelivered(c.ctx, lookup, latestSequence) {
 		if err == nil {
-			c.sendNotice(makeNotice(logged))
+			c.SendNotice(c.ctx, makeNotice(logged))
 		}
 	}
 }
@@ -185,7 +189,8 @@ func (t *term) lookUpUndelivered(ctx context.Context, request *seguepb.AppendIfR
 	return newAppendResponse(request, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, logged)
 }
 
-// addNotice makes a notice visible at once, and leaves it to the next chunk. A crash before that chunk loses it.
+// addNotice makes a notice visible at once, and leaves it to the next chunk. After a crash before that chunk,
+// its sender repeats it.
 func (t *term) addNotice(id chunk.RequestID) *seguepb.AppendResponse {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -102,14 +102,34 @@ func TestRequestWithoutRecordsIsLoggedWithAPaddingVersion(t *testing.T) {
 	})
 }
 
-func TestKnownBugCrashBeforeTheNextChunkLosesADeliveryNotice(t *testing.T) {
+func TestDeliveryNoticeIsRepeatedAfterEachCrashBeforeTheNextChunk(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		previous, delivered := c.startOwner("a", Limits{}), makeBlindWrite("1", "x")
+		owner, delivered, undelivered := c.startOwner("a", Limits{}), makeBlindWrite("1", "x"), makeBlindWrite("1", "y")
 		c.requireLogged(delivered)
+		c.requireLogged(undelivered)
 		c.client.ForgetRequestPrefix(delivered)
 		time.Sleep(time.Second)
-		previous.kill()
-		c.startOwner("b", Limits{})
+		for _, successorID := range []string{"b", "c"} {
+			owner.kill()
+			owner = c.startOwner(successorID, Limits{})
+			time.Sleep(noticeWaitTimeout)
+			assert.False(c, c.hasRequestPrefix(delivered), successorID)
+		}
+		assert.True(c, c.hasRequestPrefix(undelivered))
+
+		time.Sleep(2 * noticeRetention)
+		retained, _ := c.client.getLog(testLog).recentNotices.takeLostNotices(0, time.Now())
+		assert.Empty(c, retained)
+	})
+}
+
+func TestKnownBugCrashOfAProxyAfterItsResponseLosesTheDeliveryNotice(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.startOwner("a", Limits{})
+		delivered := makeBlindWrite("1", "x")
+		// The proxy sends the response, and crashes before ForgetRequestPrefix.
+		c.requireLogged(delivered)
+		time.Sleep(noticeWaitTimeout)
 		var violation error
 		if c.hasRequestPrefix(delivered) {
 			violation = errors.New("a new client's write that equals a delivered one counts as a resend")
