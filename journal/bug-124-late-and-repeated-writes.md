@@ -55,3 +55,23 @@ The mock of `TestNodeWriteThroughAnAliasAppliesBesideAnEqualOneToItsFormerTarget
 **Cost.** Such a call makes four more calls to each log of each former target.
 An independent tester (a model) of repeated writes measured a p99 of 1.2 to 1.5 s for Node's upserts after 60 recreations of a name, because each lookup revoked tokens. Since e6ed01d a connection revokes them once
 (`TestRenewedConnectionRevokesTheTokensOfAFormerTargetOnce`), and that no longer reproduces. One run of 46ff8ef had a p99 of 216 ms and a maximum of 1.1 s, against 164 ms and 0.3 s for another name.
+
+## Purged targets and rebuilt rows
+
+| Case | Cause | Fix | Test that fails without it |
+| --- | --- | --- | --- |
+| The former target is purged, and the proxy started after its drop. | The ID depends on a schema that was deleted. | A purge within 10 minutes of the drop stores the whole record in `name-history`, where the proxy finds it. | `TestKeyedResendIsFoundInACollectionThatWasPurgedBeforeTheProxyStarted` |
+| An SDK has reloaded its schema before the repetition. | The new columns were invalid for the former target, which counted as "not found". | The lookup removes added columns without values, and those that Go would have discarded. It converts between integer types, and Double to Float. | `TestResendThatAnSDKHasRebuiltForAnotherSchemaIsFoundInTheFormerTarget` |
+
+A script with pymilvus showed the second case for an added nullable field, and not with the fix.
+
+**Cost.** One GET per proxy and purged target. Whole records evict older summaries sooner. A write to such a schema now makes the lookups that it makes for an equal one.
+
+**Remains.** A purged record above 128 KiB, or behind 1 MiB of later releases. Other changes of the schema, such as a dynamic key that has become a field
+(`TestKnownBugResendWhoseDynamicKeyHasBecomeAFieldIsAppliedToTheNewTarget`).
+
+**Proof for a change that loses information.** Take Double to Float, or a removed field that Go discards. The first call has the row x. In execution 1 it is repeated. In execution 2 a new call shares its key, as the manual allows, and has a row
+that differs from x only in what the new schema loses. The requests are equal, and only the second must apply.
+
+**Not tried.** That proof does not cover a dynamic key that has become a field. The ID hashes the SDK's JSON text, whose order of keys the new request lacks, and released proxies must derive the same ID.
+A second ID of the call's key and the primary keys would find it. It would double the IDs of all keyed writes, and refuse execution 2 and every other call that shares those keys.

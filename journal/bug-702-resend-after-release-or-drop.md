@@ -16,4 +16,4 @@
 **A proxy that started after the drop** had no schema of the target, from which the ID is derived. The record now also lists the last 8 dropped collections of a name, and a proxy reads each one's record once.
 `TestKeyedResendIsFoundInACollectionThatWasDroppedBeforeTheProxyStarted` shows it.
 
-**Remains.** A purge removes that record (`TestKnownBugProxyThatStartsAfterThePurgeOfAFormerTargetSendsAResendToTheNewOne`). It counts as part of BUG-124; [BUG-706](bug-706-resend-after-a-schema-change.md) names an untried fix.
+**A purge** removes that record; see [BUG-124](bug-124-late-and-repeated-writes.md#purged-targets-and-rebuilt-rows).

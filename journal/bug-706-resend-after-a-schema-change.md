@@ -12,6 +12,4 @@
 
 **Cost.** One more decoding of a keyed REST write for each former target; not measured.
 
-**Remains.** By the code, an SDK that reloads its schema before a repetition sends other columns too. It counts as part of BUG-124.
-Not tried: logging a hash of the key alone, which needs no schema and would also cover a purged target. It costs a second ID for each keyed write. It would also refuse valid calls:
-the manual lets calls with different rows share a key, and after a change of schema nothing tells those from a rebuilt resend.
+**An SDK** that reloads its schema before a repetition sends other columns too; see [BUG-124](bug-124-late-and-repeated-writes.md#purged-targets-and-rebuilt-rows).

@@ -1431,6 +1431,7 @@ type NameRelease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Has only the ID, the names of the fields, the primary key, and the attributes that concern the name.
+	// It is the whole record of a collection that was purged soon after its drop.
 	Collection    *CollectionRecord `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

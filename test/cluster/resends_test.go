@@ -3,6 +3,7 @@ package cluster
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 type restAnswer struct {
@@ -159,7 +162,30 @@ func TestKeyedResendKeepsTheRowsOfTheNewTargetAfterAReleaseOrDropOfTheFormerOne(
 
 func TestKeyedResendIsFoundInACollectionThatWasDroppedBeforeTheProxyStarted(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, makeMinimalConfig())
+	startCluster(t, makeMinimalConfig()).checkResendsAfterDrop(func() {})
+}
+
+func TestKeyedResendIsFoundInACollectionThatWasPurgedBeforeTheProxyStarted(t *testing.T) {
+	t.Parallel()
+	config := makeMinimalConfig()
+	config.ServerFlags = map[string][]string{localcluster.RoleCoordinator: {"--gc-grace-period=-1s"}}
+	c := startCluster(t, config)
+	c.checkResendsAfterDrop(func() {
+		directory, err := catalog.New(c.store).ReadDirectory(c.ctx)
+		require.NoError(t, err)
+		collectionID := catalog.ListDroppedCollections(directory)[0].ID
+		// The collection with the highest ID keeps its record.
+		c.createCollection("other", 1)
+		c.runSeguectl("collection", "purge", "items")
+		c.waitUntil("the purged record is deleted", func() bool {
+			_, err := catalog.New(c.store).ReadCollection(c.ctx, collectionID)
+			return errors.Is(err, objstore.ErrNotFound)
+		})
+	})
+}
+
+// checkResendsAfterDrop sends keyed writes again through a new proxy, after their collection has been replaced.
+func (c *testCluster) checkResendsAfterDrop(afterDrop func()) {
 	createWithRow := func() {
 		c.requireRESTData("collections/create", "", `{"collectionName":"items","dimension":2}`)
 		c.requireRESTData("entities/insert", "", `{"collectionName":"items","data":[{"id":1,"vector":[1,2],"label":1}]}`)
@@ -174,6 +200,7 @@ func TestKeyedResendIsFoundInACollectionThatWasDroppedBeforeTheProxyStarted(t *t
 		c.requireRESTData(call[0], "a", call[1])
 	}
 	c.requireRESTData("collections/drop", "", `{"collectionName":"items"}`)
+	afterDrop()
 	createWithRow()
 	c.restartNodes(localcluster.RoleProxy)
 	for _, call := range calls {

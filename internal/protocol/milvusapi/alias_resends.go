@@ -127,6 +127,8 @@ func (s *Server) findEarlierPut(
 			if retargeted.fieldsData, err = decode(encodeSchema(retargeted.target)); err != nil {
 				return nil, err
 			}
+		} else {
+			retargeted.fieldsData = restoreFormerColumns(getSchema(retargeted.target), retargeted.fieldsData, identifyResendingSDK(ctx))
 		}
 		return lookup.putRows(ctx, retargeted, operation)
 	})

@@ -123,7 +123,7 @@ type storedTarget struct {
 
 func (s *storedTarget) isExpired() bool { return s == nil || time.Since(s.dropTime) > wal.ResendWindow }
 
-// readStoredTarget reads a collection's record once. It returns nil if the record is purged or unusable.
+// readStoredTarget reads a collection's record once. It returns nil if the record is absent or unusable.
 func (h *aliasHistory) readStoredTarget(ctx context.Context, collectionID uint64) (*storedTarget, error) {
 	h.mutex.Lock()
 	stored, isCached := h.storedTargets[collectionID]
@@ -134,6 +134,9 @@ func (h *aliasHistory) readStoredTarget(ctx context.Context, collectionID uint64
 	ctx, cancel := context.WithTimeout(ctx, storedTargetTimeout)
 	defer cancel()
 	record, err := h.routes.readRecord(ctx, collectionID)
+	if errors.Is(err, objstore.ErrNotFound) {
+		record, err = h.routes.readPurgedRecord(ctx, collectionID)
+	}
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, format.ErrCorrupt) {
 		return nil, err
 	}

@@ -11,12 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/catalog"
-	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
@@ -96,21 +94,6 @@ func TestProxyThatStartsAfterTheDropOfAFormerTargetReadsItsRecord(t *testing.T) 
 		require.Len(t, targets, 1)
 		require.EqualValues(t, 29, targets[0].GetCollection().GetId())
 	}
-}
-
-func TestKnownBugProxyThatStartsAfterThePurgeOfAFormerTargetSendsAResendToTheNewOne(t *testing.T) {
-	f := newNameFixture(t)
-	f.moveAlias(2, map[string]uint64{"second": 2}, 2)
-	f.source.router.readRecord = func(context.Context, uint64) (*seguepb.CollectionRecord, error) {
-		return nil, objstore.ErrNotFound
-	}
-	current := &milvusapi.Collection{Name: "second", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 2}}
-	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 1}}))
-	var violation error
-	if len(listTargets(t, newAliasHistory(f.source.router), current)) == 0 {
-		violation = errors.New("the proxy does not look for the first attempt in the former target")
-	}
-	knownbug.ExpectFailure(t, "BUG-124", violation)
 }
 
 func TestRenamedCollectionIsAFormerTargetOfItsPreviousName(t *testing.T) {

@@ -4,15 +4,24 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // maxNameHistoryBytes bounds the name history, which forgets its oldest releases.
 const maxNameHistoryBytes = 1 << 20
+
+const (
+	// purgedRecordRetention is twice the time for which a log remembers a request, since the nodes' clocks differ.
+	purgedRecordRetention = 10 * time.Minute
+	// maxPurgedRecordBytes keeps one record from evicting most of the history.
+	maxPurgedRecordBytes = maxNameHistoryBytes / 8
+)
 
 var nameHistoryLocation = location{key: NameHistoryKey, kind: format.KindNameHistory}
 
@@ -37,13 +46,21 @@ func (m *Mirror) StoreNameRelease(ctx context.Context, name string, collectionID
 		return err
 	}
 	_, err = m.catalog.swap(ctx, nameHistoryLocation, stored, 0, func(next Record) error {
-		addNameRelease(next.(*seguepb.NameHistory), newNameRelease(name, record))
+		history := next.(*seguepb.NameHistory)
+		for index, release := range history.GetReleases() {
+			history.Releases[index] = newNameRelease(release.GetName(), release.GetCollection())
+		}
+		addNameRelease(history, newNameRelease(name, record))
 		return nil
 	})
 	return err
 }
 
+// newNameRelease returns the summary of record, or record itself while a resend may look for a write to it.
 func newNameRelease(name string, record *seguepb.CollectionRecord) *seguepb.NameRelease {
+	if time.Since(GetDropTime(record)) < purgedRecordRetention && proto.Size(record) <= maxPurgedRecordBytes {
+		return &seguepb.NameRelease{Name: name, Collection: record}
+	}
 	summary := &seguepb.CollectionRecord{Id: record.GetId(), Schema: &seguepb.Schema{}, Attributes: map[string][]byte{}}
 	for _, field := range record.GetSchema().GetFields() {
 		summary.Schema.Fields = append(summary.Schema.Fields,
@@ -81,4 +98,19 @@ func (m *Mirror) ListNameReleases(ctx context.Context, name string) (records []*
 		}
 	}
 	return records, err
+}
+
+// ReadPurgedCollection returns the record of a collection that was purged soon after its drop, or objstore.ErrNotFound.
+func (c *Catalog) ReadPurgedCollection(ctx context.Context, collectionID uint64) (*seguepb.CollectionRecord, error) {
+	stored, err := c.loadNameHistory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, release := range stored.record.(*seguepb.NameHistory).GetReleases() {
+		// A summary has no shards.
+		if record := release.GetCollection(); record.GetId() == collectionID && len(record.GetShards()) > 0 {
+			return record, nil
+		}
+	}
+	return nil, objstore.ErrNotFound
 }

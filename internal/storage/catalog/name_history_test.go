@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,4 +44,13 @@ func TestRecordKeepsTheFormerTargetsOfALimitedNumberOfNames(t *testing.T) {
 		require.Equal(t, []uint64{1}, ListFormerTargets(record, name))
 	}
 	require.Len(t, record.GetAttributes(), maxFormerTargetNameCount)
+}
+
+func TestNameReleaseHasTheWholeRecordOnlySoonAfterItsDrop(t *testing.T) {
+	record := &seguepb.CollectionRecord{Id: 1, Shards: []*seguepb.Shard{{Log: 1}}}
+	require.Empty(t, newNameRelease("items", record).GetCollection().GetShards())
+	SetDropTime(record, time.Now())
+	require.Len(t, newNameRelease("items", record).GetCollection().GetShards(), 1)
+	SetDropTime(record, time.Now().Add(-purgedRecordRetention))
+	require.Empty(t, newNameRelease("items", record).GetCollection().GetShards())
 }
