@@ -16,12 +16,18 @@ described the collection again, which it does by itself.
 **Tests.** `TestRequestFromTheSchemaOfAnEarlierCollectionIsRefused`, which fails without the checks. The delete case and both controls pass. The Go case stores the right value, but took
 the SDK's retry warning on standard output for an error; it passes once it reads only the program's own error.
 
-**Cost.** An intended filter of that form needs parentheses. A Go client repeats one write per proxy.
+**Cost.** An intended filter of that form needs parentheses. A Go client repeats one write.
 
 **Purges and failovers.** The leader first kept released names in memory, and a purge removed the record. It now stores a summary in the object `name-history` before
 a name is released. `TestEarlierSchemaIsKnownAfterAPurgeAndAFailover` fails without it. Each rename, alias change and purge costs one more GET and PUT, and each use of a name one GET.
 
-**Remains.** A Go request that was built before the client's reload and arrives after it is accepted (`TestKnownBugGoWriteBuiltBeforeTheSchemaReloadIsAccepted`). It has the
+**Concurrent writes.** With the SDK, a batch of 20,000 rows that another goroutine was building during the reload lost its field in 4 of 5 runs. The SDK stamps each request after building it, so the proxy now also refuses those
+stamped before the reload, or within 1 s of the first refused one. It delays `DescribeCollection` until then, because the SDK gives up at the second refusal of one schema.
+Six runs, whose builds took under 0.2 s, then lost nothing and had no error. `TestGoWriteThatIsOvertakenByTheSchemaReloadIsRefused` fails without it. That one repetition takes about 1 s instead of 0.2 s, also for a new client.
+
+**Failed attempt.** A window of 190 ms needs no delay, but still lost the batch in 2 of 6 runs on a saturated machine. It is the minimum for a client with a short timeout.
+
+**Remains.** A Go request whose building outlasts that window is accepted (`TestKnownBugGoWriteBuiltBeforeTheSchemaReloadIsAccepted`). It has the
 same bytes as a later row that omits the nullable field on purpose, and no schema timestamp. The history forgets releases beyond 1 MiB.
 
 **Proof.** In the client 2.6.2, `Upsert` takes the cached schema, builds the request, and only then do its interceptors add the identifier and the time. A goroutine can pause before that step for any duration, while another reloads the schema.

@@ -3,7 +3,9 @@ package cluster
 import (
 	"context"
 	"errors"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/transport/security"
 )
 
 const schemaMismatchCode = 109
@@ -64,6 +67,9 @@ func (c cachingClient) requireRefusals(name string) {
 }
 
 func (c cachingClient) newIdentifiedContext() context.Context {
+	if headers, _ := metadata.FromOutgoingContext(c.ctx); headers.Get("identifier") != nil {
+		return c.ctx
+	}
 	return metadata.AppendToOutgoingContext(c.ctx, "identifier", "7")
 }
 
@@ -128,6 +134,99 @@ func TestEarlierSchemaIsKnownAfterAPurgeAndAFailover(t *testing.T) {
 	for _, name := range []string{"purged", "renamed", "live"} {
 		c.createVersion(name, true)
 		c.requireRefusals(name)
+	}
+}
+
+func TestGoWriteThatIsOvertakenByTheSchemaReloadIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCachingClient(startCluster(t, makeMinimalConfig()))
+	ctx := c.ctx
+	setClientTime := func(unixMs int) {
+		c.ctx = metadata.AppendToOutgoingContext(ctx, "client-request-unixmsec", strconv.Itoa(unixMs))
+	}
+	for name, test := range map[string]struct{ reloadUnixMs, staleUnixMs, retryUnixMs int }{
+		"slow_build":   {1010, 1999, 2000},
+		"slow_network": {2500, 2499, 2500},
+	} {
+		c.recreateWithPrice(name)
+		setClientTime(1000)
+		require.EqualValues(t, schemaMismatchCode, c.sendUpsertWithoutPrice(name), name)
+		setClientTime(test.reloadUnixMs)
+		reloadTime := time.Now()
+		c.reloadSchema(name)
+		require.GreaterOrEqual(t, test.reloadUnixMs+int(time.Since(reloadTime).Milliseconds()), test.retryUnixMs, name)
+		setClientTime(test.staleUnixMs)
+		require.EqualValues(t, schemaMismatchCode, c.sendUpsertWithoutPrice(name), name)
+		// The second refusal causes another reload, which overtakes the retry of the first write.
+		setClientTime(3000)
+		c.reloadSchema(name)
+		setClientTime(test.retryUnixMs)
+		require.Zero(t, c.sendUpsertWithoutPrice(name), name)
+	}
+}
+
+func (c cachingClient) requireReloadBeforeOmission(name string) {
+	require.EqualValues(c.t, schemaMismatchCode, c.sendUpsertWithoutPrice(name))
+	c.reloadSchema(name)
+	require.Zero(c.t, c.sendUpsertWithoutPrice(name))
+}
+
+func TestGoClientReloadsTheSchemaEachTimeAnAliasReturns(t *testing.T) {
+	t.Parallel()
+	c := newCachingClient(startCluster(t, makeMinimalConfig()))
+	c.createVersion("first", false)
+	c.createVersion("second", true)
+	c.requireSuccess(c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "live", CollectionName: "first"}))
+	moveAlias := func(target string) {
+		c.requireSuccess(c.client.AlterAlias(c.ctx, &milvuspb.AlterAliasRequest{Alias: "live", CollectionName: target}))
+	}
+	for range 3 {
+		moveAlias("second")
+		c.requireReloadBeforeOmission("live")
+		moveAlias("second")
+		require.Zero(t, c.sendUpsertWithoutPrice("live"), "the alias has not moved")
+		moveAlias("first")
+	}
+}
+
+func (c cachingClient) recreateWithPrice(name string) {
+	c.name = name
+	c.createVersion(name, false)
+	c.drop()
+	c.createVersion(name, true)
+}
+
+func TestGoClientWithoutAnIdentifierReloadsTheSchemaOnEachConnection(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, makeMinimalConfig())
+	c := newCachingClient(cluster)
+	c.recreateWithPrice("items")
+	c.ctx = metadata.AppendToOutgoingContext(c.ctx, "identifier", "", "client-request-unixmsec", "0")
+	for range 2 {
+		c.client = milvuspb.NewMilvusServiceClient(cluster.dial(cluster.readState().Proxies[0], "", security.TLSFiles{}))
+		c.requireReloadBeforeOmission("items")
+	}
+}
+
+func TestSchemaReloadOfAGoClientCountsOnEveryProxy(t *testing.T) {
+	t.Parallel()
+	config := makeMinimalConfig()
+	config.ProxyCount = 3
+	cluster := startCluster(t, config)
+	c := newCachingClient(cluster)
+	c.recreateWithPrice("items")
+	selectProxy := func(index int) {
+		c.client = milvuspb.NewMilvusServiceClient(cluster.dial(cluster.readState().Proxies[index], "", security.TLSFiles{}))
+		// This write makes the proxy learn of the new collection, and connect to its log.
+		require.Zero(t, c.sendDelete("items", "sku in [1]"))
+	}
+	selectProxy(0)
+	require.EqualValues(t, schemaMismatchCode, c.sendUpsertWithoutPrice("items"))
+	selectProxy(1)
+	c.reloadSchema("items")
+	for _, index := range []int{2, 0} {
+		selectProxy(index)
+		require.Zero(t, c.sendUpsertWithoutPrice("items"), index)
 	}
 }
 

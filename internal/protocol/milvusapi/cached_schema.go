@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
@@ -15,9 +14,6 @@ import (
 
 // An SDK builds some requests from a cached schema, and sends no schema timestamp with them. These checks refuse
 // such a request if the schema of an earlier collection of its name would have produced it too.
-
-// maxSchemaRefreshCount bounds schemaRefreshes. A forgotten client refreshes its schema once more.
-const maxSchemaRefreshCount = 16384
 
 // getClientIdentifier returns the value that an SDK has received from Connect, or 0 for any other client.
 func getClientIdentifier(ctx context.Context) int64 {
@@ -42,58 +38,33 @@ func checkKeyFilter(ctx context.Context, collection *Collection, text string) er
 	return nil
 }
 
-// schemaUse is one client's use of a collection under one name.
-type schemaUse struct {
-	clientIdentifier, collectionID int64
-	name                           string
-}
-
-func newSchemaUse(ctx context.Context, collection *Collection) schemaUse {
-	return schemaUse{getClientIdentifier(ctx), getCollectionID(collection), GetRequestedName(collection)}
-}
-
-// schemaRefreshes tracks the Go clients that have been told to refresh a schema. The zero value is empty.
-type schemaRefreshes struct {
-	mutex sync.Mutex
-	// isRefreshed is false after a refusal, and true once DescribeCollection has followed it.
-	isRefreshed map[schemaUse]bool
-}
-
 // checkOmittedFields refuses a row-based write of the Go client that omits a field which an earlier collection
 // lacked, since that client discards the values of unknown fields. The client then describes the collection and
 // builds the request again, and its omissions are accepted from then on.
-func (r *schemaRefreshes) checkOmittedFields(ctx context.Context, collection *Collection, request putRequest) error {
-	addedNames := catalog.ListAddedFields(collection.GetCollection(), GetRequestedName(collection))
-	omittedNames := slices.DeleteFunc(addedNames, func(name string) bool {
+func (s *Server) checkOmittedFields(ctx context.Context, collection *Collection, request putRequest) error {
+	name := GetRequestedName(collection)
+	omittedNames := slices.DeleteFunc(catalog.ListAddedFields(collection.GetCollection(), name), func(name string) bool {
 		hasName := func(data *schemapb.FieldData) bool { return data.GetFieldName() == name }
 		return slices.ContainsFunc(request.GetFieldsData(), hasName)
 	})
-	if len(omittedNames) == 0 || request.GetSchemaTimestamp() != 0 {
+	if len(omittedNames) == 0 || request.GetSchemaTimestamp() != 0 || s.isLookup() {
 		return nil
 	}
-	use := newSchemaUse(ctx, collection)
-	if use.clientIdentifier == 0 || !strings.Contains(getHeader(ctx, "user-agent"), "grpc-go") {
+	refresh := s.findSchemaRefresh(ctx, collection)
+	if refresh == nil || refresh.precedesRequest(ctx) {
 		return nil
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isRefreshed[use] {
-		return nil
-	}
-	if r.isRefreshed == nil || len(r.isRefreshed) >= maxSchemaRefreshCount {
-		r.isRefreshed = map[schemaUse]bool{}
-	}
-	r.isRefreshed[use] = false
+	refresh.recordRefusal(ctx)
 	return NewError(ErrSchemaMismatch, "the request omits the fields %q, which an earlier collection named %q lacked; "+
-		"describe the collection and repeat the call", omittedNames, use.name)
+		"describe the collection and repeat the call", omittedNames, name)
 }
 
 // recordDescription is called when a client has described collection.
-func (r *schemaRefreshes) recordDescription(ctx context.Context, collection *Collection) {
-	use := newSchemaUse(ctx, collection)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if _, wasRefused := r.isRefreshed[use]; wasRefused {
-		r.isRefreshed[use] = true
+func (s *Server) recordDescription(ctx context.Context, collection *Collection) {
+	if len(catalog.ListAddedFields(collection.GetCollection(), GetRequestedName(collection))) == 0 {
+		return
+	}
+	if refresh := s.findSchemaRefresh(ctx, collection); refresh != nil {
+		refresh.recordDescription(ctx)
 	}
 }

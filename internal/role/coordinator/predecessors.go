@@ -23,6 +23,10 @@ func (e *catalogEditor) listPredecessors(ctx context.Context, name string) ([]*s
 
 // storePredecessors requires the slot. A swap of the directory must follow, so that the proxies read the record.
 func (e *catalogEditor) storePredecessors(ctx context.Context, collectionID uint64, name string) error {
+	// A repeated alias change must not increase the name's version.
+	if e.mirror.GetDirectory().GetAliases()[name] == collectionID {
+		return nil
+	}
 	predecessors, err := e.listPredecessors(ctx, name)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -13,6 +14,8 @@ import (
 const (
 	previousKeysPrefix = "catalog.previous_keys."
 	addedFieldsPrefix  = "catalog.added_fields."
+	// nameVersionPrefix is that of a counter, which a name has only with added fields.
+	nameVersionPrefix = "catalog.name_version."
 	// maxListedFieldCount bounds each list, which a successor inherits.
 	maxListedFieldCount = 64
 )
@@ -27,9 +30,15 @@ func ListAddedFields(record *seguepb.CollectionRecord, name string) []string {
 	return strings.Fields(string(record.GetAttributes()[addedFieldsPrefix+name]))
 }
 
+// GetNameVersion returns a number that increases whenever name passes to the collection of record with added fields.
+func GetNameVersion(record *seguepb.CollectionRecord, name string) uint64 {
+	version, _ := strconv.ParseUint(string(record.GetAttributes()[nameVersionPrefix+name]), 10, 64)
+	return version
+}
+
 // IsAttributeOfOtherName reports whether attribute describes the earlier collections of a name other than name.
 func IsAttributeOfOtherName(attribute, name string) bool {
-	for _, prefix := range []string{previousKeysPrefix, addedFieldsPrefix, formerTargetsPrefix} {
+	for _, prefix := range []string{previousKeysPrefix, addedFieldsPrefix, nameVersionPrefix, formerTargetsPrefix} {
 		if describedName, hasPrefix := strings.CutPrefix(attribute, prefix); hasPrefix {
 			return describedName != name
 		}
@@ -55,9 +64,13 @@ func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors
 	keyName := schema.FindPrimaryKey(record.GetSchema()).GetName()
 	keyNames = slices.DeleteFunc(keyNames, func(previousName string) bool { return previousName == keyName })
 	hasNewKey := extendFieldList(record, previousKeysPrefix+name, keyNames)
-	hasNewField := extendFieldList(record, addedFieldsPrefix+name, addedNames)
+	extendFieldList(record, addedFieldsPrefix+name, addedNames)
+	hasAddedFields := len(ListAddedFields(record, name)) > 0
+	if hasAddedFields {
+		record.Attributes[nameVersionPrefix+name] = strconv.AppendUint(nil, GetNameVersion(record, name)+1, 10)
+	}
 	hasNewTarget := setFormerTargets(record, name, predecessors)
-	if !hasNewKey && !hasNewField && !hasNewTarget {
+	if !hasNewKey && !hasAddedFields && !hasNewTarget {
 		return ErrUnchanged
 	}
 	return nil
