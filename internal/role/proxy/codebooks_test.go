@@ -42,6 +42,22 @@ func TestProbesOfALargeBatchAreBounded(t *testing.T) {
 	require.Empty(t, search.Probes[queryCount-1])
 }
 
+func TestWeightOfABatchCoversItsVectorsAndProbes(t *testing.T) {
+	entry := &codebookEntry{reference: &seguepb.CodebookReference{Id: 9}}
+	entry.loaded.Store(trainCodebook(t))
+	for _, queryCount := range []int{1, 100, 10_000} {
+		r := &read{readPlan: planSearch(makeCollection(nil), &milvusapi.SearchRequest{
+			ReadOptions: milvusapi.ReadOptions{Limit: 1}, Field: &seguepb.Field{Dimension: 1},
+			Metric: seguepb.Metric_METRIC_L2, Vectors: make([]float32, queryCount),
+		})}
+		r.rankCentroids(t.Context(), &route{codebooks: []*codebookEntry{entry}})
+		probeBytes := len(slices.Concat(r.search.Probes...))
+		require.Positive(t, probeBytes)
+		require.LessOrEqual(t, len(r.search.Vectors)+probeBytes, r.getWeight()*bytesPerReadWeight)
+		require.Less(t, probeBytes, maxBacklogBytes/256)
+	}
+}
+
 func TestSearchCarriesProbesOnceTheCodebookIsLoadedAndNeverWaitsForIt(t *testing.T) {
 	trained := trainCodebook(t)
 	data, store := codebook.Encode(trained.Codebook), objstore.NewMemory()
