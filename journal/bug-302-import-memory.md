@@ -27,4 +27,13 @@ copies of its four batches, and asserts the same.
 **Cost.** The plain import took 12 to 40 s, and 9 to 13 s before, on a machine with a high and varying load. A node reads fewer batches at once. Under `RLIMIT_DATA` it omits indexes, and stops applying the log, at a
 quarter less heap.
 
-**Remaining.** The same import ends both nodes at 300 MiB, and no test shows that. A released owner ignores the limit of pushes. A read has at least the shard's records of one chunk, up to 64 MiB.
+**Uncounted lists.** The limit of unflushed rows omitted their vector index, whose lists each have room for 32 rows. It now counts them (`TestUnflushedBytesIncludeTheListsOfTheVectorIndex`),
+so a node with little memory requests flushes earlier. The table has imports of 3 million rows of 8-d into 16 shards, at 300 MiB.
+
+| Counted | Runs with a crash |
+| --- | --- |
+| Only the rows | 6 of 6 |
+| Also the lists | 1 of 5 |
+| Also the unused parts of their chunks | 0 of 3. Not kept: up to 2 MiB per replica could refuse the writes of many small collections. |
+
+**Remaining.** At 250 MiB, that import ended a node in 4 of 4 runs (`test/knownbugs/cases/import_ends_query_node_at_low_data_limit.py`). Replicas that apply batches concurrently reserve no memory for them. A released owner ignores the limit of pushes. A read has at least the shard's records of one chunk, up to 64 MiB.

@@ -22,6 +22,7 @@ CASES = [
     ("BUG-624", "node_string_keys_are_not_escaped"),
     ("BUG-626", "node_changes_invalid_values"),
     ("BUG-756", "orm_query_iterator_omits_extreme_keys"),
+    ("BUG-302", "import_ends_query_node_at_low_data_limit"),
     ("BUG-313", "interrupted_upload_on_minio_stops_log"),
     ("BUG-628", "iterators_refuse_filter_params"),
 ]

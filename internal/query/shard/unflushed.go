@@ -3,7 +3,7 @@ package shard
 // unflushedKeyBytes is about the memory of a key's entries in the history and in the key index.
 const unflushedKeyBytes = 32
 
-// CountUnflushedBytes returns the size of the rows and deletes that no loaded manifest has, without vector indexes.
+// CountUnflushedBytes returns the size of the rows and deletes that no loaded manifest has, with their vector indexes.
 func (r *Replica) CountUnflushedBytes() int64 {
 	view := r.view.Load()
 	if view == nil {
@@ -15,6 +15,10 @@ func (r *Replica) CountUnflushedBytes() int64 {
 		// A vector column has a width, but its values are elsewhere.
 		values := &part.Table.Columns[index]
 		byteCount += max(len(values.Data), values.Width*part.GetKeys().Len())
+		// A list has room for many rows, so the lists of short vectors can take several times the memory of their rows.
+		if buffer := part.Vectors[index].Buffer; buffer != nil {
+			byteCount += buffer.CountListBytes()
+		}
 	}
 	return int64(byteCount)
 }

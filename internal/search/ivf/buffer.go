@@ -55,6 +55,8 @@ type listArena struct {
 	mutex      sync.Mutex
 	free       []uint64
 	chunkWords int
+	// listBytes is the size of all allocated lists. One that a larger list has replaced keeps its memory.
+	listBytes atomic.Int64
 }
 
 func (a *listArena) allocateList(capacity, dimension int) *bufferList {
@@ -67,6 +69,7 @@ func (a *listArena) allocateList(capacity, dimension int) *bufferList {
 		a.chunkWords = min(max(8*a.chunkWords, minChunkWords), maxChunkWords)
 		a.free = paging.Allocate[uint64](max(a.chunkWords, wordCount))
 	}
+	a.listBytes.Add(int64(8 * wordCount))
 	list := (*bufferList)(unsafe.Pointer(&a.free[0]))
 	list.capacity, list.codesSize, a.free = uint32(capacity), int64(codesSize), a.free[wordCount:]
 	return list
@@ -171,3 +174,6 @@ func (b *Buffer) growList(full *bufferList) *bufferList {
 	list.rowCount.Store(uint32(copy(list.getRows(), full.getRows())))
 	return list
 }
+
+// CountListBytes returns the memory of the buffer's lists. It is safe to call during Append.
+func (b *Buffer) CountListBytes() int { return int(b.arena.listBytes.Load()) }
