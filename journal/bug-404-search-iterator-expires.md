@@ -12,6 +12,10 @@
 **Result of the last fix.** With 4 shards on 3 nodes, all rows replaced, a compaction, and one node restarted or killed, 11 of 16 iterators of both pymilvus protocols expired before, and none after.
 When all three nodes restarted in turn, all 8 expired in both cases.
 
+**Renewal.** Each accepted page now renews the copy, which used to last 10 minutes, and a restarted second replica restores it. Twelve iterators read pages while one node restarted, all rows were
+replaced and compacted, and the other node restarted. Four expired before, and none after. The tests are `TestLaterPageRenewsTheCopyOnTheSecondReplica` and `TestOnlyAnAcceptedPageRenewsTheCopyOfItsView`.
+Each page costs one more read, without a scan.
+
 **Rejected option.** Giving the Go SDK the longer token is unsafe: it returns no timestamp, so a proxy of a3fa6a5, which cannot parse
 that token, would silently continue on the current rows.
 
@@ -21,7 +25,7 @@ that token, would silently continue on the current rows.
 **Cost.** A restoration reads the shard's positions and tombstones, and keeps one bit per row. Each iterator costs a second replica a pass over the matching rows, and the memory of the view.
 A page from the copy takes three or four scans. None of that was measured.
 
-**Remaining.** Pages from the first replica do not renew the copy, so it lasts 10 minutes. An iterator that has lost both views still expires if a flush or a compaction has dropped one of its rows, which steady upserts make likely. Preventing that needs compaction to know the
+**Remaining.** An iterator that has lost both views still expires if a flush or a compaction has dropped one of its rows, which steady upserts make likely. Preventing that needs compaction to know the
 open iterators, which was not attempted. The Go SDK and the first iterator protocol carry no sequences, so they expire with both views after any change of the matching keys or vectors
 (`TestKnownBugIteratorOfTheGoSDKSurvivesALostView`).
 

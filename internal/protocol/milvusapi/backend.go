@@ -147,4 +147,6 @@ type SearchResult struct {
 	HasFailedCall bool
 	// HasFloat64Distances is set for an iteration if Distances were computed in float64 and then rounded.
 	HasFloat64Distances bool
+	// RenewViewCopy, if set, makes a second replica retain Views for another idle timeout. It does not block.
+	RenewViewCopy func()
 }

@@ -97,6 +97,10 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 			"its view was idle for too long or its query node has restarted, and matching rows have changed since, " +
 			"or a node was rolled back to an earlier release")
 	}
+	// Views with other rows must not replace the copy, so only an accepted page renews it.
+	if result.RenewViewCopy != nil {
+		result.RenewViewCopy()
+	}
 	if i.views == nil {
 		i.views, i.outputFingerprint = result.Views, sumOutputFingerprints(result.Views)
 	}

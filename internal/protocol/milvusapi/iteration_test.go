@@ -27,7 +27,8 @@ type viewBackend struct {
 	// canRestore makes a request for the view at sequence 9 return fingerprints of 0.
 	canRestore, hasFailedCall bool
 	// hasViewCopy does the same for a request that avoids rebuilt views.
-	hasViewCopy bool
+	hasViewCopy  bool
+	renewalCount int
 }
 
 func (b *viewBackend) Search(
@@ -48,7 +49,7 @@ func (b *viewBackend) Search(
 	rows = rows[:min(len(rows), request.Limit)]
 	result := SearchResult{
 		Rows: column.Batch{all.Rows[0].Select(rows)}, HitCounts: []uint32{uint32(len(rows))},
-		Fingerprint: new(b.fingerprint), HasFailedCall: b.hasFailedCall,
+		Fingerprint: new(b.fingerprint), HasFailedCall: b.hasFailedCall, RenewViewCopy: func() { b.renewalCount++ },
 		Views: []*seguepb.IterationView{{EndSequence: 9, OutputFingerprint: b.outputFingerprint}},
 	}
 	for _, row := range rows {
@@ -157,6 +158,15 @@ func TestPageComesFromTheCopyOfALostView(t *testing.T) {
 		response, err := NewServer(backend).Search(ctx, request)
 		require.NoError(t, err)
 		require.Equal(t, []float32{2}, response.Results.Scores)
+	}
+}
+
+func TestOnlyAnAcceptedPageRenewsTheCopyOfItsView(t *testing.T) {
+	backend, request := startIterator(t.Context(), t)
+	for _, backend.fingerprint = range []uint32{0, 1} {
+		_, err := NewServer(backend).Search(t.Context(), request)
+		require.Equal(t, backend.fingerprint == 0, err == nil)
+		require.Equal(t, 1, backend.renewalCount)
 	}
 }
 

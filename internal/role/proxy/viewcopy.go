@@ -17,7 +17,7 @@ import (
 // viewCopyMetrics are not exported, because no client waits for a copy.
 var viewCopyMetrics = newMetrics(nil)
 
-// startViewCopy makes a second replica of each shard retain views, which have answered the first page of plan. It does
+// startViewCopy makes a second replica of each shard retain views, which have answered the page of plan. It does
 // not wait, so that a paused replica delays no iterator. After a failure, only the first replica has the view.
 func (r *reader) startViewCopy(collection *milvusapi.Collection, plan readPlan, views []*seguepb.IterationView) {
 	isReplicated := func(shard *seguepb.ShardRoute) bool { return len(shard.GetAddresses()) > 1 }
@@ -31,6 +31,7 @@ func (r *reader) startViewCopy(collection *milvusapi.Collection, plan readPlan, 
 	// An OR without operands matches no row, which saves the scan.
 	plan.options.Filter, plan.options.Limit = &seguepb.Expression{Operator: seguepb.FilterOperator_FILTER_OPERATOR_OR}, 1
 	plan.isViewCopy, plan.requiredFeatures = true, plan.requiredFeatures|feature.IterationRestore
+	plan.avoidsRebuiltViews = false
 	go func() {
 		_ = r.executeRead(context.Background(), collection, &plan, &viewCopyMetrics.search, func([]*call) {})
 	}()

@@ -59,3 +59,22 @@ func TestSecondReplicaRetainsTheViewThatTheFirstLoses(t *testing.T) {
 	})
 	require.EqualValues(t, 2, readFingerprint(true))
 }
+
+func TestLaterPageRenewsTheCopyOnTheSecondReplica(t *testing.T) {
+	nodes := startNodes(t, 2)
+	for _, node := range nodes {
+		node.setView(1, false)
+	}
+	collection, page := makeCollection(nodes), makeSearch(0, 5, 3)
+	page.Iteration, page.IsContinuation = &seguepb.Iteration{Id: 7}, true
+	result, err := newTestReader(t, Config{}, collection).Search(t.Context(), collection, page)
+	require.NoError(t, err)
+	second := nodes[slices.IndexFunc(nodes, func(node *mockNode) bool { return node.requestCount.Load() == 0 })]
+
+	result.RenewViewCopy()
+	require.Eventually(t, func() bool { return second.lastRequest.Load() != nil }, testTimeout, time.Millisecond)
+	renewal := second.lastRequest.Load()
+	require.EqualValues(t, 9, renewal.GetIteration().GetViews()[0].GetEndSequence())
+	// Without IterationViews, the node would rebuild the view instead of using its copy.
+	require.Equal(t, feature.IterationViews|feature.IterationRestore, feature.Set(renewal.GetRequiredFeatures()))
+}
