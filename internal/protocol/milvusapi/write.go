@@ -175,7 +175,7 @@ func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expr
 			Collection: collection, Mutation: record.Mutation{Operation: record.Delete}, ReadRows: readPage,
 		}, pageOptions.Filter)
 		if err != nil && deletedCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
-			return 0, NewError(ErrOutcomeUnknown, "the delete failed after %d rows: %v", deletedCount, err)
+			return 0, NewError(ErrOutcomeUnknown, "the delete failed after %d rows, in its next page: %v", deletedCount, err)
 		}
 		deletedCount += result.RowCount
 		if err != nil || !hasMore {

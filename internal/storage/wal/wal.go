@@ -27,7 +27,7 @@ const (
 
 var (
 	// ErrNotLogged reports that no log has accepted, or will accept, the records of an Append.
-	ErrNotLogged = errors.New("write was not logged")
+	ErrNotLogged = errors.New("an append attempt failed")
 	// ErrBackpressure is an ErrNotLogged: the log has too many unflushed or queued bytes, or one of its shards
 	// has lagging replicas.
 	ErrBackpressure = fmt.Errorf("%w: backpressure", ErrNotLogged)
