@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
 // maxDeliveryPingCount bounds the PINGs of RunAfterDelivery in flight.
@@ -27,6 +29,15 @@ type confirmations struct {
 	// sentDeliveries has the actions of each delivery PING in flight, in order. unsentDeliveries wait for the next.
 	sentDeliveries   [][]*delivery
 	unsentDeliveries []*delivery
+	// isPeerNginx is the result of hasNginxSettings for the first SETTINGS frame.
+	isPeerNginx bool
+}
+
+// hasNginxSettings recognizes nginx's grpc_pass, which forwards the user agent of its client.
+func hasNginxSettings(frame *http2.SettingsFrame) bool {
+	tableBytes, hasTableSize := frame.Value(http2.SettingHeaderTableSize)
+	windowBytes, _ := frame.Value(http2.SettingInitialWindowSize)
+	return hasTableSize && tableBytes == 0 && windowBytes == maxWindowBytes
 }
 
 type callerCheckKey struct{}
@@ -93,6 +104,15 @@ func (s *session) queueDeliveryPing() {
 	if len(s.unsentDeliveries) > 0 && (isLastWrite || len(s.sentDeliveries) < maxDeliveryPingCount) {
 		_ = s.framer.WritePing(false, deliveryPing)
 		s.sentDeliveries, s.unsentDeliveries = append(s.sentDeliveries, s.unsentDeliveries), nil
+	}
+}
+
+// queuePingBeforeTrailers acts only for nginx, which reads no further if its buffer ends just after the trailers.
+// Its ACK never shows that its client has the response. That of an SDK must, so its PING follows the trailers.
+func (s *session) queuePingBeforeTrailers(call *Call) {
+	if s.isPeerNginx {
+		call.queueDeliveryActions()
+		s.queueDeliveryPing()
 	}
 }
 

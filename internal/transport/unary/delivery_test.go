@@ -95,3 +95,28 @@ func TestLastCallOfADrainedConnectionGetsAPingAboveTheLimit(t *testing.T) {
 	require.Equal(t, "0", client.waitForStatus())
 	require.Equal(t, deliveryPing, waitForFrame[*http2.PingFrame](client).Data)
 }
+
+func TestOnlyNginxGetsTheDeliveryPingBeforeTheTrailers(t *testing.T) {
+	delivered := make(chan struct{}, 1)
+	server := startServer(t, Config{}, func(ctx context.Context) error {
+		RunAfterDelivery(ctx, func() { delivered <- struct{}{} })
+		return nil
+	})
+	nginxSettings := []http2.Setting{{ID: http2.SettingHeaderTableSize}, {ID: http2.SettingInitialWindowSize, Val: maxWindowBytes}}
+	for _, settings := range [][]http2.Setting{nginxSettings, nginxSettings[:1], nginxSettings[1:]} {
+		client := connectFrameClient(t, server.address, settings...)
+		client.startCall(1)
+		waitForFrame[*http2.DataFrame](client)
+		frame, err := client.ReadFrame()
+		require.NoError(t, err)
+		if len(settings) < len(nginxSettings) {
+			require.IsType(t, &http2.MetaHeadersFrame{}, frame)
+			continue
+		}
+		require.IsType(t, &http2.PingFrame{}, frame)
+		require.Equal(t, "0", client.waitForStatus())
+		require.NoError(t, client.WritePing(true, deliveryPing))
+		client.flushFrames()
+		<-delivered
+	}
+}

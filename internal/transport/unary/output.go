@@ -75,6 +75,7 @@ func (s *session) queueData(call *Call) (isComplete bool) {
 		call.unsent = call.unsent[byteCount:]
 	}
 	if call.isGRPC {
+		s.queuePingBeforeTrailers(call)
 		s.queueHeaders(call.id, true, "grpc-status", "0")
 		s.countSuccessfulCall(call)
 	}

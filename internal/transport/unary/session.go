@@ -237,6 +237,9 @@ func (s *session) processSettings(frame *http2.SettingsFrame) error {
 	if err := frame.ForeachSetting(s.applySetting); err != nil {
 		return err
 	}
+	if !s.hasSettings {
+		s.isPeerNginx = hasNginxSettings(frame)
+	}
 	s.hasSettings, s.hasSendableData = true, len(s.blocked) > 0
 	return s.framer.WriteSettingsAck()
 }
