@@ -91,7 +91,7 @@ func (i *importer) checkFilesNotMoved(ctx context.Context) error {
 		}
 		path, firstRange := file.file.Name(), keys[0]&^directoryKeyMask
 		for _, other := range pathsByFirstRange[firstRange] {
-			if os.SameFile(i.surveyedFiles[path], i.surveyedFiles[other]) {
+			if os.SameFile(i.surveyedFiles[path].info, i.surveyedFiles[other].info) {
 				return fmt.Errorf("%s is the same file, whose rows would be duplicated; omit one path", other)
 			}
 		}

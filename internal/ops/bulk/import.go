@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -96,7 +95,8 @@ type importer struct {
 	layouts          []layout
 	partitionsByPath map[string][]partition
 	// surveyedFiles has the state of each path when it was first opened.
-	surveyedFiles map[string]os.FileInfo
+	surveyedFiles map[string]*fileState
+	checkCanceled func() error
 	totalBytes    int64
 	writers       *errgroup.Group
 	pending       []pendingWrite
@@ -117,7 +117,7 @@ func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options I
 		options.isNameFound[name] = &atomic.Bool{}
 	}
 	i := &importer{options: &options, client: newClient(service, options.RetryTimeout, options.Observer)}
-	i.surveyedFiles = map[string]os.FileInfo{}
+	i.surveyedFiles, i.checkCanceled = map[string]*fileState{}, ctx.Err
 	if err := i.surveyInputs(); err != nil {
 		return 0, err
 	}
@@ -151,20 +151,6 @@ func (i *importer) visitInputs(paths []string, visit func(*input) error) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-	}
-	return nil
-}
-
-// checkUnchanged compares a file with its state at the first call.
-func (i *importer) checkUnchanged(file *input) error {
-	current, err := file.file.Stat()
-	if err != nil {
-		return err
-	}
-	surveyed := cmp.Or(i.surveyedFiles[file.file.Name()], current)
-	i.surveyedFiles[file.file.Name()] = surveyed
-	if current.Size() != surveyed.Size() || !current.ModTime().Equal(surveyed.ModTime()) {
-		return errors.New("the file has changed during the import; repeat the import when the file is complete")
 	}
 	return nil
 }

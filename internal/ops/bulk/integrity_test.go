@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,6 +74,32 @@ func TestImportStopsBeforeTheFirstRowOfARewrittenFile(t *testing.T) {
 	})}
 	require.ErrorContains(t, service.importFile(t, path), "changed during the import")
 	require.NotContains(t, service.exportText(t), "[2.0]")
+}
+
+func TestNewChangeTimeStopsAnImportOnlyIfTheContentDiffers(t *testing.T) {
+	formatVersion := func(version float32) []byte {
+		return vectorfile.AppendFvecs(nil, slices.Repeat([]float32{version}, 100_000), 100)
+	}
+	for _, version := range []float32{1, 2} {
+		path := writeInput(t, "rows.fvecs", string(formatVersion(1)))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+		service := &memoryService{injectFault: sync.OnceValue(func() error {
+			// The ctime has the resolution of a kernel tick.
+			time.Sleep(50 * time.Millisecond)
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			if err != nil {
+				return err
+			}
+			_, err = file.Write(formatVersion(version))
+			return errors.Join(err, file.Close(), os.Chtimes(path, time.Time{}, time.Unix(1, 0)), os.Link(path, path+".link"))
+		})}
+		if err := service.importFile(t, path); version == 1 {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "changed during the import")
+		}
+		require.NotContains(t, service.exportText(t), "2.0")
+	}
 }
 
 // swappedService describes collection 1, and answers queries as another collection with its name would.

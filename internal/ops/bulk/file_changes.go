@@ -1,0 +1,56 @@
+package bulk
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+)
+
+const hashSectionBytes = 16 << 20
+
+var errFileChanged = errors.New("the file has changed during the import; repeat the import when the file is complete")
+
+// fileState is the state of a path when it was first opened.
+type fileState struct {
+	info        os.FileInfo
+	contentHash uint64
+	// changeTime is the ctime before the last computation of contentHash.
+	changeTime unix.Timespec
+}
+
+// checkUnchanged compares a file with its state at the first call. `cp -p` can keep the size and the mtime, and chmod
+// or a hard link also changes the ctime, so a new ctime only causes a comparison of the content.
+func (i *importer) checkUnchanged(file *input) error {
+	current, err := file.file.Stat()
+	if err != nil {
+		return err
+	}
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.file.Fd()), &status); err != nil {
+		return err
+	}
+	surveyed := i.surveyedFiles[file.file.Name()]
+	switch {
+	case surveyed == nil:
+	case current.Size() != surveyed.info.Size() || !current.ModTime().Equal(surveyed.info.ModTime()):
+		return errFileChanged
+	case status.Ctim == surveyed.changeTime && os.SameFile(current, surveyed.info):
+		return nil
+	}
+	digest := xxhash.New()
+	for offset := int64(0); offset < current.Size(); offset += hashSectionBytes {
+		_, err := io.Copy(digest, io.NewSectionReader(file.file, offset, hashSectionBytes))
+		if err := cmp.Or(err, i.checkCanceled()); err != nil {
+			return err
+		}
+	}
+	if surveyed != nil && digest.Sum64() != surveyed.contentHash {
+		return errFileChanged
+	}
+	i.surveyedFiles[file.file.Name()] = &fileState{current, digest.Sum64(), status.Ctim}
+	return nil
+}
