@@ -3,6 +3,7 @@ package bench
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -181,5 +182,44 @@ func TestRecallIsAgainstTheRowsLiveAtTheTime(t *testing.T) {
 	computeRecall(t.Context(), m, samples)
 	for i, expected := range []float64{1, 1, 1, 0.7} {
 		require.InDelta(t, expected, samples[i].recall, 1e-9, "sample %d", i)
+	}
+}
+
+func TestAnswersAreCheckedWhileAWriteHoldsTheModelMutex(t *testing.T) {
+	m := newTestModel()
+	batch := m.planWrite(deleteWrite, 1, rand.New(rand.NewPCG(1, 1)), time.Second)
+	m.acknowledgeWrite(batch, 2*time.Second, false)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var c checker
+	go c.checkRows(&answer{model: m, strong: true, keys: batch.keys, read: interval{3 * time.Second, 4 * time.Second}}, nil)
+	require.Eventually(t, func() bool { return c.getViolationCount() == 1 }, 10*time.Second, time.Millisecond)
+}
+
+// Each key has one acknowledged state at the time of the reads, so the concurrent writes must not change a verdict.
+func TestConcurrentWritesChangeNoVerdictOfAnEarlierRead(t *testing.T) {
+	m, random := newTestModel(), rand.New(rand.NewPCG(1, 1))
+	batch := m.planWrite(upsertWrite, 20, random, time.Second)
+	m.acknowledgeWrite(batch, 2*time.Second, false)
+	var versions []int64
+	for index := range batch.keys {
+		versions = append(versions, batch.firstVersion+int64(index))
+	}
+	var isFinished atomic.Bool
+	go func() {
+		defer isFinished.Store(true)
+		for index := range 6000 {
+			m.acknowledgeWrite(m.planWrite(writeKind(index%3), 50, random, 5*time.Second), 6*time.Second, false)
+		}
+	}()
+	read := interval{3 * time.Second, 4 * time.Second}
+	for isLast := false; !isLast; {
+		isLast = isFinished.Load()
+		var c checker
+		c.checkRows(&answer{model: m, strong: true, keys: batch.keys, versions: versions, read: read}, nil)
+		require.Zero(t, c.violationCount, c.messages)
+		// The loaded version of a row equals its key.
+		c.checkRows(&answer{model: m, strong: true, keys: batch.keys, versions: batch.keys, read: read}, nil)
+		require.Equal(t, len(batch.keys), c.violationCount)
 	}
 }

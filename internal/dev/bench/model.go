@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/internal/dev/dataset"
@@ -41,33 +42,43 @@ const (
 type event struct {
 	sentAt time.Duration
 	// acknowledgedAt is never for a write that is pending or has failed; it may apply at any time.
-	acknowledgedAt time.Duration
+	acknowledgedAt atomic.Int64
 	key            int32
 	// previous is the number of the key's preceding event, or 0. Event n is events[n-1].
 	previous int32
 	kind     writeKind
 }
 
+func (e *event) getAcknowledgedAt() time.Duration { return time.Duration(e.acknowledgedAt.Load()) }
+
 type keyState struct {
-	latestEvent int32
+	// latestEvent is stored after that event is complete.
+	latestEvent atomic.Int32
 	// reserved keys are not written: a write of the key may still be applied.
 	reserved bool
 }
 
-// pagedSlice grows without copying, so an append never stalls the readers of the model.
+// pagedSlice grows without moving its elements. One goroutine may append while any number read.
 type pagedSlice[T any] struct {
-	pages  []*[1 << 16]T
-	length int
+	pages  atomic.Pointer[[]*[1 << 16]T]
+	length atomic.Int64
 }
 
-func (s *pagedSlice[T]) get(index int) *T { return &s.pages[index>>16][index&0xffff] }
+func (s *pagedSlice[T]) getLength() int { return int(s.length.Load()) }
 
-func (s *pagedSlice[T]) append(value T) {
-	if s.length>>16 == len(s.pages) {
-		s.pages = append(s.pages, new([1 << 16]T))
+func (s *pagedSlice[T]) get(index int) *T { return &(*s.pages.Load())[index>>16][index&0xffff] }
+
+// appendZero adds a zero value, and returns its address.
+func (s *pagedSlice[T]) appendZero() *T {
+	index := s.getLength()
+	if index == 0 {
+		s.pages.Store(new([]*[1 << 16]T))
 	}
-	*s.get(s.length) = value
-	s.length++
+	if index&0xffff == 0 {
+		s.pages.Store(new(append(*s.pages.Load(), new([1 << 16]T))))
+	}
+	s.length.Add(1)
+	return s.get(index)
 }
 
 // model is the history of one collection. A key has at most one write in flight, so its events are in
@@ -87,7 +98,8 @@ type model struct {
 	firstProductsOnce sync.Once
 	firstProducts     []product
 
-	// With an RWMutex, each write would wait until every check that the previous write has blocked gets a processor.
+	// mutex serializes the writes. The check of an answer reads keys and events without it: on a saturated host, the
+	// waiting checks would occupy all maxWorkerCount workers, and each write would wait behind them.
 	mutex    sync.Mutex
 	keys     pagedSlice[keyState]
 	events   pagedSlice[event]
@@ -99,8 +111,8 @@ type model struct {
 func newModel(name string, loadedCount int64) *model {
 	m := &model{name: name, workload: rangeWorkload{}, loadedCount: loadedCount, bucketCount: max(loadedCount/keysPerBucket, 1)}
 	for key := range loadedCount {
-		m.keys.append(keyState{})
-		m.liveKeys.append(int32(key))
+		m.keys.appendZero()
+		*m.liveKeys.appendZero() = int32(key)
 		if m.getRank(key) >= retainedRank {
 			m.retainedCount++
 		}
@@ -129,15 +141,18 @@ type writeBatch struct {
 func (m *model) planWrite(kind writeKind, rowCount int, random *rand.Rand, now time.Duration) writeBatch {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	batch := writeBatch{kind: kind, keys: make([]int64, 0, rowCount), firstVersion: m.loadedCount + int64(m.events.length)}
+	batch := writeBatch{kind: kind, keys: make([]int64, 0, rowCount), firstVersion: m.loadedCount + int64(m.events.getLength())}
 	for attempt := 0; len(batch.keys) < rowCount && attempt < 50*rowCount; attempt++ {
 		key := m.selectKeyLocked(kind, random)
 		if key < 0 {
 			continue
 		}
 		state := m.keys.get(int(key))
-		m.events.append(event{sentAt: now, acknowledgedAt: never, key: key, previous: state.latestEvent, kind: kind})
-		*state = keyState{latestEvent: int32(m.events.length), reserved: true}
+		write := m.events.appendZero()
+		*write = event{sentAt: now, key: key, previous: state.latestEvent.Load(), kind: kind}
+		write.acknowledgedAt.Store(int64(never))
+		state.latestEvent.Store(int32(m.events.getLength()))
+		state.reserved = true
 		batch.keys = append(batch.keys, int64(key))
 	}
 	m.sentRows[kind] += int64(len(batch.keys))
@@ -163,22 +178,22 @@ func (m *model) describeVersion(key, version int64, vector []float32) product {
 // selectKeyLocked returns -1 if the key that it drew cannot be written.
 func (m *model) selectKeyLocked(kind writeKind, random *rand.Rand) int32 {
 	if kind == insertWrite {
-		key := int32(m.keys.length)
-		m.keys.append(keyState{})
-		m.liveKeys.append(key)
+		key := int32(m.keys.getLength())
+		m.keys.appendZero()
+		*m.liveKeys.appendZero() = key
 		return key
 	}
-	index := random.IntN(m.liveKeys.length)
+	index := random.IntN(m.liveKeys.getLength())
 	if kind == upsertWrite {
-		index = drawZipf(random, m.liveKeys.length)
+		index = drawZipf(random, m.liveKeys.getLength())
 	}
 	key := *m.liveKeys.get(index)
 	if m.keys.get(int(key)).reserved || kind == deleteWrite && m.getRank(int64(key)) >= retainedRank {
 		return -1
 	}
 	if kind == deleteWrite {
-		m.liveKeys.length--
-		*m.liveKeys.get(index) = *m.liveKeys.get(m.liveKeys.length)
+		m.liveKeys.length.Add(-1)
+		*m.liveKeys.get(index) = *m.liveKeys.get(m.liveKeys.getLength())
 	}
 	return key
 }
@@ -188,7 +203,7 @@ func (m *model) acknowledgeWrite(batch writeBatch, now time.Duration, attemptInF
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for i, key := range batch.keys {
-		m.events.get(int(batch.firstVersion-m.loadedCount) + i).acknowledgedAt = now
+		m.events.get(int(batch.firstVersion-m.loadedCount) + i).acknowledgedAt.Store(int64(now))
 		m.keys.get(int(key)).reserved = attemptInFlight
 	}
 	m.acknowledgedRows[batch.kind] += int64(len(batch.keys))
@@ -197,15 +212,15 @@ func (m *model) acknowledgeWrite(batch writeBatch, now time.Duration, attemptInF
 // interval is the time from a read's first attempt to its response.
 type interval struct{ start, end time.Duration }
 
-// explainLocked finds the latest state of key that matches version and can exist before the read ends.
+// explainState finds the latest state of key that matches version and can exist before the read ends.
 // staleness is the time from the acknowledgement of the write that replaced that state to the read's
 // start, or 0. explained is false if the key never had such a state.
-func (m *model) explainLocked(key, version int64, read interval) (staleness time.Duration, explained bool) {
-	if key < 0 || key >= int64(m.keys.length) {
+func (m *model) explainState(key, version int64, read interval) (staleness time.Duration, explained bool) {
+	if key < 0 || key >= int64(m.keys.getLength()) {
 		return 0, version == absentVersion
 	}
 	matches := func(stored int64) bool { return stored == version || version == anyVersion && stored != absentVersion }
-	for number := m.keys.get(int(key)).latestEvent; number != 0; {
+	for number := m.keys.get(int(key)).latestEvent.Load(); number != 0; {
 		write := m.events.get(int(number - 1))
 		stored := m.loadedCount + int64(number-1)
 		if write.kind == deleteWrite {
@@ -214,8 +229,8 @@ func (m *model) explainLocked(key, version int64, read interval) (staleness time
 		if write.sentAt <= read.end && matches(stored) {
 			return staleness, true
 		}
-		if write.acknowledgedAt < read.start {
-			staleness = read.start - write.acknowledgedAt
+		if acknowledgedAt := write.getAcknowledgedAt(); acknowledgedAt < read.start {
+			staleness = read.start - acknowledgedAt
 		}
 		number = write.previous
 	}
@@ -227,10 +242,11 @@ func (m *model) explainLocked(key, version int64, read interval) (staleness time
 
 // isLiveLocked reports whether version was certainly the row of key during the whole read.
 func (m *model) isLiveLocked(key, version int64, read interval) bool {
-	for number := m.keys.get(int(key)).latestEvent; number != 0; {
+	for number := m.keys.get(int(key)).latestEvent.Load(); number != 0; {
 		write := m.events.get(int(number - 1))
 		if write.sentAt <= read.end {
-			return m.loadedCount+int64(number-1) == version && write.kind != deleteWrite && write.acknowledgedAt < read.start
+			return m.loadedCount+int64(number-1) == version && write.kind != deleteWrite &&
+				write.getAcknowledgedAt() < read.start
 		}
 		number = write.previous
 	}
@@ -250,7 +266,7 @@ func (m *model) getKeyLocked(version int64) (key int64, isPut bool) {
 func (m *model) listBucket(bucket int64) (keys []int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for key := bucket; key < int64(m.keys.length); key += m.bucketCount {
+	for key := bucket; key < int64(m.keys.getLength()); key += m.bucketCount {
 		keys = append(keys, key)
 	}
 	return keys
@@ -261,9 +277,9 @@ func (m *model) sampleRecentKeys(count, recentCount int, random *rand.Rand) (key
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	seen := map[int32]bool{}
-	for range min(count, m.events.length) {
-		age := int(math.Pow(random.Float64(), 3) * float64(min(recentCount, m.events.length)))
-		if key := m.events.get(m.events.length - 1 - age).key; !seen[key] {
+	for range min(count, m.events.getLength()) {
+		age := int(math.Pow(random.Float64(), 3) * float64(min(recentCount, m.events.getLength())))
+		if key := m.events.get(m.events.getLength() - 1 - age).key; !seen[key] {
 			seen[key] = true
 			keys = append(keys, int64(key))
 		}

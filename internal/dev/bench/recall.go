@@ -52,7 +52,7 @@ func computeRecall(ctx context.Context, m *model, samples []*recallSample) {
 	lifetimes := listLifetimes(m)
 	nearestBySample := make([][]float32, len(samples))
 	extendNearest(ctx, m, lifetimes, samples, nearestBySample, 0, m.loadedCount)
-	extendNearest(ctx, m, lifetimes, samples, nearestBySample, m.loadedCount, m.loadedCount+int64(m.events.length))
+	extendNearest(ctx, m, lifetimes, samples, nearestBySample, m.loadedCount, m.loadedCount+int64(m.events.getLength()))
 	if ctx.Err() != nil {
 		return // An incomplete search would overstate the recall.
 	}
@@ -68,7 +68,7 @@ func computeRecall(ctx context.Context, m *model, samples []*recallSample) {
 // listLifetimes returns, by version, the time from its sending until that of the key's next write. A version is not live for
 // a read that ends outside it. isLiveLocked alone would visit every later write of a busy key.
 func listLifetimes(m *model) []interval {
-	lifetimes := slices.Repeat([]interval{{end: never}}, int(m.loadedCount)+m.events.length)
+	lifetimes := slices.Repeat([]interval{{end: never}}, int(m.loadedCount)+m.events.getLength())
 	written := lifetimes[m.loadedCount:]
 	for index := range written {
 		write := m.events.get(index)
