@@ -10,6 +10,9 @@
 
 **Rejected.** To forget only the IDs of the lost chunk. A replay would then apply a lost write and drop a later, saved delete of the same row. It also does not cover segments.
 
-**Tests.** `TestKeyedWriteAppliesOnceAfterEachLoss`, `TestOnlyARepairThatLosesWritesChangesTheLossMark`.
+**A regression.** The first version marked every collection of a repaired log, and each replacement of a tombstone file. An independent tester (a model) of the fix then duplicated rows of
+collections that had lost nothing. Now a chunk's intact index selects the collections, and a tombstone file whose chunks are all in the log gets no mark.
+
+**Tests.** `TestIntactIndexNamesTheCollectionsThatARepairAffects`, `TestKeyedWriteAppliesOnceAfterEachLoss`, `TestOnlyARepairThatLosesWritesChangesTheLossMark`.
 
 **Cost.** A keyed resend across such a repair can apply twice. Afterwards, released proxies and these do not recognize each other's keyed writes to that collection.

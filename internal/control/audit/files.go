@@ -30,22 +30,24 @@ func (a *Auditor) planFileRemoval(collectionID uint64, damage catalog.Damage) re
 		if err := a.confirmLoss(ctx, collectionID, damage); err != nil {
 			return fmt.Errorf("the file is kept: %w", err)
 		}
-		if segment != nil {
-			isRebuilt, err := a.rebuildSegmentFile(ctx, collectionID, damage.Reference)
-			if isRebuilt {
-				r.Remedy, r.LosesData = "write the file again from the log; loses nothing", false
+		markLoss := func() error {
+			if damage.Reference.Use == catalog.UseSnapshot {
+				return nil
 			}
-			if isRebuilt || err != nil {
-				return err
-			}
-		}
-		if damage.Reference.Use != catalog.UseSnapshot {
-			if err := a.cluster.Mirror.MarkLoss(ctx, collectionID); err != nil {
-				return err
-			}
+			return a.cluster.Mirror.MarkLoss(ctx, collectionID)
 		}
 		if segment == nil {
-			return a.replaceTombstoneFile(ctx, collectionID, damage.Key)
+			return a.replaceTombstoneFile(ctx, collectionID, damage.Key, markLoss)
+		}
+		isRebuilt, err := a.rebuildSegmentFile(ctx, collectionID, damage.Reference)
+		if isRebuilt {
+			r.Remedy, r.LosesData = "write the file again from the log; loses nothing", false
+		}
+		if isRebuilt || err != nil {
+			return err
+		}
+		if err := markLoss(); err != nil {
+			return err
 		}
 		return a.removeSegment(ctx, collectionID, segment.GetId())
 	}

@@ -17,7 +17,8 @@ const maxReplayChunkCount = 256
 
 // replaceTombstoneFile replaces a lost file with the tombstones of its chunks that the log still has, and with those
 // that cover each row of which the segments have a later version. Without the latter, a key would have two live rows.
-func (a *Auditor) replaceTombstoneFile(ctx context.Context, collectionID uint64, key string) error {
+// It first calls markLoss if the log lacks one of the chunks.
+func (a *Auditor) replaceTombstoneFile(ctx context.Context, collectionID uint64, key string, markLoss func() error) error {
 	// The caller's operation slot keeps garbage collection away from the outputs. No record names their segments.
 	defer a.cluster.RequestListing(collectionID)
 	records := a.cluster.Mirror.GetCollectionRecords(collectionID)
@@ -33,7 +34,7 @@ func (a *Auditor) replaceTombstoneFile(ctx context.Context, collectionID uint64,
 		for _, segment := range contents.GetSegments() {
 			from = min(from, segment.GetDeletesAppliedSequence())
 		}
-		files, err := a.replayTombstones(ctx, records, shardID, from, lost.GetEndSequence())
+		files, isComplete, err := a.replayTombstones(ctx, records, shardID, from, lost.GetEndSequence())
 		if err != nil {
 			return nil, fmt.Errorf("read the deletes of %s from the log: %w", key, err)
 		}
@@ -46,6 +47,11 @@ func (a *Auditor) replaceTombstoneFile(ctx context.Context, collectionID uint64,
 		if err != nil {
 			return nil, fmt.Errorf("compute the tombstones that replace %s: %w", key, err)
 		}
+		if !isComplete {
+			if err := markLoss(); err != nil {
+				return nil, err
+			}
+		}
 		files = append(files, result.GetTombstoneFiles()...)
 		contents.TombstoneFiles = slices.Replace(contents.TombstoneFiles, index, index+1, files...)
 		return []*seguepb.FileReference{lost.GetFile()}, nil
@@ -56,18 +62,19 @@ func (a *Auditor) replaceTombstoneFile(ctx context.Context, collectionID uint64,
 // replayTombstones flushes the untrimmed and intact chunks in [from, end) again, and returns the tombstone files.
 func (a *Auditor) replayTombstones(
 	ctx context.Context, records catalog.CollectionRecords, shardID uint32, from, end uint64,
-) (files []*seguepb.TombstoneFile, _ error) {
+) (files []*seguepb.TombstoneFile, isComplete bool, _ error) {
 	shard := findShard(records, shardID)
 	if shard == nil {
-		return nil, nil
+		return nil, false, nil
 	}
-	from = max(from, a.cluster.Mirror.GetTrimPoint(shard.GetLog()), 1)
-	if from >= end {
-		return nil, nil
+	trimPoint := a.cluster.Mirror.GetTrimPoint(shard.GetLog())
+	isComplete = max(from, 1) >= min(trimPoint, end)
+	if from = max(from, trimPoint, 1); from >= end {
+		return nil, isComplete, nil
 	}
 	verification, err := wal.VerifyLog(ctx, a.cluster.Env.Store, shard.GetLog(), from, end)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for _, fault := range append(verification.Faults, wal.Fault{Sequence: end}) {
 		for intactEnd := min(fault.Sequence, end); from < intactEnd; from += maxReplayChunkCount {
@@ -80,13 +87,13 @@ func (a *Auditor) replayTombstones(
 				Operation:  &seguepb.Task_Flush{Flush: flush},
 			})
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 			files = append(files, result.GetTombstoneFiles()...)
 		}
 		from = fault.Sequence + 1
 	}
-	return files, nil
+	return files, isComplete && len(verification.Faults) == 0, nil
 }
 
 // findShard returns a shard of the collection or of one of its snapshots, or nil if its range is unknown.

@@ -103,6 +103,7 @@ func TestRepairOfATombstoneFileKeepsTheDeletesThatTheLogHas(t *testing.T) {
 					c.replaceObject(catalog.FormatChunkKey(0, 2), nil)
 				}
 				require.Len(t, c.repair().GetRepaired(), 1)
+				require.Equal(t, losesOtherChunk, catalog.GetLossMark(c.mirror.GetCollection(1)) != "")
 				replica := c.loadReplica(nil, c.newCache(t.TempDir()), 1)
 				requireVectors(t, c.expected[1], searchAllRows(t.Context(), replica))
 			})

@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/control/audit"
 	"github.com/segue-db/segue/internal/control/placement"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // repairServingTimeout bounds the wait for the replicas after a repair, which is stored by then.
@@ -91,7 +92,7 @@ func (t *term) applyLogRemedies(ctx context.Context, log uint32, plan audit.Plan
 	result := &seguepb.RepairResult{}
 	if slices.ContainsFunc(damages, (*seguepb.Damage).GetLosesData) {
 		// The mark comes first, so that a failure of the leader cannot omit it. No replica loads past a lost chunk.
-		err = t.mirror.MarkLogRepair(ctx, log)
+		err = t.markLogRepair(ctx, log, damages)
 	}
 	if err == nil {
 		result.Repaired, err = t.repairLog(ctx, log, damages)
@@ -102,6 +103,14 @@ func (t *term) applyLogRemedies(ctx context.Context, log uint32, plan audit.Plan
 		}
 	}
 	return result
+}
+
+func (t *term) markLogRepair(ctx context.Context, log uint32, damages []*seguepb.Damage) error {
+	isAffected, err := wal.FindLostCollections(ctx, t.store, log, damages)
+	if err != nil {
+		return err
+	}
+	return t.mirror.MarkLogRepair(ctx, log, isAffected)
 }
 
 // waitForRecovery returns when every log is active, every shard serves, and the proxies know it.

@@ -33,6 +33,7 @@ func TestRepairReplacesNoChunkThatItsPlanCouldNotExamine(t *testing.T) {
 		items := c.createCollection("items", 1)
 		running, isReplaced := c.getTerm(), false
 		leader := &coordinator{}
+		leader.store = c.store
 		leader.repairLog = func(_ context.Context, log uint32, plan []*seguepb.Damage) ([]*seguepb.Damage, error) {
 			if log != 0 {
 				return nil, nil
@@ -58,5 +59,6 @@ func TestRepairReplacesNoChunkThatItsPlanCouldNotExamine(t *testing.T) {
 		require.Empty(c, result.GetRemaining())
 		require.True(c, isReplaced)
 		require.NotEmpty(c, catalog.GetLogRepairMark(running.mirror.GetCollection(items), 0))
+		require.NotEmpty(c, catalog.GetLossMark(running.mirror.GetCollection(items)))
 	})
 }

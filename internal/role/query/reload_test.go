@@ -36,7 +36,7 @@ func TestReplicaThatMissedTheRefusalDiscardsAChunkThatARepairHasLost(t *testing.
 
 		ctx, key := f.t.Context(), catalog.FormatChunkKey(0, 1)
 		require.NoError(f.t, f.store.Delete(ctx, key))
-		require.NoError(f.t, f.mirror.MarkLogRepair(ctx, 0))
+		require.NoError(f.t, f.mirror.MarkLogRepair(ctx, 0, func(uint64) bool { return false }))
 		f.collection = f.mirror.GetCollection(collectionID)
 		f.assignManifest(manifest)
 		require.NoError(f.t, objstore.Create(ctx, f.store, key, chunk.EncodeFence(chunk.Identity{Sequence: 1}), nil))

@@ -19,11 +19,16 @@ func GetLogRepairMark(record *seguepb.CollectionRecord, log uint32) []byte {
 }
 
 // MarkLogRepair changes the repair mark of each collection with a shard on log. Their replicas then reload, also
-// those that cannot reach the log's owner and have applied a lost chunk.
-func (m *Mirror) MarkLogRepair(ctx context.Context, log uint32) error {
+// those that cannot reach the log's owner and have applied a lost chunk. losesRecords selects those that also get a loss mark.
+func (m *Mirror) MarkLogRepair(ctx context.Context, log uint32, losesRecords func(collectionID uint64) bool) error {
 	mark := []byte(rand.Text())
 	setMark := func(record *seguepb.CollectionRecord) error {
-		ChangeLossMark(record)
+		if record.Attributes == nil {
+			record.Attributes = map[string][]byte{}
+		}
+		if losesRecords(record.GetId()) {
+			ChangeLossMark(record)
+		}
 		record.Attributes[formatLogRepairAttribute(log)] = mark
 		return nil
 	}

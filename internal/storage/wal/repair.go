@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -42,6 +43,8 @@ type replacement struct {
 	remedy string
 	// losesData is set unless data is known to have every record of the original.
 	losesData bool
+	// lostCollectionIDs is nil unless the collections of the lost records are known.
+	lostCollectionIDs []uint64
 }
 
 // RepairLog returns the log's unflushed chunks that are missing or damaged, each with what a repair
@@ -229,15 +232,44 @@ func (b bucketLog) planSalvage(ctx context.Context, fault Fault, successor *chun
 		records = append(records, sectionRecords...)
 	}
 	remedy := fmt.Sprintf("%d of its rows are saved", countRows(records))
-	for _, collectionID := range slices.Sorted(maps.Keys(lostRowCounts)) {
+	lostIDs := slices.Sorted(maps.Keys(lostRowCounts))
+	for _, collectionID := range lostIDs {
 		rowCount := lostRowCounts[collectionID]
 		remedy += fmt.Sprintf("; %d written or deleted rows of collection %d are lost", rowCount, collectionID)
 	}
 	var requestIDs []chunk.RequestID
-	if len(lostRowCounts) == 0 {
+	if lostIDs == nil {
 		requestIDs = index.RequestIDs
 	}
-	return replacement{fault, encodeReplacement(index.Identity, requestIDs, records), remedy, len(lostRowCounts) > 0}, nil
+	return replacement{fault, encodeReplacement(index.Identity, requestIDs, records), remedy, lostIDs != nil, lostIDs}, nil
+}
+
+// FindLostCollections returns a function that reports whether the remedies in a result of RepairLog can lose records of
+// a collection.
+func FindLostCollections(
+	ctx context.Context, store objstore.Store, log uint32, damages []*seguepb.Damage,
+) (isAffected func(collectionID uint64) bool, _ error) {
+	bucket := bucketLog{store, catalog.New(store), log}
+	var lostIDs []uint64
+	for _, damage := range damages {
+		if !damage.GetLosesData() {
+			continue
+		}
+		sequence, err := catalog.ParseChunkKey(damage.GetKey())
+		if err != nil {
+			return nil, err
+		}
+		successor, err := bucket.readOptionalIndex(ctx, sequence+1)
+		if err != nil {
+			return nil, err
+		}
+		planned, err := bucket.planSalvage(ctx, Fault{Sequence: sequence}, cmp.Or(successor, &chunk.Index{Type: chunk.Fence}))
+		if err != nil || planned.lostCollectionIDs == nil {
+			return func(uint64) bool { return true }, err
+		}
+		lostIDs = append(lostIDs, planned.lostCollectionIDs...)
+	}
+	return func(collectionID uint64) bool { return slices.Contains(lostIDs, collectionID) }, nil
 }
 
 // planPlaceholder replaces a chunk of which nothing is known. The nonce makes its successor valid.
@@ -249,7 +281,7 @@ func (b bucketLog) planPlaceholder(ctx context.Context, fault Fault, successor *
 		remedy = "it was a fence, so every acknowledged write of its owner is saved"
 	}
 	identity := chunk.Identity{Log: b.log, Sequence: fault.Sequence, OwnerNonce: successor.OwnerNonce}
-	return replacement{fault, encodeReplacement(identity, nil, nil), remedy, !wasFence}, err
+	return replacement{fault, encodeReplacement(identity, nil, nil), remedy, !wasFence, nil}, err
 }
 
 // encodeReplacement returns a fence if records is empty, since the lost chunk may have been one.

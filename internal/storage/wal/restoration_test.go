@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/stretchr/testify/require"
 )
 
@@ -23,5 +24,25 @@ func TestChunkThatARepairPlanFindsMissingIsStoredAgainWithItsRequestIDs(t *testi
 		require.Equal(c, expected, c.readObject(formatTestKey(sequence)))
 		c.startOwnerOfShards("b", Limits{}, makeShard(testCollection, 1))
 		c.requireDeduplicated(sequence)
+	})
+}
+
+func TestIntactIndexNamesTheCollectionsThatARepairAffects(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		sequence, err := c.client.Append(c.ctx, testLog, []Record{
+			{testCollection, fullRange, 2, 1, []byte("saved")}, {testCollection + 1, fullRange, 3, 1, []byte("lost")},
+		})
+		require.NoError(c, err)
+		owner.kill()
+		key := formatTestKey(sequence)
+		data := c.readObject(key)
+		for _, damaged := range [][]byte{data[:len(data)-1], nil} {
+			c.replaceObject(key, damaged)
+			isAffected, err := FindLostCollections(c.ctx, c.store, testLog, []*seguepb.Damage{{Key: key, LosesData: true}})
+			require.NoError(c, err)
+			require.Equal(c, damaged == nil, isAffected(testCollection))
+			require.True(c, isAffected(testCollection+1))
+		}
 	})
 }
