@@ -204,3 +204,31 @@ func TestOwnerPushesNoBatchAboveTheLimitOfItsFollower(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeBatchComesFromTheOwnerOnlyWithoutTheBucketAndAlone(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		sequence := c.appendValues(strings.Repeat("x", minBatchLimitBytes+1))
+		var ownerRecordCount atomic.Int64
+		owner.setRPCInterceptor(func(_ context.Context, _ string, call func() (any, error)) (any, error) {
+			response, err := call()
+			if batch, isBatch := response.(*seguepb.LogBatch); isBatch {
+				ownerRecordCount.Add(int64(len(batch.GetRecords())))
+			}
+			return response, err
+		})
+		tailMemory := &c.client.totalTailMemory
+		tailMemory.getLimitBytes = func() int64 { return 2 * tailReadBytes }
+		for expectedOwnerCount, isBucketBlocked := range []bool{false, true} {
+			if isBucketBlocked {
+				require.NoError(c, c.client.windowLimiter.sectionMemory.weights.Acquire(c.ctx, maxRecordBytes))
+			}
+			require.NoError(c, c.client.ReadRange(c.ctx, testSelector, sequence, sequence+1, func(batch Batch) error {
+				require.Equal(c, 1, len(batch.Entries))
+				require.EqualValues(c, expectedOwnerCount, ownerRecordCount.Load())
+				require.False(c, isBucketBlocked && tailMemory.weights.TryAcquire(1))
+				return nil
+			}))
+		}
+	})
+}
