@@ -126,7 +126,7 @@ func (i *iteration) searchPage(
 	}
 	// Node omits it too. It takes an expiry for the end, so it gets the views whenever every proxy can parse them.
 	if isNodeSDK(getHeader(ctx, userAgentHeader)) && !i.proxyFeatures.Contains(feature.IterationRestore) {
-		i.candidateIDs, omitsViews = fullFingerprintIDs, true
+		omitsViews = true
 	}
 	page, nextDistance, err := i.searchWholeTies(ctx, search, min(maxRowCount, maxTieRows))
 	if omitsViews {

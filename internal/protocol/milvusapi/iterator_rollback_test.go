@@ -50,6 +50,15 @@ func TestTokenOfNodeHasViewsOnlyIfEveryProxyParsesThem(t *testing.T) {
 	require.NotEmpty(t, parseToken(readTokenOfNode(t, feature.GetSupported()), 0).views)
 }
 
+func TestIteratorOfNodeSurvivesTheRollbackOfItsQueryNode(t *testing.T) {
+	// The backend's routing has no proxy features, as beside a released proxy.
+	client := newHandleClient(t, "search_iter_v2", "True")
+	client.ctx = newNodeSDKContext(t)
+	for _, client.backend.isReleased = range []bool{false, false, true} {
+		require.NoError(t, client.readPage())
+	}
+}
+
 func TestKnownBugRolledBackProxyIgnoresTheTokenOfNode(t *testing.T) {
 	knownbug.ExpectFailure(t, "BUG-788", parseTokenLikeSecondRelease(readTokenOfNode(t, feature.GetSupported())))
 }
