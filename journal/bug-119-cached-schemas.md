@@ -22,10 +22,10 @@ the SDK's retry warning on standard output for an error; it passes once it reads
 a name is released. `TestEarlierSchemaIsKnownAfterAPurgeAndAFailover` fails without it. Each rename, alias change and purge costs one more GET and PUT, and each use of a name one GET.
 
 **Concurrent writes.** With the SDK, a batch of 20,000 rows that another goroutine was building during the reload lost its field in 4 of 5 runs. The SDK stamps each request after building it, so the proxy now also refuses those
-stamped before the reload, or within 1 s of the first refused one. It delays `DescribeCollection` until then, because the SDK gives up at the second refusal of one schema.
-Six runs, whose builds took under 0.2 s, then lost nothing and had no error. `TestGoWriteThatIsOvertakenByTheSchemaReloadIsRefused` fails without it. That one repetition takes about 1 s instead of 0.2 s, also for a new client.
+stamped before the reload, or within 190 ms of the first refused one. The SDK repeats a write after 200 ms, and gives up at the second refusal of one schema.
+2 of 6 runs on a saturated machine still lost the batch. `TestGoWriteThatIsOvertakenByTheSchemaReloadIsRefused` fails without the check.
 
-**Failed attempt.** A window of 190 ms needs no delay, but still lost the batch in 2 of 6 runs on a saturated machine. It is the minimum for a client with a short timeout.
+**Failed attempt.** A window of 1 s needs a delay of `DescribeCollection`, which caused [BUG-816](bug-816-go-reload-regressions.md) and was undone.
 
 **Remains.** A Go request whose building outlasts that window is accepted (`TestKnownBugGoWriteBuiltBeforeTheSchemaReloadIsAccepted`). It has the
 same bytes as a later row that omits the nullable field on purpose, and no schema timestamp. The history forgets releases beyond 1 MiB.

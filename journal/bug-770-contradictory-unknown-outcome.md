@@ -1,6 +1,6 @@
 # BUG-770: the error of an unknown outcome said "write was not logged"
 
-**Finder.** A developer (a model) reported it; a package test confirmed it.
+**Finder.** An independent tester (a model) of the core.
 
 **Symptom.** The message had that text although rows were applied. Its code was right.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Each such move writes the record. With `DisableConn`, a write that omits the field is repeated after 200 ms on each new connection, and fails if the connection is renewed in that time.
 
-**Remains, as part of BUG-119.** By the code, behind a balancer that terminates HTTP/2, nothing identifies a client with `DisableConn`. Its omissions can be refused, or accepted after another client's reload.
+**Behind a balancer** that terminates HTTP/2, the connection identifies no client; see [BUG-816](bug-816-go-reload-regressions.md).

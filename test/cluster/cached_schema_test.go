@@ -3,14 +3,16 @@ package cluster
 import (
 	"context"
 	"errors"
+	"net"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
@@ -145,16 +147,14 @@ func TestGoWriteThatIsOvertakenByTheSchemaReloadIsRefused(t *testing.T) {
 		c.ctx = metadata.AppendToOutgoingContext(ctx, "client-request-unixmsec", strconv.Itoa(unixMs))
 	}
 	for name, test := range map[string]struct{ reloadUnixMs, staleUnixMs, retryUnixMs int }{
-		"slow_build":   {1010, 1999, 2000},
+		"slow_build":   {1010, 1189, 1200},
 		"slow_network": {2500, 2499, 2500},
 	} {
 		c.recreateWithPrice(name)
 		setClientTime(1000)
 		require.EqualValues(t, schemaMismatchCode, c.sendUpsertWithoutPrice(name), name)
 		setClientTime(test.reloadUnixMs)
-		reloadTime := time.Now()
 		c.reloadSchema(name)
-		require.GreaterOrEqual(t, test.reloadUnixMs+int(time.Since(reloadTime).Milliseconds()), test.retryUnixMs, name)
 		setClientTime(test.staleUnixMs)
 		require.EqualValues(t, schemaMismatchCode, c.sendUpsertWithoutPrice(name), name)
 		// The second refusal causes another reload, which overtakes the retry of the first write.
@@ -228,6 +228,36 @@ func TestSchemaReloadOfAGoClientCountsOnEveryProxy(t *testing.T) {
 		selectProxy(index)
 		require.Zero(t, c.sendUpsertWithoutPrice("items"), index)
 	}
+}
+
+// balancerConnection begins with SETTINGS_ENABLE_PUSH, as nginx and HAProxy do.
+type balancerConnection struct{ net.Conn }
+
+func (c balancerConnection) Write(data []byte) (int, error) {
+	byteCount, err := c.Conn.Write(data)
+	if err == nil && string(data) == http2.ClientPreface {
+		err = http2.NewFramer(c.Conn, nil).WriteSettings(http2.Setting{ID: http2.SettingEnablePush})
+	}
+	return byteCount, err
+}
+
+func TestGoClientWithoutAnIdentifierReloadsTheSchemaAcrossTheConnectionsOfABalancer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, makeMinimalConfig())
+	c := newCachingClient(cluster)
+	c.recreateWithPrice("items")
+	c.ctx = metadata.AppendToOutgoingContext(c.ctx, "identifier", "", "client-request-unixmsec", "0")
+	dialer := grpc.WithContextDialer(func(_ context.Context, address string) (net.Conn, error) {
+		connection, err := net.Dial("tcp", address)
+		return balancerConnection{connection}, err
+	})
+	openConnection := func() cachingClient {
+		c.client = milvuspb.NewMilvusServiceClient(cluster.dial(cluster.readState().Proxies[0], "", security.TLSFiles{}, dialer))
+		return c
+	}
+	require.EqualValues(t, schemaMismatchCode, openConnection().sendUpsertWithoutPrice("items"))
+	openConnection().reloadSchema("items")
+	require.Zero(t, openConnection().sendUpsertWithoutPrice("items"))
 }
 
 func TestKnownBugGoWriteBuiltBeforeTheSchemaReloadIsAccepted(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 // A Go client has refreshed its schema once DescribeCollection has followed a refusal. Each stage leaves a marker,
@@ -21,15 +21,15 @@ const refusalStage, descriptionStage = "refusal", "description"
 
 const (
 	// maxBuildDuration is how long after the first refused request another goroutine may finish one from the earlier
-	// schema. DescribeCollection waits until then, since a request from its result must be accepted.
-	maxBuildDuration = time.Second
-	// minBuildDuration delays no call: the Go client repeats a request after 200 ms.
-	minBuildDuration = 190 * time.Millisecond
+	// schema. It is below the 200 ms after which the Go client repeats a request, which must then be accepted.
+	maxBuildDuration = 190 * time.Millisecond
 	// requestTimeCheckDuration bounds the refusals of a client whose clock has been set back.
 	requestTimeCheckDuration = time.Minute
 	// markerTimeout bounds the delay of a call while the markers are unavailable.
 	markerTimeout        = time.Second
 	maxCachedMarkerCount = 1 << 15
+	// balancedClientIdentifier is shared by the clients without an identifier whose connections are a balancer's.
+	balancedClientIdentifier = -1
 )
 
 // MarkerBackend is a Backend that shares small values among the proxies for some minutes. It can lose them.
@@ -82,6 +82,9 @@ func (s *Server) findSchemaRefresh(ctx context.Context, collection *Collection) 
 	if identifier == 0 && identifyResendingSDK(ctx) == goSDK {
 		// With DisableConn, it never calls Connect.
 		identifier = getConnectionHistory(ctx).getConnectionIdentifier()
+		if unary.HasPushSetting(ctx) {
+			identifier = balancedClientIdentifier
+		}
 	}
 	if identifier == 0 || !strings.Contains(getHeader(ctx, "user-agent"), "grpc-go") {
 		return nil
@@ -104,24 +107,12 @@ func (r *schemaRefresh) precedesRequest(ctx context.Context) bool {
 }
 
 func (r *schemaRefresh) recordRefusal(ctx context.Context) {
-	buildDuration := maxBuildDuration
-	if getClientIdentifier(ctx) == 0 {
-		// This client is refused again after each renewal of its connection.
-		buildDuration = minBuildDuration
-	} else if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		buildDuration = max(minBuildDuration, min(buildDuration, time.Until(deadline)/4))
-	}
-	r.storeMarker(ctx, refusalStage, getRequestUnixMs(ctx)+buildDuration.Milliseconds())
+	r.storeMarker(ctx, refusalStage, getRequestUnixMs(ctx)+maxBuildDuration.Milliseconds())
 }
 
 func (r *schemaRefresh) recordDescription(ctx context.Context) {
 	if refusal, isRefused := r.findMarker(ctx, refusalStage); isRefused {
-		unixMs := getRequestUnixMs(ctx)
-		r.storeMarker(ctx, descriptionStage, max(refusal.minRequestUnixMs, unixMs))
-		if delayMs := min(refusal.minRequestUnixMs-unixMs, maxBuildDuration.Milliseconds()); unixMs != 0 && delayMs > 0 {
-			// The client's clock may run 10% slower.
-			syncutil.Sleep(ctx, time.Duration(delayMs)*time.Millisecond*10/9)
-		}
+		r.storeMarker(ctx, descriptionStage, max(refusal.minRequestUnixMs, getRequestUnixMs(ctx)))
 	}
 }
 

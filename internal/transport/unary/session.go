@@ -50,6 +50,8 @@ type session struct {
 	calls       map[uint32]*Call
 	hasSettings bool
 	isClosed    bool
+	// hasPushSetting describes the first SETTINGS frame.
+	hasPushSetting bool
 	// Frames can still arrive for a stream that the server has reset. highestResetID is the highest such stream.
 	lastStreamID, highestResetID uint32
 	// unacknowledgedBytes have been received since the last update of the session's window.
@@ -75,6 +77,12 @@ func GetConnectionState[State any](ctx context.Context) *State {
 		s.handlerState = new(State)
 	}
 	return s.handlerState.(*State)
+}
+
+// HasPushSetting reports whether the peer of the call of ctx has sent SETTINGS_ENABLE_PUSH, which grpc-go never does.
+func HasPushSetting(ctx context.Context) bool {
+	call, isCall := ctx.Value(callKey{}).(*Call)
+	return isCall && call.session.hasPushSetting
 }
 
 func newSession(server *Server, socket Socket, stream net.Conn) *session {
@@ -239,6 +247,7 @@ func (s *session) processSettings(frame *http2.SettingsFrame) error {
 	}
 	if !s.hasSettings {
 		s.isPeerNginx = hasNginxSettings(frame)
+		_, s.hasPushSetting = frame.Value(http2.SettingEnablePush)
 	}
 	s.hasSettings, s.hasSendableData = true, len(s.blocked) > 0
 	return s.framer.WriteSettingsAck()
