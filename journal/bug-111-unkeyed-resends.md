@@ -98,10 +98,12 @@ A connection remembers each hash that it has answered, and Node's may never be r
 
 | Case | Cause | Fix | Test that fails without it |
 | --- | --- | --- | --- |
-| The first insert or upsert after a reconnect is resent. | It logged no hash, because of [BUG-707](bug-707-rerun-of-a-delete-refused.md). | Only deletes omit the hash. A new process describes the collection before its rows, so it is not suspected. | `TestResendOfTheFirstRowsAfterAReconnectOfPymilvusChangesNoRow`, and `test_resend_of_the_first_insert_on_a_connection_writes_nothing` with the SDK |
+| The first insert or upsert after a reconnect is resent. | It logged no hash, because of [BUG-707](bug-707-rerun-of-a-delete-refused.md). | Only deletes omit the hash. A process without a cached schema describes the collection before its rows, so it is not suspected. | `TestResendOfTheFirstRowsAfterAReconnectOfPymilvusChangesNoRow`, and `test_resend_of_the_first_insert_on_a_connection_writes_nothing` with the SDK |
 | Another thread describes another collection before the resend. | Any description counted as a new client. | For rows, only that of their own name does. | `TestResendOfPymilvusAfterTheDescriptionOfAnotherCollectionChangesNoRow` |
 
-`TestEqualCallsOfPymilvusAllApply` had exactly the calls of the first case, with a mock that gets no notices. That one insert now gets its notice.
+`TestEqualCallsOfPymilvusAllApply` had exactly the calls of the first case, with a mock that gets no notices. That one insert now gets its notice, so the test is less strict.
+An independent tester (a model) showed the omitted case: after a forked worker had got SIGTERM during its write, 12 of 12 reruns were refused. Their calls are those of a resend, and a duplicate is worse than a refusal.
+It is part of BUG-638 (`TestKnownBugRerunOfAForkedPymilvusWorkerThatExitedDuringItsWriteIsRefused`).
 
 **Cost.** [BUG-638](bug-638-false-resends.md) now covers that insert too. Of 300 short-lived clients of one process with an equal insert, none was refused.
 

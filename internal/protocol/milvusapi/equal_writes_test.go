@@ -352,6 +352,13 @@ func TestResendOfTheFirstRowsAfterAReconnectOfPymilvusChangesNoRow(t *testing.T)
 	assert.Equal(t, 1, backend.countRows(3))
 }
 
+func TestKnownBugRerunOfAForkedPymilvusWorkerThatExitedDuringItsWriteIsRefused(t *testing.T) {
+	server, _ := newRowServer(t, true)
+	// Each worker inherits the cached schema, and the first exits before it acknowledges the response.
+	require.NoError(t, reconnectSDK(t, server, "grpc-python").insertRow(1))
+	knownbug.ExpectFailure(t, "BUG-638", reconnectSDK(t, server, "grpc-python").insertRow(1))
+}
+
 func TestResendOfPymilvusAfterTheDescriptionOfAnotherCollectionChangesNoRow(t *testing.T) {
 	server, backend := newRowServer(t, true)
 	require.NoError(t, startSDK(t, server, "grpc-python").insertRow(1))
