@@ -11,4 +11,7 @@ A new collection did not load either while the only query node waited for its de
 
 **Tests.** `TestDrainedQueryNodeServesEveryShardWhileNoOtherRuns` and `TestNewCollectionLoadsOnTheOnlyQueryNodeDespiteItsDrainRequest`. The first case was repeated on real processes, before and after the fix.
 
+**Second fix.** An independent tester (a model) of the fix found that reads succeeded, but `load_collection` timed out: the load state ignores fallback addresses.
+A drained node is now a regular address while no other replica serves, and the test requires that.
+
 **Cost.** None.

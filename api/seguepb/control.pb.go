@@ -1213,7 +1213,7 @@ func (x *CollectionRoute) GetAlias() string {
 
 type ShardRoute struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Query nodes that serve the shard and hold no drain permit.
+	// Query nodes that serve the shard and hold no drain permit. Without any, those that serve it and are not stopping.
 	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Nodes that are loading the shard or draining; tried only when the others fail.
 	FallbackAddresses []string `protobuf:"bytes,2,rep,name=fallback_addresses,json=fallbackAddresses,proto3" json:"fallback_addresses,omitempty"`

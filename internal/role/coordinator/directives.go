@@ -90,11 +90,17 @@ func (s *scheduler) intersectProxyFeaturesLocked() uint64 {
 
 func (s *scheduler) updateShardRouteLocked(shard *shardState) {
 	var addresses, fallbackAddresses []string
+	hasUndrainedReplica := slices.ContainsFunc(s.replicas[shard.key], func(id string) bool {
+		node := s.nodes[id]
+		return node.live && !node.drain.granted && node.serving[shard.key]
+	})
 	for _, id := range s.replicas[shard.key] {
 		node := s.nodes[id]
+		// A proxy reports a collection as loaded only if each shard has an address that is no fallback.
+		isLastResort := !hasUndrainedReplica && !node.report.GetDrainRequested()
 		switch address := node.registration.GetAddress(); {
 		case address == "" || !node.live && node.drain.granted:
-		case node.live && !node.drain.granted && node.serving[shard.key]:
+		case node.live && (!node.drain.granted || isLastResort) && node.serving[shard.key]:
 			addresses = append(addresses, address)
 		default:
 			fallbackAddresses = append(fallbackAddresses, address)

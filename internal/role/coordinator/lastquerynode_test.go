@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
-	"github.com/segue-db/segue/internal/control/placement"
 )
 
 func TestNewCollectionLoadsOnTheOnlyQueryNodeDespiteItsDrainRequest(t *testing.T) {
@@ -29,20 +27,6 @@ func TestNewCollectionLoadsOnTheOnlyQueryNodeDespiteItsDrainRequest(t *testing.T
 	}
 }
 
-// requireReadable is requireRoutable for proxy-0, and also accepts a fallback address.
-func (c *testCluster) requireReadable() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, route := range c.nodes["proxy-0"].directive.GetRouting().GetCollections() {
-		for index, shard := range route.GetShards() {
-			record := route.GetCollection()
-			key := placement.ShardKey{CollectionID: record.GetId(), ShardID: record.GetShards()[index].GetId()}
-			isServing := func(address string) bool { return c.nodes[address] != nil && c.nodes[address].isServing(key) }
-			require.True(c, slices.ContainsFunc(slices.Concat(shard.GetAddresses(), shard.GetFallbackAddresses()), isServing), key)
-		}
-	}
-}
-
 func TestDrainedQueryNodeServesEveryShardWhileNoOtherRuns(t *testing.T) {
 	for _, replicaCount := range []int{1, 2} {
 		runSimulation(t, Config{ReplicaCount: replicaCount}, func(c *testCluster) {
@@ -54,15 +38,15 @@ func TestDrainedQueryNodeServesEveryShardWhileNoOtherRuns(t *testing.T) {
 			c.stopNode("query-1")
 			for _, name := range []string{"before_restart_timeout", "after_restart_timeout"} {
 				time.Sleep(90 * time.Second)
-				c.requireReadable()
+				c.requireRoutable()
 				_, err = c.getLeader().CreateCollection(c.ctx, newCreateRequest(name, 2))
 				require.NoError(c, err)
-				c.requireReadable()
+				c.requireRoutable()
 			}
 
 			c.startNode("query-1", 1, node.CapabilityQuery)
 			c.waitUntil("query-0 has no replica", func() bool {
-				c.requireReadable()
+				c.requireRoutable()
 				return len(c.getDirective("query-0").GetReplicas()) == 0
 			})
 			c.requireRoutableFor(5 * time.Second)

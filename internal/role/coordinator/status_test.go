@@ -18,7 +18,7 @@ func TestStatusCountsADrainedLastReplicaAsServingAndUnderReplicated(t *testing.T
 		c.drainNode("query-0")
 		c.stopNode("query-1")
 		time.Sleep(time.Minute)
-		require.Contains(c, c.getShardRoutes()[0].GetFallbackAddresses(), "query-0")
+		require.Contains(c, c.getShardRoutes()[0].GetAddresses(), "query-0")
 		require.True(c, c.getStatus().GetServing())
 		require.EqualValues(c, 1, c.getStatus().GetUnderReplicatedShardCount())
 		c.stopNode("query-0")
