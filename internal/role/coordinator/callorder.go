@@ -98,18 +98,21 @@ func (o *callOrder) issueFirstToken(ctx context.Context, names []string, directo
 	if text == "" || parseEditToken(text).nonce == o.nonce {
 		return nil
 	}
-	if err := syncutil.SleepOrError(ctx, o.getTokenDelay(names)); err != nil {
-		return err
-	}
+	// Without a delay, the mutex is held until the token is issued, so that no refusal comes between the two.
 	o.mutex.Lock()
+	if delay := o.getTokenDelayLocked(names); delay > 0 {
+		o.mutex.Unlock()
+		if err := syncutil.SleepOrError(ctx, delay); err != nil {
+			return err
+		}
+		o.mutex.Lock()
+	}
 	defer o.mutex.Unlock()
 	now := o.advanceTimeLocked()
 	return sendToken(ctx, editToken{o.nonce, now, now, directoryRevision})
 }
 
-func (o *callOrder) getTokenDelay(names []string) (delay time.Duration) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+func (o *callOrder) getTokenDelayLocked(names []string) (delay time.Duration) {
 	for _, name := range names {
 		delay = max(delay, o.histories[name].resumeTime-time.Since(o.origin))
 	}
