@@ -151,7 +151,12 @@ var defects = []defect{
 	},
 	{
 		name: "unknown-outcome-reported-as-refusal", path: "internal/role/proxy/writer.go",
-		original: "	err := operation.classifyError(operation.runWrite(ctx))\n",
+		original: `	err := operation.runWrite(ctx)
+	if errors.Is(err, wal.ErrConflict) {
+		recordRESTConflict(ctx)
+	}
+	err = operation.classifyError(err)
+`,
 		replacement: `	limited, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	err := operation.runWrite(limited)
