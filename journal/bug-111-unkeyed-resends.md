@@ -96,18 +96,14 @@ A connection remembers each hash that it has answered, and Node's may never be r
 
 ## The first rows of a pymilvus connection
 
-| Case | Cause | Fix | Test that fails without it |
-| --- | --- | --- | --- |
-| The first insert or upsert after a reconnect is resent. | It logged no hash, because of [BUG-707](bug-707-rerun-of-a-delete-refused.md). | Only deletes omit the hash. A process without a cached schema describes the collection before its rows, so it is not suspected. | `TestResendOfTheFirstRowsAfterAReconnectOfPymilvusChangesNoRow`, and `test_resend_of_the_first_insert_on_a_connection_writes_nothing` with the SDK |
-| Another thread describes another collection before the resend. | Any description counted as a new client. | For rows, only that of their own name does. | `TestResendOfPymilvusAfterTheDescriptionOfAnotherCollectionChangesNoRow` |
+**Fix.** Another thread's description of any collection made a resend look like a new client's call. For rows, only that of their own name now does.
+`TestResendOfPymilvusAfterTheDescriptionOfAnotherCollectionChangesNoRow` fails without it. [BUG-638](bug-638-false-resends.md) now covers such a call too.
 
-`TestEqualCallsOfPymilvusAllApply` had exactly the calls of the first case, with a mock that gets no notices. That one insert now gets its notice, so the test is less strict.
-An independent tester (a model) showed the omitted case: after a forked worker had got SIGTERM during its write, 12 of 12 reruns were refused. Their calls are those of a resend, and a duplicate is worse than a refusal.
-It is part of BUG-638 (`TestKnownBugRerunOfAForkedPymilvusWorkerThatExitedDuringItsWriteIsRefused`).
+**Failed attempt.** A version omitted the hash only for deletes, which stopped the resend of the first insert after a reconnect. But a forked worker inherits the cached schema, so it describes nothing either.
+An independent tester (a model) showed that after one had got SIGTERM during its write, 12 of 12 reruns were refused. It also needed a less strict `TestEqualCallsOfPymilvusAllApply`. Both are undone.
+`TestKnownBugResendOfTheFirstInsertAfterAReconnectOfPymilvusAppliesTwice` and `test_resend_of_the_first_insert_on_a_connection_writes_nothing` are expected failures.
 
-**Cost.** [BUG-638](bug-638-false-resends.md) now covers that insert too. Of 300 short-lived clients of one process with an equal insert, none was refused.
-
-**Proof for the first delete.** In execution 1, a client connects and deletes, the connection closes before the ACK, and the SDK connects and resends. In execution 2, the process exits before the ACK, and the program runs again.
+**Proof for the first delete,** which also holds for the first rows of a forked worker. In execution 1, a client connects and deletes, the connection closes before the ACK, and the SDK connects and resends. In execution 2, the process exits before the ACK, and the program runs again.
 In pymilvus 3.0.5, `Connect` has the host, the user and the time, but no process ID or earlier identifier, and each attempt has a new timestamp. So the proxy receives the same calls. A row that was written in between must stay in 1, and be deleted in 2.
 An unknown outcome is true of both, but fails the valid run: that was BUG-707.
 

@@ -17,4 +17,4 @@ A fix of [BUG-111](bug-111-unkeyed-resends.md) caused it; no release had it.
 **Cost.** The resend of such a delete applies twice again, as in the releases, and follows a name that has moved.
 
 An independent tester (a model) of this fix showed that the first insert after a reconnect was unprotected too, in 5 of 5 runs.
-Now [only deletes](bug-111-unkeyed-resends.md#the-first-rows-of-a-pymilvus-connection) omit the hash.
+Omitting the hash only for deletes [failed too](bug-111-unkeyed-resends.md#the-first-rows-of-a-pymilvus-connection).

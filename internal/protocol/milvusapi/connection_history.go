@@ -97,12 +97,13 @@ func markReconnectedWrite(ctx context.Context, request any) context.Context {
 func followsReconnect(ctx context.Context) bool { return ctx.Value(followsReconnectKey{}) != nil }
 
 // recordUnkeyedWrite reports whether this connection has answered an equal write as a possible resend, and
-// whether hasSentRows was set before this write.
-func (h *connectionHistory) recordUnkeyedWrite(hash uint64, sendsRows bool) (isAnswered, followsRows bool) {
+// whether rows or a description have preceded this write since the last Connect.
+func (h *connectionHistory) recordUnkeyedWrite(hash uint64, sendsRows bool) (isAnswered, followsSchemaUse bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	followsRows, h.hasSentRows = h.hasSentRows, h.hasSentRows || sendsRows
-	return h.answeredHashes[hash], followsRows
+	followsSchemaUse = h.hasSentRows || len(h.describedNames) > 0
+	h.hasSentRows = h.hasSentRows || sendsRows
+	return h.answeredHashes[hash], followsSchemaUse
 }
 
 // recordAnswer lets the later equal calls of this connection apply: a resend would use a new connection.

@@ -43,11 +43,11 @@ func (s *Server) writeUnlessEqual(
 	}
 	history, hash := getConnectionHistory(ctx), hashContent(findNodeCallKey(ctx), request.Collection, content)
 	isDelete := content.Operation == record.Delete
-	isAnswered, followsRows := history.recordUnkeyedWrite(hash, !isDelete && followsReconnect(ctx))
+	isAnswered, followsSchemaUse := history.recordUnkeyedWrite(hash, !isDelete && followsReconnect(ctx))
 	periodHash := hash + uint64(time.Now().UnixNano()/int64(contentHashPeriod))
 	request.ContentHash, request.NeedsDeliveryNotice = periodHash, true
 	// A program that needs no schema looks like a resend in each run, and can exit before it acknowledges a response.
-	if sdk == pythonSDK && isDelete && !followsRows && followsReconnect(ctx) {
+	if sdk == pythonSDK && !followsSchemaUse && followsReconnect(ctx) {
 		request.ContentHash = 0
 	}
 	if isAnswered || !isPossibleUnkeyedResend(ctx) {

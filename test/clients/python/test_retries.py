@@ -155,23 +155,6 @@ def test_resend_of_pymilvus_without_a_request_id_writes_nothing(
     assert len(read_labels(client, name)) == 3
 
 
-def test_resend_of_the_first_insert_on_a_connection_writes_nothing(
-    cluster: LocalCluster, client: MilvusClient, name: str
-) -> None:
-    create_collection(client, name, auto_id=True)
-    row = {"vector": [1, 2], "label": LABEL}
-    with start_relay(cluster.read_state()["endpoint"]) as relay:
-        uri = f"http://{relay.get_address()}"
-        # Each later client has the cached schema, like one that has reconnected.
-        with closing(MilvusClient(uri, dedicated=True)) as first_client:
-            first_client.insert(name, {**row, "label": "first"})
-        with closing(MilvusClient(uri, dedicated=True)) as interrupted:
-            relay.fault = Fault(BreakPoint.RESPONSE, LABEL.encode())
-            with pytest.raises(Exception, match="may be the resend"):
-                interrupted.insert(name, row)
-    assert sorted(read_labels(client, name).values()) == ["first", LABEL]
-
-
 @pytest.mark.pymilvus
 @pytest.mark.filterwarnings("ignore:.*ORM-style")
 def test_resend_of_the_collection_api_writes_nothing(
@@ -195,6 +178,24 @@ def test_resend_of_the_collection_api_writes_nothing(
 RESEND_APPLIES = pytest.mark.xfail(
     raises=pytest.fail.Exception, reason="BUG-111", strict=True
 )
+
+
+@RESEND_APPLIES
+def test_resend_of_the_first_insert_on_a_connection_writes_nothing(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    create_collection(client, name, auto_id=True)
+    row = {"vector": [1, 2], "label": LABEL}
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        uri = f"http://{relay.get_address()}"
+        # Each later client has the cached schema, like one that has reconnected.
+        with closing(MilvusClient(uri, dedicated=True)) as first_client:
+            first_client.insert(name, {**row, "label": "first"})
+        with closing(MilvusClient(uri, dedicated=True)) as interrupted:
+            relay.fault = Fault(BreakPoint.RESPONSE, LABEL.encode())
+            with pytest.raises(Exception, match="may be the resend"):
+                interrupted.insert(name, row)
+    assert sorted(read_labels(client, name).values()) == ["first", LABEL]
 
 
 @RESEND_APPLIES
