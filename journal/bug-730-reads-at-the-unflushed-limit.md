@@ -16,8 +16,17 @@ Its node also tells the log's owner, in the metadata of a read index request. An
 **Result.** In the outage, writes were refused after 18,000 rows, and none of 382 searches failed. On the slow store, none of 2,248 failed.
 
 **Tests.** `TestReplicaAtTheUnflushedLimitRefusesWritesAndAnswersReads`, `TestFullReplicaCausesBackpressureWithoutACoordinator` and
-`TestLargestCollectionThatIsNotFlushedDelaysNoOtherFlush`. `TestReplicaAtTheUnflushedLimitRequestsAFlushAndWaitsForIt` now has a full heap, since only that stops a replica. Its limit holds one chunk,
-because a replica above the limit now lags and requests a flush without a further batch. It has its original assertions and delays.
+`TestLargestCollectionThatIsNotFlushedDelaysNoOtherFlush`.
+
+**A wrong test.** The original `TestReplicaAtTheUnflushedLimitRequestsAFlushAndWaitsForIt` had chunks that take 5 MiB, and a limit of 2 MiB. It required both causes of this bug:
+
+| It required | Why that is wrong |
+| --- | --- |
+| The replica stops applying the log, although its heap has room. | It becomes stale, and fails reads. |
+| At 2.5 times the limit, the replica neither requests a flush nor lags until another batch arrives. | Writes are then refused only once it has stopped. |
+
+Restoring either behavior fails `TestReplicaAtTheUnflushedLimitRefusesWritesAndAnswersReads`. Two tests with a full heap and the original delays replace it. One has its name and its assertions, at a limit
+of 7 MiB, which one chunk does not exceed. `TestReplicaWhoseAwaitedBatchExceedsTheUnflushedLimitLagsUntilTheNextFlush` has its chunks and its limit, and requires the lag above that limit.
 
 **Cost.** Without a coordinator, one full replica stops the writes of its whole log.
 

@@ -183,12 +183,12 @@ func TestReplicaWhoseAwaitedBatchExceedsTheUnflushedLimitLagsUntilTheNextFlush(t
 		f.assignManifest(f.updateManifest(func(*seguepb.Manifest) {}))
 		require.False(f.t, m.hasFlushRequest(collectionID))
 		f.appendLargeChunk(record.Delete, largeRowCount)
-		time.Sleep(3 * time.Second)
+		time.Sleep(2 * time.Second)
 		// The segment has one row, with the key 1.
 		flushed := f.commitManifest(segmentv1.Codec{})
 
 		f.appendLargeChunk(record.Insert, largeRowCount)
-		time.Sleep(3 * time.Second)
+		time.Sleep(2 * time.Second)
 		held := f.getReplica()
 		require.EqualValues(f.t, 2, held.shard.GetEndSequence())
 		require.True(f.t, held.buildReport().GetLagging())
