@@ -61,9 +61,12 @@ An independent tester (a model) of repeated writes measured a p99 of 1.2 to 1.5 
 | Case | Cause | Fix | Test that fails without it |
 | --- | --- | --- | --- |
 | The former target is purged, and the proxy started after its drop. | The ID depends on a schema that was deleted. | A purge within 10 minutes of the drop stores the whole record in `name-history`, where the proxy finds it. | `TestKeyedResendIsFoundInACollectionThatWasPurgedBeforeTheProxyStarted` |
-| An SDK has reloaded its schema before the repetition. | The new columns were invalid for the former target, which counted as "not found". | The lookup removes added columns without values, and those that Go would have discarded. It converts between integer types, and Double to Float. | `TestResendThatAnSDKHasRebuiltForAnotherSchemaIsFoundInTheFormerTarget` |
+| An SDK has reloaded its schema before the repetition. | The new columns were invalid for the former target, which counted as "not found". | The lookup removes added columns without values. It converts between integer types, and Double to Float. | `TestResendThatAnSDKHasRebuiltForAnotherSchemaIsFoundInTheFormerTarget` |
 
 A script with pymilvus showed the second case for an added nullable field, and not with the fix.
+
+**Failed attempt.** For Go, which discards unknown fields, a version also removed added columns with values. An independent tester (a model) showed that it refused 20 of 20 new calls that shared a key and added the value.
+Those equal a rebuilt resend, so it was undone, and the test has that case.
 
 **Cost.** One GET per proxy and purged target. Whole records evict older summaries sooner. A write to such a schema now makes the lookups that it makes for an equal one.
 

@@ -128,7 +128,7 @@ func (s *Server) findEarlierPut(
 				return nil, err
 			}
 		} else {
-			retargeted.fieldsData = restoreFormerColumns(getSchema(retargeted.target), retargeted.fieldsData, identifyResendingSDK(ctx))
+			retargeted.fieldsData = restoreFormerColumns(getSchema(retargeted.target), retargeted.fieldsData)
 		}
 		return lookup.putRows(ctx, retargeted, operation)
 	})

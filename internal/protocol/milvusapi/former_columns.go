@@ -11,14 +11,11 @@ import (
 
 // restoreFormerColumns returns the columns that an SDK builds for formerSchema from the rows that it has rebuilt as
 // fieldsData for a later schema. A column that it cannot restore stays unchanged.
-func restoreFormerColumns(
-	formerSchema *seguepb.Schema, fieldsData []*schemapb.FieldData, sdk resendingSDK,
-) (restored []*schemapb.FieldData) {
-	discardsUnknownFields := sdk == goSDK && schema.FindDynamicField(formerSchema) == nil
+func restoreFormerColumns(formerSchema *seguepb.Schema, fieldsData []*schemapb.FieldData) (restored []*schemapb.FieldData) {
 	for _, data := range fieldsData {
 		if field := findWrittenField(formerSchema, data); field != nil {
 			restored = append(restored, restoreNumericType(field, data))
-		} else if hasValues(data) && !discardsUnknownFields {
+		} else if hasValues(data) {
 			restored = append(restored, data)
 		}
 	}

@@ -74,7 +74,7 @@ func TestResendThatAnSDKHasRebuiltForAnotherSchemaIsFoundInTheFormerTarget(t *te
 		{"grpc-python", int32Price, int64Price, false},
 		{"grpc-python", int64Price, int32Price, false},
 		{"grpc-python", floatPrice, makePriceVersion("Double", `scalars {double_data {data: 0.1}}`), false},
-		{"grpc-go", schemaVersion{}, int64Price, false},
+		{"grpc-go", schemaVersion{}, int64Price, true},
 		{"grpc-python", schemaVersion{}, int64Price, true},
 		{"grpc-python", schemaVersion{}, makeDynamicVersion(`{"price":7}`), true},
 		{"grpc-python", int32Price, makePriceVersion("Int64", `scalars {long_data {data: 4294967303}}`), true},
