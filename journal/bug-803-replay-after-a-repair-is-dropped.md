@@ -12,6 +12,7 @@
 
 **A regression.** The first version marked every collection of a repaired log, and each replacement of a tombstone file. An independent tester (a model) of the fix then duplicated rows of
 collections that had lost nothing. Now a chunk's intact index selects the collections, and a tombstone file whose chunks are all in the log gets no mark.
+The next tester found that a partly saved chunk then lost the request IDs of its unmarked collections. It keeps them (`TestPartlySavedChunkKeepsItsRequestIDs`).
 
 **Tests.** `TestIntactIndexNamesTheCollectionsThatARepairAffects`, `TestKeyedWriteAppliesOnceAfterEachLoss`, `TestOnlyARepairThatLosesWritesChangesTheLossMark`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The owner forgot what a plan had found. By reading, the tester also found that a restored chunk lacked its request IDs, so the next owner would apply a resend again.
 
-**Fix.** A second after a plan, the owner stores such chunks again. A replacement without a loss keeps its request IDs.
+**Fix.** A second after a plan, the owner stores such chunks again. A replacement keeps its request IDs.
 
 **Test.** `TestChunkThatARepairPlanFindsMissingIsStoredAgainWithItsRequestIDs`.
 

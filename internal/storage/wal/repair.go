@@ -237,11 +237,9 @@ func (b bucketLog) planSalvage(ctx context.Context, fault Fault, successor *chun
 		rowCount := lostRowCounts[collectionID]
 		remedy += fmt.Sprintf("; %d written or deleted rows of collection %d are lost", rowCount, collectionID)
 	}
-	var requestIDs []chunk.RequestID
-	if lostIDs == nil {
-		requestIDs = index.RequestIDs
-	}
-	return replacement{fault, encodeReplacement(index.Identity, requestIDs, records), remedy, lostIDs != nil, lostIDs}, nil
+	// The IDs of the lost requests stay too. Their collections' loss marks give a replay other IDs.
+	data := encodeReplacement(index.Identity, index.RequestIDs, records)
+	return replacement{fault, data, remedy, lostIDs != nil, lostIDs}, nil
 }
 
 // FindLostCollections returns a function that reports whether the remedies in a result of RepairLog can lose records of

@@ -46,3 +46,24 @@ func TestIntactIndexNamesTheCollectionsThatARepairAffects(t *testing.T) {
 		}
 	})
 }
+
+func TestPartlySavedChunkKeepsItsRequestIDs(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		sequence, err := c.client.AppendIf(c.ctx, &Request{Log: testLog, ID: makeNumberedID(firstSequence + 1), Records: []Record{
+			{testCollection, fullRange, 2, 1, []byte("saved")}, {testCollection + 1, fullRange, 3, 1, []byte("lost")},
+		}})
+		require.NoError(c, err)
+		c.appendValues("missing", "last")
+		owner.kill()
+		data := c.readObject(formatTestKey(sequence))
+		c.replaceObject(formatTestKey(sequence), data[:len(data)-1])
+		c.replaceObject(formatTestKey(sequence+1), nil)
+		owner = c.startOwnerOfShards("b", Limits{}, makeShard(testCollection, 1))
+		c.requireRefusal(owner, sequence)
+		require.Len(c, c.repairLog(), 2)
+		owner.kill()
+		c.startOwnerOfShards("c", Limits{}, makeShard(testCollection, 1))
+		c.requireDeduplicated(sequence)
+	})
+}
