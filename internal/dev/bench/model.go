@@ -200,10 +200,13 @@ func (m *model) selectKeyLocked(kind writeKind, random *rand.Rand) int32 {
 
 // acknowledgeWrite records a success. If an earlier attempt may still be applied, the keys stay reserved.
 func (m *model) acknowledgeWrite(batch writeBatch, now time.Duration, attemptInFlight bool) {
+	// A check does not wait for the mutex, so it must see the acknowledgement without it.
+	for i := range batch.keys {
+		m.events.get(int(batch.firstVersion-m.loadedCount) + i).acknowledgedAt.Store(int64(now))
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for i, key := range batch.keys {
-		m.events.get(int(batch.firstVersion-m.loadedCount) + i).acknowledgedAt.Store(int64(now))
+	for _, key := range batch.keys {
 		m.keys.get(int(key)).reserved = attemptInFlight
 	}
 	m.acknowledgedRows[batch.kind] += int64(len(batch.keys))
