@@ -13,7 +13,9 @@ import (
 )
 
 // drawGroupedRows returns rows in groups of about groupSize, their groups, and queries that are in no group.
-func drawGroupedRows(groupSize int, deviation float32) (vectors [][]float32, groups []int64, queries [][]float32) {
+func drawGroupedRows(
+	rowCount, queryCount, groupSize int, deviation float32,
+) (vectors [][]float32, groups []int64, queries [][]float32) {
 	const groupedDimension = 128
 	generator := newClusteredRows(groupedDimension, rowCount/groupSize, deviation)
 	vectors, groups = generator.drawVectors(rowCount)
@@ -59,7 +61,7 @@ func TestRecallHoldsForQueriesOutsideGroupsOfSimilarRows(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			vectors, groups, queries := drawGroupedRows(test.groupSize, test.deviation)
+			vectors, groups, queries := drawGroupedRows(rowCount, queryCount, test.groupSize, test.deviation)
 			test.config.vectors, test.config.tags = vectors, groups
 			c, groupCount := newCollection(t, test.config), int64(rowCount/test.groupSize)
 			for _, s := range []searchCase{{}, selectTagsBelow(groupCount / 2), selectTagsBelow(groupCount / 15)} {
@@ -135,7 +137,7 @@ func TestInnerProductRecallHoldsWithALargeCommonComponent(t *testing.T) {
 func TestRangeSearchFindsTheRowsOfSeveralGroups(t *testing.T) {
 	t.Parallel()
 	const rangeRowCount = 8
-	vectors, _, queries := drawGroupedRows(50, 0.1)
+	vectors, _, queries := drawGroupedRows(rowCount, queryCount, 50, 0.1)
 	c, foundCount := newCollection(t, collectionConfig{metric: metricL2, vectors: vectors}), 0
 	for _, query := range queries {
 		nearestRows := c.searchShards(query, nil, func(search *seguepb.Search) { search.Exact = true })
