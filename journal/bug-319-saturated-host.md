@@ -2,8 +2,8 @@
 
 **Finder.** The developers' own benchmark runs.
 
-**State.** Open. One cause, in `bench`, was changed. [Cheaper checksums](#the-cost-of-a-search) have reduced the outage of `headline`, but have not removed it:
-[two of three runs of f22a829](../docs/performance.md) failed searches.
+**State.** Open. A lock convoy in `bench` was removed. [Cheaper checksums](#the-cost-of-a-search) have reduced the outage of `headline`, but have not removed it:
+[all three runs of f6fd9ab](../docs/performance.md) failed searches. [Another file](bug-319-phases-and-attempts.md) has their phases, and four more failed attempts.
 
 **Symptom.** One run each of bc8222b, on an otherwise idle 32-core AMD EPYC virtual machine, with `--dir` on tmpfs. Neither had a violation.
 
