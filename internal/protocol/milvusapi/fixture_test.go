@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,7 +31,9 @@ const testCollectionName = "products"
 type memoryBackend struct {
 	Backend
 	collection *Collection
-	mutations  []record.Mutation
+	// rowsMutex orders the writes and reads of different connections. The race detector sees no order in raw sockets.
+	rowsMutex sync.Mutex
+	mutations []record.Mutation
 	// results is by ResendID.
 	results          map[chunk.RequestID]WriteResult
 	allocatedIDCount int64
@@ -98,6 +101,8 @@ func (b *memoryBackend) Write(ctx context.Context, request *WriteRequest) (resul
 	if err != nil {
 		return result, err
 	}
+	b.rowsMutex.Lock()
+	defer b.rowsMutex.Unlock()
 	if earlier, isResend := b.results[request.ResendID]; isResend && request.ResendID != (chunk.RequestID{}) {
 		return earlier, nil
 	}
@@ -111,6 +116,8 @@ func (b *memoryBackend) Write(ctx context.Context, request *WriteRequest) (resul
 }
 
 func (b *memoryBackend) Query(_ context.Context, _ *Collection, options ReadOptions) (column.Batch, error) {
+	b.rowsMutex.Lock()
+	defer b.rowsMutex.Unlock()
 	if b.queries = append(b.queries, options); len(b.mutations) == 0 {
 		return schema.NewBatch(getSchema(b.collection)), nil
 	}
@@ -118,6 +125,8 @@ func (b *memoryBackend) Query(_ context.Context, _ *Collection, options ReadOpti
 }
 
 func (b *memoryBackend) Search(_ context.Context, _ *Collection, request *SearchRequest) (SearchResult, error) {
+	b.rowsMutex.Lock()
+	defer b.rowsMutex.Unlock()
 	b.lastSearch = request
 	return SearchResult{Rows: b.mutations[0].Rows, Distances: []float32{-0.756, 0.25}, HitCounts: []uint32{2}}, nil
 }
