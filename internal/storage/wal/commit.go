@@ -150,8 +150,9 @@ func (t *term) takeAppends() (appends []*pendingAppend, sequence uint64, started
 func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt time.Duration) error {
 	requestIDs := make([]chunk.RequestID, len(appends))
 	var records []*seguepb.LogRecord
+	byteCount := 0
 	for i, pending := range appends {
-		requestIDs[i] = pending.id
+		requestIDs[i], byteCount = pending.id, byteCount+pending.byteCount
 		records = append(records, pending.records...)
 	}
 	for _, record := range records {
@@ -194,7 +195,7 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 		t.server.putAverage.addDuration(duration)
 	}
 	t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.getDuration())
-	t.unacknowledged = append(t.unacknowledged, unacknowledgedChunk{sequence, appends, t.writingBytes, t.config.Clock()})
+	t.unacknowledged = append(t.unacknowledged, unacknowledgedChunk{sequence, appends, byteCount, t.config.Clock()})
 	syncutil.Notify(t.chunkWritten)
 	return nil
 }
