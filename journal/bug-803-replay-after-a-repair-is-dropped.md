@@ -16,4 +16,4 @@ The next tester found that a partly saved chunk then lost the request IDs of its
 
 **Tests.** `TestIntactIndexNamesTheCollectionsThatARepairAffects`, `TestKeyedWriteAppliesOnceAfterEachLoss`, `TestOnlyARepairThatLosesWritesChangesTheLossMark`.
 
-**Cost.** A keyed resend across such a repair can apply twice. Afterwards, released proxies and these do not recognize each other's keyed writes to that collection.
+**Cost.** A keyed resend across such a repair can apply twice (`TestKnownBugResendOfASavedWriteAppliesAgainAfterALoss`). An unknown outcome for keys from before the mark is untried. Afterwards, released proxies and these do not recognize each other's keyed writes to that collection.

@@ -10,6 +10,6 @@
 
 **Test.** `TestLeadersCopyOfALostRecordAndShadowSurvivesItsRestart`. The tester's case keeps all 1,000 rows.
 
-**Limit.** A leader that stops before it has noticed the loss of both objects still discards its copy.
+**Limit.** A leader that stops before it has noticed the loss of both objects still discards its copy (`TestKnownBugLeaderStopsBeforeItNoticesALostRecordAndShadow`). An audit before its permit is untried.
 
 **Cost.** One GET per damaged record and audit.

@@ -10,4 +10,6 @@
 
 **Test.** `TestRunningOwnersKeepTheirLogsWhileTheDirectoryIsDamaged`. In the tester's case, a SIGTERM to every node fails no call.
 
+**Limit.** A log still moves before the leader has noticed the damage (`TestKnownBugLogMovesBeforeTheLeaderNoticesALostDirectory`). A read of the directory before each move is untried.
+
 **Cost.** A rolling restart waits for the repair.

@@ -1,12 +1,14 @@
 package maintenance
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -32,4 +34,23 @@ func TestLeadersCopyOfALostRecordAndShadowSurvivesItsRestart(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugLeaderStopsBeforeItNoticesALostRecordAndShadow(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		c.createTwoSegments()
+		time.Sleep(settleDelay)
+		require.NoError(t, c.store.Delete(t.Context(), manifestKey))
+		require.NoError(t, c.store.Delete(t.Context(), catalog.ShadowsPrefix+manifestKey))
+		c.stopLeader()
+		c.startLeader()
+		time.Sleep(settleDelay)
+		damages := c.manager.ListDamages()
+		require.NotEmpty(t, damages)
+		var err error
+		if damages[0].GetLosesData() {
+			err = errors.New(damages[0].GetRemedy())
+		}
+		knownbug.ExpectFailure(t, "BUG-808", err)
+	})
 }

@@ -1,10 +1,12 @@
 package milvusapi
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -27,4 +29,18 @@ func TestKeyedWriteAppliesOnceAfterEachLoss(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugResendOfASavedWriteAppliesAgainAfterALoss(t *testing.T) {
+	server, backend := newTestServer(t, makeSchema())
+	for range 2 {
+		_, err := server.Insert(addHeaders(t, "idempotency-key=a"), makeInsert())
+		require.NoError(t, err)
+		catalog.ChangeLossMark(backend.collection.Collection)
+	}
+	var err error
+	if len(backend.mutations) > 1 {
+		err = fmt.Errorf("the write has applied %d times", len(backend.mutations))
+	}
+	knownbug.ExpectFailure(t, "BUG-803", err)
 }

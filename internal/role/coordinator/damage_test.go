@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -95,4 +98,21 @@ func TestRunningOwnersKeepTheirLogsWhileTheDirectoryIsDamaged(t *testing.T) {
 		require.NoError(c, mirror.RestoreRecord(c.ctx, damage, damage.Copy))
 		c.waitForPermit("log-0")
 	})
+}
+
+func TestKnownBugLogMovesBeforeTheLeaderNoticesALostDirectory(t *testing.T) {
+	var err error
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		c.createCollection("items", 1)
+		time.Sleep(time.Minute)
+		ownerIDs := c.listLogOwners()
+		require.NoError(c, c.store.Delete(c.ctx, catalog.DirectoryKey))
+		c.requestDrain("log-0")
+		time.Sleep(10 * time.Second)
+		if !slices.Equal(ownerIDs, c.listLogOwners()) {
+			err = errors.New("a log has moved to an owner that cannot read the directory")
+		}
+	})
+	knownbug.ExpectFailure(t, "BUG-809", err)
 }
