@@ -29,12 +29,14 @@ The errors are `overload: the proxy has no idle processor` and `overload: no rep
 | Checksums | About a tenth of a query node's CPU profile. |
 | Retries | During the refusals, the proxies use 5 to 6 cores instead of 3. Whether that prolongs the overload was not shown. |
 
+One run of `failure` on 931c51a failed 112,066 searches, 30,464 of them before the upgrade began. It had no violation.
+
 ## The lock convoy in `bench`
 
 In a `failure` run on a host that other work overloaded, 28,084 of the 30,000 search workers had an answer and waited for the mutex of the model, as did 2,971 writes.
 The generator counts a search without a worker as failed, and the wait of a write as a stall.
 
-**Fix.** The check of an answer reads the model without the mutex. The traffic and the verdicts are unchanged.
+**Fix.** The check of an answer reads the model without the mutex. A write publishes its acknowledgement before it takes the mutex. The traffic is unchanged.
 
 **Tests.** `TestAnswersAreCheckedWhileAWriteHoldsTheModelMutex`, and `TestConcurrentWritesChangeNoVerdictOfAnEarlierRead` for the race detector.
 
