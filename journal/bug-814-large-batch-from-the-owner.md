@@ -1,4 +1,4 @@
-# BUG-814: a large chunk ended both query nodes
+# BUG-814: a large chunk ended both query nodes (open)
 
 **Finder.** An independent tester (a model) of overload.
 
@@ -6,15 +6,15 @@
 
 **Cause.** A read from a log's owner reserved memory for three copies of 4 MiB, but got at least the shard's records of one chunk, up to 64 MiB.
 
-**Fix.** The reader states a limit in the call's metadata: a third of its record memory, and at least 16 MiB. The owner declines a larger batch, which then comes from the bucket, in one copy and with an exact
-reservation. If the bucket has not supplied it after 2 s, the reader takes its whole limit for owners' batches, and asks without the metadata.
+**Failed attempts.** In each, the reader stated a size limit, and the owner declined a larger batch. An independent tester (a model) of write bursts found the fault of the first, which was reverted.
 
-**Rejected option.** Chunks of 16 MiB also passed the script twice, but lower the [throughput of every log](log-throughput.md), and do not bound one large request.
+| Source of a declined batch | Crashes | Reads on nodes of 1 GiB |
+| --- | --- | --- |
+| The bucket, or after 2 s the owner, as the only such read | None in 4 runs | They failed as stale with a slow, unreachable or paused bucket. |
+| The same after 1 s, and then without a wait for a minute | None in 2 runs | They still failed with the paused bucket, for an unknown reason. |
+| The owner at once, as the only such read | One node in 2 runs | Not run |
 
-**Result.** No node crashed in four runs, one with a stall of 20 s.
+**Untried.** Chunks of 16 MiB passed the script twice. They lower the [throughput of every log](log-throughput.md) and do not bound one large request, and were not run on a slow store.
+An owner could instead stream a large batch record by record, which needs one copy.
 
-**Test.** `TestLargeBatchComesFromTheOwnerOnlyWithoutTheBucketAndAlone`.
-
-**Cost.** Such a batch arrives 250 ms and a download later. No chunk of 64 MiB exceeds the limit of a node with 3.2 GiB.
-
-**Limits.** A released owner ignores the metadata. A batch between 4 MiB and the stated limit still exceeds its reservation.
+**Test.** `TestKnownBugBatchFromTheOwnerExceedsItsReservation`.

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
@@ -205,30 +207,21 @@ func TestOwnerPushesNoBatchAboveTheLimitOfItsFollower(t *testing.T) {
 	})
 }
 
-func TestLargeBatchComesFromTheOwnerOnlyWithoutTheBucketAndAlone(t *testing.T) {
+func TestKnownBugBatchFromTheOwnerExceedsItsReservation(t *testing.T) {
+	var violation error
 	runCluster(t, func(c *testCluster) {
-		owner := c.startOwner("a", Limits{})
-		sequence := c.appendValues(strings.Repeat("x", minBatchLimitBytes+1))
-		var ownerRecordCount atomic.Int64
-		owner.setRPCInterceptor(func(_ context.Context, _ string, call func() (any, error)) (any, error) {
-			response, err := call()
-			if batch, isBatch := response.(*seguepb.LogBatch); isBatch {
-				ownerRecordCount.Add(int64(len(batch.GetRecords())))
-			}
-			return response, err
-		})
+		c.startOwner("a", Limits{})
+		sequence := c.appendValues(strings.Repeat("x", 2*tailReadBytes))
 		tailMemory := &c.client.totalTailMemory
 		tailMemory.getLimitBytes = func() int64 { return 2 * tailReadBytes }
-		for expectedOwnerCount, isBucketBlocked := range []bool{false, true} {
-			if isBucketBlocked {
-				require.NoError(c, c.client.windowLimiter.sectionMemory.weights.Acquire(c.ctx, maxRecordBytes))
+		// The bucket cannot supply the batch.
+		require.NoError(c, c.client.windowLimiter.sectionMemory.weights.Acquire(c.ctx, maxRecordBytes))
+		require.NoError(c, c.client.ReadRange(c.ctx, testSelector, sequence, sequence+1, func(Batch) error {
+			if tailMemory.weights.TryAcquire(maxRecordBytes / 2) {
+				violation = errors.New("a batch as large as the limit leaves half of the limit to other reads")
 			}
-			require.NoError(c, c.client.ReadRange(c.ctx, testSelector, sequence, sequence+1, func(batch Batch) error {
-				require.Equal(c, 1, len(batch.Entries))
-				require.EqualValues(c, expectedOwnerCount, ownerRecordCount.Load())
-				require.False(c, isBucketBlocked && tailMemory.weights.TryAcquire(1))
-				return nil
-			}))
-		}
+			return nil
+		}))
 	})
+	knownbug.ExpectFailure(t, "BUG-814", violation)
 }

@@ -28,15 +28,11 @@ const (
 	// does not wait for backlogRetryInterval, so that a node that cannot reach the owner keeps up.
 	backlogHedgeDelay    = 8 * time.Second
 	backlogRetryInterval = time.Minute
-	// A batch above maxBatchBytesHeader comes from the bucket, which takes one copy instead of transferCopyCount. After
-	// largeBatchHedgeDelay, it is also read from the owner, as the only such read of the process.
-	largeBatchHedgeDelay = 2 * time.Second
 )
 
 var (
-	errNotInMemory   = errors.New("the chunk is not in the owner's memory")
-	errOwnerLoading  = errors.New("the owner is loading the chunk")
-	errBatchTooLarge = fmt.Errorf("%w, or exceeds the reader's size limit", errNotInMemory)
+	errNotInMemory  = errors.New("the chunk is not in the owner's memory")
+	errOwnerLoading = errors.New("the owner is loading the chunk")
 )
 
 // ReadRange calls deliver with the selected records of the chunks in [from, end), in order. end is
@@ -62,21 +58,32 @@ func (c *Client) ReadRange(ctx context.Context, selector Selector, from, end uin
 // readBatch returns a nonempty prefix of [from, end). Its records count against the memory limits until ctx ends.
 func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
 	batchCtx := ctx
-	request := &seguepb.ReadTailRequest{Log: l.bucket.log, Selector: selector, FromSequence: from, EndSequence: end}
-	readWithinLimit := func(ctx context.Context) (*seguepb.LogBatch, error) {
-		ctx = addNumericHeader(ctx, maxBatchBytesHeader, l.getMaxBatchBytes())
-		return l.readOwnerBatch(ctx, batchCtx, request, tailReadBytes)
-	}
-	readOwner := func(ctx context.Context) (*seguepb.LogBatch, error) {
-		batch, err := readWithinLimit(ctx)
-		if errors.Is(err, errBatchTooLarge) && syncutil.Sleep(ctx, largeBatchHedgeDelay) {
-			return l.readOwnerBatch(ctx, batchCtx, request, maxRecordBytes)
+	readOwner := func(ctx context.Context) (_ *seguepb.LogBatch, err error) {
+		release, err := l.reserveTailBatch(ctx, batchCtx)
+		if err != nil {
+			return nil, err
 		}
-		return batch, err
+		defer func() {
+			if err != nil {
+				release()
+			}
+		}()
+		request := &seguepb.ReadTailRequest{Log: l.bucket.log, Selector: selector, FromSequence: from, EndSequence: end}
+		batch, err := l.readTail(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if batch.Loading {
+			return nil, errOwnerLoading
+		}
+		if batch.FromSequence != from || batch.EndSequence <= from || batch.EndSequence > end {
+			return nil, errNotInMemory
+		}
+		return batch, nil
 	}
 	// Replicas that restart together would overload the bucket, on which the owner's lease depends.
 	if end-from > windowChunkCount && l.route.Load().address != "" && l.config.Clock() >= time.Duration(l.backlogRetryTime.Load()) {
-		if batch, err := l.retryOwnerRead(ctx, readWithinLimit); err == nil {
+		if batch, err := l.retryOwnerRead(ctx, readOwner); err == nil {
 			return batch, nil
 		}
 	}
@@ -102,30 +109,6 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 		l.reportDamage(ctx, from, windowEnd)
 	}
 	return nil, bucketErr
-}
-
-// readOwnerBatch keeps reservedBytes until batchCtx ends, unless it fails.
-func (l *logClient) readOwnerBatch(
-	ctx, batchCtx context.Context, request *seguepb.ReadTailRequest, reservedBytes int64,
-) (*seguepb.LogBatch, error) {
-	release, err := l.reserveTailBatch(ctx, batchCtx, reservedBytes)
-	if err != nil {
-		return nil, err
-	}
-	batch, err := l.readTail(ctx, request)
-	switch from := request.FromSequence; {
-	case err != nil:
-	case batch.Loading:
-		err = errOwnerLoading
-	case batch.FromSequence != from || batch.EndSequence < from || batch.EndSequence > request.EndSequence:
-		err = errNotInMemory
-	case batch.EndSequence == from:
-		err = errBatchTooLarge
-	default:
-		return batch, nil
-	}
-	release()
-	return nil, err
 }
 
 func (l *logClient) readTail(ctx context.Context, request *seguepb.ReadTailRequest) (*seguepb.LogBatch, error) {

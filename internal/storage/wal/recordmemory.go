@@ -20,10 +20,6 @@ const (
 	// maxPushBytesHeader is gRPC metadata of Follow. The owner skips each larger batch, unless it is a released one.
 	maxPushBytesHeader = "segue-max-push-bytes"
 	minPushBytes       = 256 << 10
-	// maxBatchBytesHeader is gRPC metadata of ReadTail. The owner replaces a larger batch by one of no chunks, unless it
-	// is a released one. The value is at least minBatchLimitBytes.
-	maxBatchBytesHeader = "segue-max-batch-bytes"
-	minBatchLimitBytes  = 16 << 20
 )
 
 var memoryMonitor memory.Monitor
@@ -60,12 +56,12 @@ func (m recordMemory) reserveBytes(ctx, batchCtx context.Context, byteCount int6
 }
 
 // reserveTailBatch is reserveBytes for one batch from the log's owner.
-func (l *logClient) reserveTailBatch(ctx, batchCtx context.Context, byteCount int64) (release func(), err error) {
-	releaseShare, err := l.tailMemory.reserveBytes(ctx, batchCtx, byteCount*l.logCount.Load())
+func (l *logClient) reserveTailBatch(ctx, batchCtx context.Context) (release func(), err error) {
+	releaseShare, err := l.tailMemory.reserveBytes(ctx, batchCtx, tailReadBytes*l.logCount.Load())
 	if err != nil {
 		return nil, err
 	}
-	releaseTotal, err := l.totalTailMemory.reserveBytes(ctx, batchCtx, byteCount)
+	releaseTotal, err := l.totalTailMemory.reserveBytes(ctx, batchCtx, tailReadBytes)
 	if err != nil {
 		releaseShare()
 		return nil, err
@@ -74,11 +70,6 @@ func (l *logClient) reserveTailBatch(ctx, batchCtx context.Context, byteCount in
 		releaseTotal()
 		releaseShare()
 	}, nil
-}
-
-// getMaxBatchBytes returns the value of maxBatchBytesHeader.
-func (c *Client) getMaxBatchBytes() uint64 {
-	return uint64(max(c.totalTailMemory.getLimitBytes()/transferCopyCount, minBatchLimitBytes))
 }
 
 // getMaxPushBytes returns the size of the batch that the streams of all logs may each receive at once.

@@ -103,10 +103,5 @@ func (s *Server) ReadTail(ctx context.Context, request *seguepb.ReadTailRequest)
 	if err != nil {
 		return nil, err
 	}
-	batch := term.readSelected(ctx, request.GetSelector(), request.GetFromSequence(), request.GetEndSequence())
-	maxBytes, hasLimit := findNumericHeader(ctx, maxBatchBytesHeader)
-	if hasLimit && uint64(getRecordsSize(batch.GetRecords())) > maxBytes {
-		return &seguepb.LogBatch{FromSequence: batch.GetFromSequence(), EndSequence: batch.GetFromSequence()}, nil
-	}
-	return batch, nil
+	return term.readSelected(ctx, request.GetSelector(), request.GetFromSequence(), request.GetEndSequence()), nil
 }
