@@ -14,6 +14,9 @@ import (
 // A restarted query node cannot restore the view of a search iterator once a flush or a compaction has dropped one of
 // its rows. So a second replica retains that view too.
 
+// Renewals in progress may have 1/viewRenewalDivisor of Config.MaxConcurrentReads. Further ones are skipped.
+const viewRenewalDivisor = 32
+
 // viewCopyMetrics are not exported, because no client waits for a copy.
 var viewCopyMetrics = newMetrics(nil)
 
@@ -33,6 +36,12 @@ func (r *reader) startViewCopy(collection *milvusapi.Collection, plan readPlan, 
 	plan.isViewCopy, plan.requiredFeatures = true, plan.requiredFeatures|feature.IterationRestore
 	plan.avoidsRebuiltViews = false
 	go func() {
+		if isRenewal := plan.requiredFeatures.Contains(feature.IterationViews); isRenewal {
+			if !r.viewRenewals.tryAcquire(plan.getWeight()) {
+				return
+			}
+			defer r.viewRenewals.release(plan.getWeight())
+		}
 		_ = r.executeRead(context.Background(), collection, &plan, &viewCopyMetrics.search, func([]*call) {})
 	}()
 }

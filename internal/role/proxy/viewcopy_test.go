@@ -78,3 +78,22 @@ func TestLaterPageRenewsTheCopyOnTheSecondReplica(t *testing.T) {
 	// Without IterationViews, the node would rebuild the view instead of using its copy.
 	require.Equal(t, feature.IterationViews|feature.IterationRestore, feature.Set(renewal.GetRequiredFeatures()))
 }
+
+func TestRenewalsAtASilentReplicaRefuseNoPage(t *testing.T) {
+	const maxReadCount = 64
+	nodes := startNodes(t, 2)
+	for _, node := range nodes {
+		node.setView(1, false)
+	}
+	collection, page := makeCollection(nodes), makeSearch(0, 5, 3)
+	page.Iteration, page.IsContinuation = &seguepb.Iteration{Id: 7}, true
+	r := newTestReader(t, Config{MaxConcurrentReads: maxReadCount}, collection)
+	_, err := r.Search(t.Context(), collection, page)
+	require.NoError(t, err)
+	nodes[slices.IndexFunc(nodes, func(node *mockNode) bool { return node.requestCount.Load() == 0 })].setHook(dropResponse)
+	for range 2 * maxReadCount {
+		result, err := r.Search(t.Context(), collection, page)
+		require.NoError(t, err)
+		result.RenewViewCopy()
+	}
+}
