@@ -95,5 +95,7 @@ func TestRenewalsAtASilentReplicaRefuseNoPage(t *testing.T) {
 		result, err := r.Search(t.Context(), collection, page)
 		require.NoError(t, err)
 		result.RenewViewCopy()
+		// The renewal must be admitted before the next page, or that page would keep the last unit of the share.
+		time.Sleep(time.Millisecond)
 	}
 }
