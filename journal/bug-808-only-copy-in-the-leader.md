@@ -10,6 +10,11 @@
 
 **Test.** `TestLeadersCopyOfALostRecordAndShadowSurvivesItsRestart`. The tester's case keeps all 1,000 rows.
 
-**Limit.** A leader that stops before it has noticed the loss of both objects still discards its copy (`TestKnownBugLeaderStopsBeforeItNoticesALostRecordAndShadow`). An audit before its permit is untried.
+**Second fix.** A leader that stopped before it had noticed the loss still discarded its copy. It now reads each shadow of its term and replaces the lost ones: before a handover until that succeeds,
+and for up to 5 s at any other end of its term. It omits diverged records and those that it is deleting, and writes nothing once it sees a later epoch.
 
-**Cost.** One GET per damaged record and audit.
+**Tests.** `TestLeaderRestoresLostShadowsBeforeItsHandover` and `TestStoppingLeaderStoresTheShadowOfARecordWhoseLossItHasNotNoticed` fail without it. `TestDeposedLeaderRestoresNoShadow` covers the epoch.
+
+**Limit.** If both objects are lost and the leader crashes before its audit, no copy exists.
+
+**Cost.** One GET per damaged record and audit. One GET per record at a stop, and up to two at a handover, 64 at a time. A stop during an outage of the bucket takes up to 5 s longer.

@@ -10,6 +10,7 @@
 
 **Test.** `TestRunningOwnersKeepTheirLogsWhileTheDirectoryIsDamaged`. In the tester's case, a SIGTERM to every node fails no call.
 
-**Limit.** A log still moves before the leader has noticed the damage (`TestKnownBugLogMovesBeforeTheLeaderNoticesALostDirectory`). A read of the directory before each move is untried.
+**Second fix.** A log still moved before the leader had noticed the damage. The probe that precedes each permit and takeover now reads the directory (`TestLeaderReadsTheDirectoryBeforeItMovesALog`).
+A loss between that read and the new owner's still stops the log until the repair.
 
-**Cost.** A rolling restart waits for the repair.
+**Cost.** A rolling restart waits for the repair. Each permit and each failover of a log waits for one more GET.

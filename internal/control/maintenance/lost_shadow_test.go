@@ -1,14 +1,12 @@
 package maintenance
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -36,21 +34,38 @@ func TestLeadersCopyOfALostRecordAndShadowSurvivesItsRestart(t *testing.T) {
 	}
 }
 
-func TestKnownBugLeaderStopsBeforeItNoticesALostRecordAndShadow(t *testing.T) {
+func TestStoppingLeaderStoresTheShadowOfARecordWhoseLossItHasNotNoticed(t *testing.T) {
+	for _, key := range []string{manifestKey, catalog.FormatCollectionKey(1), catalog.DirectoryKey} {
+		t.Run(key, func(t *testing.T) {
+			runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+				c.createTwoSegments()
+				time.Sleep(settleDelay)
+				require.NoError(t, c.store.Delete(t.Context(), key))
+				require.NoError(t, c.store.Delete(t.Context(), catalog.ShadowsPrefix+key))
+				c.stopLeader()
+				c.startLeader()
+				time.Sleep(settleDelay)
+				damages := c.manager.ListDamages()
+				require.NotEmpty(t, damages)
+				require.False(t, damages[0].GetLosesData(), damages[0].GetRemedy())
+				result, err := c.manager.RepairCatalog(t.Context(), true, false)
+				require.NoError(t, err)
+				require.Empty(t, result.GetRemaining())
+				c.requireExpectedRows(1)
+			})
+		})
+	}
+}
+
+func TestDeposedLeaderRestoresNoShadow(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		c.createTwoSegments()
 		time.Sleep(settleDelay)
-		require.NoError(t, c.store.Delete(t.Context(), manifestKey))
+		_, err := c.catalog.AcquireEpoch(t.Context())
+		require.NoError(t, err)
 		require.NoError(t, c.store.Delete(t.Context(), catalog.ShadowsPrefix+manifestKey))
 		c.stopLeader()
-		c.startLeader()
-		time.Sleep(settleDelay)
-		damages := c.manager.ListDamages()
-		require.NotEmpty(t, damages)
-		var err error
-		if damages[0].GetLosesData() {
-			err = errors.New(damages[0].GetRemedy())
-		}
-		knownbug.ExpectFailure(t, "BUG-808", err)
+		_, _, err = c.store.Get(t.Context(), catalog.ShadowsPrefix+manifestKey)
+		require.True(t, catalog.IsUnreadable(err))
 	})
 }

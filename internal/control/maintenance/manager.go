@@ -5,6 +5,7 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	// A step runs after each event, but at most every minStepInterval, and at least every maxStepInterval.
 	minStepInterval = 10 * time.Millisecond
 	maxStepInterval = 250 * time.Millisecond
+	// shadowRestorationTimeout is below the time for which a stopping node waits for its components.
+	shadowRestorationTimeout = 5 * time.Second
 )
 
 // Manager is the maintenance loop of one leadership term. Its methods are safe for concurrent use.
@@ -96,11 +99,22 @@ func (m *Manager) Run(ctx context.Context) error {
 		m.cluster.WaitForStepRequest(ctx, maxStepInterval-minStepInterval)
 		select {
 		case <-ctx.Done():
+			m.cluster.EndTerm()
+			m.restoreShadows(context.WithoutCancel(ctx))
 			return nil
 		case <-m.cluster.Mirror.GetFencedSignal():
 			return catalog.ErrFenced
 		default:
 		}
+	}
+}
+
+// restoreShadows covers a leader that stops without a handover, such as a standalone node.
+func (m *Manager) restoreShadows(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, shadowRestorationTimeout)
+	defer cancel()
+	if err := m.cluster.Mirror.RestoreShadows(ctx); err != nil && !errors.Is(err, catalog.ErrFenced) {
+		m.cluster.Logger.Warn("cannot verify the shadows of the records at the end of the term", "error", err)
 	}
 }
 

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -100,19 +97,42 @@ func TestRunningOwnersKeepTheirLogsWhileTheDirectoryIsDamaged(t *testing.T) {
 	})
 }
 
-func TestKnownBugLogMovesBeforeTheLeaderNoticesALostDirectory(t *testing.T) {
-	var err error
+func TestLeaderReadsTheDirectoryBeforeItMovesALog(t *testing.T) {
+	for name, requestMove := range map[string]func(*testCluster){
+		"drain":     func(c *testCluster) { c.requestDrain("log-0") },
+		"rebalance": func(c *testCluster) { c.startNode("log-2", 1, "log") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, Config{}, func(c *testCluster) {
+				c.startNodes(1, 2)
+				c.createCollection("items", 1)
+				time.Sleep(time.Minute)
+				ownerIDs, mirror := c.listLogOwners(), c.getTerm().mirror
+				require.NoError(c, c.store.Delete(c.ctx, catalog.DirectoryKey))
+				requestMove(c)
+				time.Sleep(10 * time.Second)
+				require.Equal(c, ownerIDs, c.listLogOwners())
+
+				damage := mirror.ListDamages(0)[0]
+				require.NoError(c, mirror.RestoreRecord(c.ctx, damage, damage.Copy))
+				time.Sleep(10 * time.Second)
+				require.NotEqual(c, ownerIDs, c.listLogOwners())
+			})
+		})
+	}
+}
+
+func TestLeaderRestoresLostShadowsBeforeItsHandover(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 2)
-		c.createCollection("items", 1)
-		time.Sleep(time.Minute)
-		ownerIDs := c.listLogOwners()
-		require.NoError(c, c.store.Delete(c.ctx, catalog.DirectoryKey))
-		c.requestDrain("log-0")
-		time.Sleep(10 * time.Second)
-		if !slices.Equal(ownerIDs, c.listLogOwners()) {
-			err = errors.New("a log has moved to an owner that cannot read the directory")
-		}
+		items, leader := c.createCollection("items", 1), c.getTerm()
+		require.NoError(c, leader.mirror.StoreShadows(c.ctx, items))
+		key := catalog.FormatManifestKey(items, 0)
+		require.NoError(c, c.store.Delete(c.ctx, key))
+		require.NoError(c, c.store.Delete(c.ctx, catalog.ShadowsPrefix+key))
+		c.requestDrain(leader.registration.GetId())
+		c.waitForPermit(leader.registration.GetId())
+		require.NotSame(c, leader, c.getTerm())
+		require.NotNil(c, c.getTerm().mirror.ListDamages(items)[0].Copy)
 	})
-	knownbug.ExpectFailure(t, "BUG-809", err)
 }

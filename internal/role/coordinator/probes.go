@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/placement"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -62,6 +64,8 @@ func (t *term) probeWrites() {
 		err := t.registry.PutValue(t.ctx, writeProbeValueName, []byte(t.registration.GetId()))
 		if err != nil {
 			t.scheduler.recordWriteProbe(startTime, "etcd", err)
+		} else if err = t.probeDirectory(); err != nil {
+			t.scheduler.recordWriteProbe(startTime, "the bucket", err)
 		} else {
 			objstore.ProbeUpload(t.ctx, t.store, clusterPollTimeout, func(uploadError error) {
 				err = uploadError
@@ -72,6 +76,19 @@ func (t *term) probeWrites() {
 			syncutil.Notify(t.scheduler.writeProbeRequested)
 		}
 	}
+}
+
+// probeDirectory makes the mirror show any damage of the directory to the pass that relies on the write probe.
+func (t *term) probeDirectory() error {
+	ctx, cancel := context.WithTimeout(t.ctx, clusterPollTimeout)
+	defer cancel()
+	err := t.mirror.VerifyDirectory(ctx)
+	if errors.Is(err, catalog.ErrDamaged) {
+		// Only a sweep notices that an operator has restored the object.
+		t.maintainer.RequestSweep()
+		return nil
+	}
+	return err
 }
 
 // portState is what the leader knows of a process's internal port.

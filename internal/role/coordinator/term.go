@@ -103,6 +103,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.running.Go(func() { t.scheduler.runPasses(t.ctx) })
 	t.running.Go(func() { t.end(t.maintainer.Run(t.ctx)) })
 	t.running.Go(func() { t.end(t.waitForSuccessor()) })
+	t.running.Go(func() { t.end(t.waitForHandover()) })
 	t.running.Go(func() { t.editor.runPurges(t.ctx) })
 	t.running.Go(func() { t.editor.runMissingBarriers(t.ctx) })
 	t.running.Go(func() { t.editor.runCreationCompletions(t.ctx) })
@@ -147,12 +148,28 @@ func (t *term) waitForSuccessor() error {
 		case <-t.clusterChanges:
 		case <-t.mirror.GetFencedSignal():
 			return catalog.ErrFenced
-		case <-t.scheduler.handoverRequested:
-			return errLeadershipHandover
 		case <-t.ctx.Done():
 			return t.ctx.Err()
 		}
 	}
+}
+
+// waitForHandover returns when the term ends, or when the leader has a drain permit and the bucket has a copy of each
+// of its records.
+func (t *term) waitForHandover() error {
+	select {
+	case <-t.scheduler.handoverRequested:
+	case <-t.ctx.Done():
+	}
+	for t.ctx.Err() == nil {
+		err := t.mirror.RestoreShadows(t.ctx)
+		if err == nil {
+			return errLeadershipHandover
+		}
+		t.logger.Warn("cannot verify the shadows of the records before the handover; retrying", "error", err)
+		syncutil.Sleep(t.ctx, clusterPollInterval)
+	}
+	return t.ctx.Err()
 }
 
 // waitForHint returns after interval or a hint, and returns false if the term has ended.

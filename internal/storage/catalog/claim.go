@@ -53,6 +53,16 @@ func (m *Mirror) ClaimDirectory(ctx context.Context) error {
 	return m.CheckIntact(0)
 }
 
+// VerifyDirectory is ClaimDirectory, but needs only one read and waits for no update if the directory is intact.
+func (m *Mirror) VerifyDirectory(ctx context.Context) error {
+	known := m.GetDirectory()
+	stored, err := m.catalog.load(ctx, directoryLocation)
+	if IsUnreadable(err) || err == nil && isOlder(stored.record, known) {
+		return m.ClaimDirectory(ctx)
+	}
+	return err
+}
+
 // ClaimCollection claims the record of a collection and every manifest that it can have.
 func (m *Mirror) ClaimCollection(ctx context.Context, collectionID uint64) error {
 	return m.claimCollection(ctx, collectionID, CollectionRecords.ListPossibleShardIDs)

@@ -16,6 +16,9 @@ func (m *Mirror) DeleteManifest(ctx context.Context, collectionID uint64, shardI
 		return err
 	}
 	defer release()
+	if err := m.excludeFromRestoration(ctx, at); err != nil {
+		return err
+	}
 	for _, key := range []string{at.locateShadow().key, at.key} {
 		if err := objstore.Delete(ctx, m.catalog.store, key); err != nil {
 			return err
@@ -36,6 +39,9 @@ func (m *Mirror) IsLastCollection(collectionID uint64) bool {
 // DeleteCollection deletes what is left of a dropped collection whose files and manifests garbage collection has
 // deleted, and then its directory entry.
 func (m *Mirror) DeleteCollection(ctx context.Context, collectionID uint64) error {
+	if err := m.excludeFromRestoration(ctx, m.listLocations(collectionID)...); err != nil {
+		return err
+	}
 	keys := []string{FormatCollectionKey(collectionID)}
 	for _, root := range []string{ShadowsPrefix, ""} {
 		objects, err := objstore.List(ctx, m.catalog.store, root+FormatCollectionPrefix(collectionID), "", 0)

@@ -28,6 +28,8 @@ type Mirror struct {
 	fenced     chan struct{}
 	fenceOnce  sync.Once
 	shadowWake chan struct{}
+	// restorationSlot is held while RestoreShadows writes.
+	restorationSlot *semaphore.Weighted
 	// isReconciled is set when ReconcileDirectory has succeeded.
 	isReconciled atomic.Bool
 
@@ -63,7 +65,7 @@ func newEmptyMirror(catalog *Catalog, epoch uint64) *Mirror {
 		catalog: catalog, epoch: epoch, fenced: make(chan struct{}), shadowWake: make(chan struct{}, 1),
 		entries: map[uint64]map[location]*mirrorEntry{}, recordDamages: map[uint64]map[location]*Damage{},
 		findings: map[uint64][]Damage{}, creations: map[uint64]*Creation{}, outdatedShadows: map[location]bool{},
-		trimPoints: map[uint32]uint64{}, trimLimits: map[uint32]uint64{},
+		trimPoints: map[uint32]uint64{}, trimLimits: map[uint32]uint64{}, restorationSlot: semaphore.NewWeighted(1),
 	}
 }
 

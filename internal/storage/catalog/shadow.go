@@ -79,6 +79,55 @@ func (m *Mirror) StoreShadows(ctx context.Context, collectionID uint64) error {
 	return nil
 }
 
+// RestoreShadows reads each shadow that has been current in this term, and replaces it if it is missing, corrupt or
+// outdated. A leader calls it before it discards the mirror, which may have the last copy of a record.
+func (m *Mirror) RestoreShadows(ctx context.Context) error {
+	if err := m.VerifyEpoch(ctx); err != nil {
+		return err
+	}
+	if err := m.restorationSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer m.restorationSlot.Release(1)
+	var group errgroup.Group
+	group.SetLimit(recordConcurrency)
+	for _, at := range m.listShadowedLocations() {
+		group.Go(func() error { return m.writeShadow(ctx, at, true) })
+	}
+	return group.Wait()
+}
+
+// excludeFromRestoration keeps RestoreShadows from storing the shadow of a record that the caller is about to delete.
+func (m *Mirror) excludeFromRestoration(ctx context.Context, locations ...location) error {
+	if err := m.restorationSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer m.restorationSlot.Release(1)
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for _, at := range locations {
+		if entry := m.entries[at.collectionID][at]; entry != nil {
+			entry.hadShadow.Store(false)
+		}
+	}
+	return nil
+}
+
+// listShadowedLocations omits a diverged record, whose shadow an operator may have replaced.
+func (m *Mirror) listShadowedLocations() (locations []location) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for collectionID, entries := range m.entries {
+		for at, entry := range entries {
+			damage := m.recordDamages[collectionID][at]
+			if entry.hadShadow.Load() && (damage == nil || !damage.HasDiverged) {
+				locations = append(locations, at)
+			}
+		}
+	}
+	return locations
+}
+
 // writeShadow makes a record's shadow current. Without mustRead, it trusts one that was current when last seen.
 func (m *Mirror) writeShadow(ctx context.Context, at location, mustRead bool) (err error) {
 	m.mutex.RLock()
