@@ -2,6 +2,7 @@ package filter
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -110,4 +111,24 @@ func TestOnlyLargeConstantsRequireAFeature(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expected, GetRequiredFeatures(testSchema, expression), text)
 	}
+}
+
+func TestArraysCompareTheirObjectsByMembers(t *testing.T) {
+	nested := strings.Repeat("[", 2*MaxDepth) + "1" + strings.Repeat("]", 2*MaxDepth)
+	checkStoredText(t, "$meta", []string{
+		`{"a":[{"k":5}],"b":[{"k":5}]}`,
+		`{"a":[{"k":5,"l":[{},null]}],"b":[{"l":[{ },null],"\u006b":5.0}]}`,
+		`{"a":[{"k":1,"k":5}],"b":[{"k":5}]}`,
+		`{"a":` + nested + `,"b":` + nested + `}`,
+		`{"a":[{"k":5}],"b":[{"k":6}]}`,
+		`{"a":[{"k":5}],"b":[{"k":5,"l":null}]}`,
+		`{"a":[{"k":null}],"b":[{"l":null}]}`,
+		`{"a":[{}],"b":[[]]}`,
+		`{"a":{"k":5},"b":{"k":5}}`,
+	}, map[string][]uint32{
+		`a == b`: {0, 1, 2, 3},
+		`b == a`: {0, 1, 2, 3},
+		`a != b`: {4, 5, 6, 7},
+		`a != a`: {},
+	})
 }

@@ -3,6 +3,7 @@ package filter
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,13 +91,16 @@ func compareValues(left, right value) int {
 	return compareNumbers(left, right)
 }
 
-// equalValues compares arrays element by element. An object equals nothing.
+// equalValues compares arrays element by element. An object equals nothing at depth 0. Beyond MaxDepth, arrays and
+// objects are compared as text.
 func equalValues(left, right value, depth int) bool {
-	if left.kind != kindArray || right.kind != kindArray {
-		return left.kind != kindObject && compareValues(left, right) == 0
+	if left.kind != right.kind || left.kind < kindArray || depth > MaxDepth {
+		return compareValues(left, right) == 0
 	}
-	if depth > MaxDepth {
-		return false
+	if left.kind == kindObject {
+		return depth > 0 && maps.EqualFunc(left.collectMembers(), right.collectMembers(), func(left, right value) bool {
+			return equalValues(left, right, depth+1)
+		})
 	}
 	if left.form == formFloat32 || right.form == formFloat32 {
 		left.form, right.form = formFloat32, formFloat32
@@ -120,6 +124,16 @@ func (v value) forEachElement(visit func(value) bool) {
 	gjson.Parse(v.text).ForEach(func(_, element gjson.Result) bool {
 		return visit(convertJSON(&element, v.form))
 	})
+}
+
+// collectMembers returns the last value of each key of an object.
+func (v value) collectMembers() map[string]value {
+	members := map[string]value{}
+	gjson.Parse(v.text).ForEach(func(key, member gjson.Result) bool {
+		members[key.Str] = convertJSON(&member, v.form)
+		return true
+	})
+	return members
 }
 
 func convertJSON(result *gjson.Result, form numberForm) value {
