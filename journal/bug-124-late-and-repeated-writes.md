@@ -70,11 +70,23 @@ Those equal a rebuilt resend, so it was undone, and the test has that case.
 
 **Cost.** One GET per proxy and purged target. Whole records evict older summaries sooner. A write to such a schema now makes the lookups that it makes for an equal one.
 
-**Remains.** A purged record above 128 KiB, or behind 1 MiB of later releases. Other changes of the schema, such as a dynamic key that has become a field
-(`TestKnownBugResendWhoseDynamicKeyHasBecomeAFieldIsAppliedToTheNewTarget`).
+**Remains.** A purged record above 128 KiB, or behind 1 MiB of later releases. Changes of the schema that lose information.
 
 **Proof for a change that loses information.** Take Double to Float, or a removed field that Go discards. The first call has the row x. In execution 1 it is repeated. In execution 2 a new call shares its key, as the manual allows, and has a row
 that differs from x only in what the new schema loses. The requests are equal, and only the second must apply.
 
-**Not tried.** That proof does not cover a dynamic key that has become a field. The ID hashes the SDK's JSON text, whose order of keys the new request lacks, and released proxies must derive the same ID.
-A second ID of the call's key and the primary keys would find it. It would double the IDs of all keyed writes, and refuse execution 2 and every other call that shares those keys.
+## Dynamic keys that have become fields
+
+**Cause.** The ID hashes the SDK's JSON text. A rebuilt request lacks that text's order of keys and notation of values.
+
+**Fix.** The lookup rebuilds the likely texts from the request's values, and asks for the ID of each. For the reverse change it moves keys into columns. No ID changes and no value is removed, so a call that shares a key and
+would store another value still applies. On a cluster, pymilvus and Go stored 101 repeated rows in the new target before the fix and none after it, in both directions. A call with the same key and one other value applied.
+
+**Tests.** `TestResendIsFoundAfterADynamicKeyHasBecomeAFieldOrTheReverse`, which has the case of the former expected failure, and `TestResendIsFoundForEveryOrderOfFourDynamicKeys`.
+
+**Cost.** Up to 48 lookups per such former target instead of one, until no name has changed for 10 minutes. A keyed insert of 100 rows with three such fields took a median of 45 ms instead of 19 ms (one run of 60 calls).
+
+**Rejected, without an implementation.** A second ID of the call's key and the primary keys would refuse every other call that shares both. One of canonical rows would not, but it must be logged atomically with the first, and an append has one ID.
+Every write would also parse and sort its JSON.
+
+**Remains.** Orders beyond the 24 that are tried (`TestKnownBugResendWhoseFiveDynamicKeysHaveBecomeFieldsIsAppliedToTheNewTarget`), rows of one call that differ in order or notation, and a number with more digits than its Float field holds.

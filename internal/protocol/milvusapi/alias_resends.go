@@ -127,10 +127,20 @@ func (s *Server) findEarlierPut(
 			if retargeted.fieldsData, err = decode(encodeSchema(retargeted.target)); err != nil {
 				return nil, err
 			}
-		} else {
-			retargeted.fieldsData = restoreFormerColumns(getSchema(retargeted.target), retargeted.fieldsData)
+			return lookup.putRows(ctx, retargeted, operation)
 		}
-		return lookup.putRows(ctx, retargeted, operation)
+		formerSchema := getSchema(retargeted.target)
+		candidates, err := s.listColumnCandidates(ctx, formerSchema, getSchema(collection), request)
+		if err != nil {
+			return nil, err
+		}
+		for fieldsData := range candidates {
+			retargeted.fieldsData = restoreFormerColumns(formerSchema, fieldsData)
+			if _, err = lookup.putRows(ctx, retargeted, operation); !errors.Is(err, ErrWriteNotFound) {
+				break
+			}
+		}
+		return nil, err
 	})
 }
 

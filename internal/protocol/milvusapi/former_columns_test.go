@@ -2,6 +2,8 @@ package milvusapi
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -83,10 +85,80 @@ func TestResendThatAnSDKHasRebuiltForAnotherSchemaIsFoundInTheFormerTarget(t *te
 	}
 }
 
-func TestKnownBugResendWhoseDynamicKeyHasBecomeAFieldIsAppliedToTheNewTarget(t *testing.T) {
-	former, current := makeDynamicVersion(`{"price":7}`), makePriceVersion("Int64", `scalars {long_data {data: 7}}`)
+func makeFieldVersion(name, dataType, scalarsText string) schemaVersion {
+	return schemaVersion{
+		`fields {name: "` + name + `" nullable: true data_type: ` + dataType + `}`,
+		`fields_data {field_name: "` + name + `" scalars {` + scalarsText + `}}`,
+	}
+}
+
+func mergeVersions(versions ...schemaVersion) (merged schemaVersion) {
+	for _, version := range versions {
+		merged = schemaVersion{merged.schemaText + " " + version.schemaText, merged.requestText + " " + version.requestText}
+	}
+	return merged
+}
+
+func TestResendIsFoundAfterADynamicKeyHasBecomeAFieldOrTheReverse(t *testing.T) {
+	price := makePriceVersion("Int64", `scalars {long_data {data: 7}}`)
+	nullPrice := makePriceVersion("Int64", `valid_data: false`)
+	title := makeFieldVersion("title", `VarChar type_params {key: "max_length" value: "9"}`, `string_data {data: "<é\""}`)
+	sizes := makeFieldVersion("sizes", `Array element_type: Int32 type_params {key: "max_capacity" value: "9"}`,
+		`array_data {data {int_data {data: [1, 2]}}}`)
+	for _, test := range []struct {
+		userAgent, object string
+		withFields        schemaVersion
+		isOtherRow        bool
+	}{
+		{"grpc-python", `{"price":7}`, price, false},
+		{"grpc-python", `{}`, nullPrice, false},
+		{"grpc-python", `{"price":null}`, nullPrice, false},
+		{"grpc-python", `{"price":7.0}`, makePriceVersion("Double", `scalars {double_data {data: 7}}`), false},
+		{"grpc-node", `{"price":7}`, makePriceVersion("Double", `scalars {double_data {data: 7}}`), false},
+		{"grpc-python", `{"price":1e-05}`, makePriceVersion("Double", `scalars {double_data {data: 1e-5}}`), false},
+		{"grpc-python", `{"price":19.99}`, makePriceVersion("Float", `scalars {float_data {data: 19.99}}`), false},
+		{"grpc-python", `{"price":true}`, makePriceVersion("Bool", `scalars {bool_data {data: true}}`), false},
+		{"grpc-python", `{"price":{"a":1}}`, makePriceVersion("JSON", `scalars {json_data {data: '{"a":1}'}}`), false},
+		{"grpc-python", `{"sizes":[1,2]}`, sizes, false},
+		{"grpc-python", `{"title":"<é\\"","z":1,"price":7}`, mergeVersions(price, title, makeDynamicVersion(`{"z":1}`)), false},
+		{"grpc-go", `{"price":7,"q":1,"title":"\\u003cé\\""}`, mergeVersions(title, price, makeDynamicVersion(`{"q":1}`)), false},
+		{"grpc-python", `{"price":8}`, price, true},
+		{"grpc-python", `{"price":7.5}`, price, true},
+		{"grpc-python", `{"price":"7"}`, price, true},
+		{"grpc-python", `{"cost":7}`, price, true},
+		{"grpc-python", `{"price":7}`, nullPrice, true},
+		{"grpc-go", `{}`, price, true},
+		{"grpc-go", `{"price":7,"z":1}`, price, true},
+		{"grpc-python", `{"price":7,"z":1}`, mergeVersions(price, makeDynamicVersion(`{"z":2}`)), true},
+	} {
+		withKeys := makeDynamicVersion(test.object)
+		assert.Equal(t, test.isOtherRow, isRepetitionApplied(t, test.userAgent, withKeys, test.withFields), test)
+		assert.Equal(t, test.isOtherRow, isRepetitionApplied(t, test.userAgent, test.withFields, withKeys), "reverse: %v", test)
+	}
+}
+
+func TestResendIsFoundForEveryOrderOfFourDynamicKeys(t *testing.T) {
+	current := makeDynamicVersion(`{"k0":1}`)
+	for _, name := range []string{"k1", "k2", "k3"} {
+		current = mergeVersions(current, makeFieldVersion(name, "Int64", `long_data {data: 1}`))
+	}
+	for digits := range 256 {
+		order := []int{digits & 3, digits >> 2 & 3, digits >> 4 & 3, digits >> 6}
+		if slices.Equal(slices.Sorted(slices.Values(order)), []int{0, 1, 2, 3}) {
+			object := fmt.Sprintf(`{"k%d":1,"k%d":1,"k%d":1,"k%d":1}`, order[0], order[1], order[2], order[3])
+			assert.False(t, isRepetitionApplied(t, "grpc-python", makeDynamicVersion(object), current), object)
+		}
+	}
+}
+
+func TestKnownBugResendWhoseFiveDynamicKeysHaveBecomeFieldsIsAppliedToTheNewTarget(t *testing.T) {
+	var current schemaVersion
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		current = mergeVersions(current, makeFieldVersion(name, "Int64", `long_data {data: 1}`))
+	}
+	require.False(t, isRepetitionApplied(t, "grpc-python", makeDynamicVersion(`{"a":1,"b":1,"c":1,"d":1,"e":1}`), current))
 	var violation error
-	if isRepetitionApplied(t, "grpc-python", former, current) {
+	if isRepetitionApplied(t, "grpc-python", makeDynamicVersion(`{"e":1,"d":1,"c":1,"b":1,"a":1}`), current) {
 		violation = errors.New("the resend has written to the new target too")
 	}
 	knownbug.ExpectFailure(t, "BUG-124", violation)
