@@ -53,8 +53,8 @@ func (b *lookupBackend) Write(ctx context.Context, request *WriteRequest) (Write
 		err = errEqualFormerWrite
 	} else if err == nil || errors.Is(err, ErrEqualWrite) {
 		err = NewError(ErrOutcomeUnknown, "this call wrote nothing, because an equal one with its key was applied to "+
-			"collection %q, which had the name %q; send it with a new key to write to the current collection",
-			b.target.GetName(), b.formerName)
+			"%s, which had the name %q; send it with a new key to write to the current collection",
+			FormatFormerTarget(b.target), b.formerName)
 	}
 	return WriteResult{}, err
 }

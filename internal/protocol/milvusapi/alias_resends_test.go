@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // movedAliasBackend has the collection "former", and an alias that has had it.
@@ -48,6 +49,19 @@ func (b *movedAliasBackend) FindWrite(_ context.Context, request *WriteRequest, 
 		return WriteResult{}, ErrWriteNotFound
 	}
 	return WriteResult{}, nil
+}
+
+func TestErrorOfAResendOmitsTheReservedNameOfADroppedTarget(t *testing.T) {
+	_, memory := newTestServer(t, makeSchema())
+	former, current := proto.CloneOf(memory.collection), proto.CloneOf(memory.collection)
+	former.Name, former.Collection.Id = catalog.FormatReservedName(49, ""), 49
+	backend := &movedAliasBackend{memory, map[string]*Collection{"former": former, "live": former}, map[chunk.RequestID]bool{}}
+	ctx, request := addHeaders(t, "idempotency-key=a"), &milvuspb.DeleteRequest{CollectionName: "live", Expr: "id in [1]"}
+	_, err := NewServer(backend).Delete(ctx, request)
+	require.NoError(t, err)
+	backend.byName["live"] = current
+	_, err = NewServer(backend).Delete(ctx, request)
+	require.ErrorContains(t, err, "was applied to the dropped collection with ID 49, which had the name")
 }
 
 // Released proxies derive Node's ID without the alias.

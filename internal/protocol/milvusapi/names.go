@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/transport/precondition"
 )
 
@@ -36,6 +37,14 @@ var nameDependentErrors = []error{
 // GetRequestedName returns the name or alias by which the client has named collection.
 func GetRequestedName(collection *Collection) string {
 	return cmp.Or(collection.GetAlias(), collection.GetName())
+}
+
+// FormatFormerTarget identifies target in an error message. A dropped collection has only a reserved name.
+func FormatFormerTarget(target *Collection) string {
+	if catalog.IsReservedName(target.GetName()) {
+		return fmt.Sprintf("the dropped collection with ID %d", target.GetCollection().GetId())
+	}
+	return fmt.Sprintf("collection %q", target.GetName())
 }
 
 // callWithCurrentName runs a call that uses FindCachedCollection, and runs it again if an outdated name may

@@ -213,8 +213,8 @@ func (o *writeOperation) findEarlierAttempt(ctx context.Context) error {
 	}
 	if slices.ContainsFunc(o.parts, func(part *logPart) bool { return !part.isLogged }) {
 		return milvusapi.NewError(milvusapi.ErrOutcomeUnknown,
-			"this call wrote nothing, because an earlier attempt wrote some of its rows to collection %q, "+
-				"which had the name %q", o.request.Collection.GetName(), o.template.CollectionName)
+			"this call wrote nothing, because an earlier attempt wrote some of its rows to %s, "+
+				"which had the name %q", milvusapi.FormatFormerTarget(o.request.Collection), o.template.CollectionName)
 	}
 	return nil
 }
