@@ -15,6 +15,12 @@ Beside a delete of 2 s, 12 of 221 searches failed before the fix, and none of 45
 
 **Tests.** `TestShutdownServesShortCallsBesideAnEarlierCallAndRefusesTheOthers` and `TestShortCallsDoNotProlongAShutdown`.
 
-**Cost.** An insert or upsert that starts late has as little as 2 s before the drain ends its connection.
+**Deletes by key** are served too. A delete starts, and its handler defers the stream before any read or write if the filter is more than a list of keys. That reorders no write that the client has awaited or abandoned:
+a deferred stream never runs on this proxy, and a served one has the usual condition. Only concurrent calls, which have no order, can overtake each other.
 
-**Remains.** Deletes and catalog changes still wait (`TestKnownBugShutdownWithIdleGoAwayDelaysLaterCalls`). Serving a delete by key is left to try; the transport would have to decode its filter first.
+Beside a delete of over 2 s, 8 of 200 deletes by key with a timeout of 1 s failed before, and none of 400 after. All 80 deferred or ordinary deletes by filter succeeded, also with `maxRetries: 0`.
+The tests are `TestShutdownServesNodeDeletesByKeyAndDefersThoseByFilter` and `TestLongCallIsDeferredOnlyIfItHasBegunDuringAShutdown`.
+
+**Cost.** A write that starts late has as little as 2 s before the drain ends its connection.
+
+**Remains.** Deletes by filter and catalog changes still wait (`TestKnownBugShutdownWithIdleGoAwayDelaysLaterCalls`).

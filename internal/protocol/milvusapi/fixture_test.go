@@ -220,6 +220,11 @@ func connectClient(t *testing.T, server *Server) *grpc.ClientConn {
 }
 
 func connectWithBudget(t *testing.T, server *Server, budget *MemoryBudget) *grpc.ClientConn {
+	_, connection := startTransport(t, server, budget, "")
+	return connection
+}
+
+func startTransport(t *testing.T, server *Server, budget *MemoryBudget, userAgent string) (*unary.Server, *grpc.ClientConn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	inlineBackend, _ := server.backend.(InlineBackend)
@@ -229,8 +234,9 @@ func connectWithBudget(t *testing.T, server *Server, budget *MemoryBudget) *grpc
 		grpcServer.ServeConnection(connection.(*rawsocket.Conn), connection)
 	})
 	t.Cleanup(func() { _ = listener.Close() })
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+		grpc.WithUserAgent(userAgent))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	return connection
+	return grpcServer, connection
 }

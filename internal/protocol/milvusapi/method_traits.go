@@ -18,7 +18,8 @@ func listMethodTraits() map[string]unary.MethodTraits {
 		case "Search", "Query", "Insert", "Upsert":
 			traits.IsShort = true
 		case "Delete":
-			traits.IsLongWrite = true
+			// A delete by key is short. One by filter calls unary.DeferLongCall.
+			traits.IsShort, traits.IsLongWrite = true, true
 		default:
 			isPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
 			traits.IsShort = slices.ContainsFunc([]string{"Check", "Describe", "Get", "Has", "List", "Show"}, isPrefix)

@@ -12,6 +12,7 @@ import (
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 // putRequest is what inserts and upserts have in common.
@@ -156,6 +157,9 @@ func (s *Server) runDelete(ctx context.Context, request *milvuspb.DeleteRequest)
 // deleteMatches reads the matching keys in ascending pages, always strongly, and deletes each page. After a
 // conflict it reads only the keys of the page again.
 func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expression *seguepb.Expression) (deletedCount int, err error) {
+	if unary.DeferLongCall(ctx) {
+		return 0, NewError(ErrUnavailable, "the proxy is stopping")
+	}
 	if err := checkNotReleased(collection); err != nil && !s.isLookup() {
 		return 0, err
 	}

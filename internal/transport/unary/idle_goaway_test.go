@@ -213,6 +213,24 @@ func TestShutdownServesShortCallsBesideAnEarlierCallAndRefusesTheOthers(t *testi
 	require.Empty(t, f.started)
 }
 
+func TestLongCallIsDeferredOnlyIfItHasBegunDuringAShutdown(t *testing.T) {
+	f := newFixtureWithTraits(t, map[string]MethodTraits{echoMethod: {IsShort: true}})
+	var earlier *Call
+	f.session.runLocked(func() { earlier = f.session.calls[1] })
+	require.False(t, DeferLongCall(earlier.GetContext()))
+	f.startShutdown(testTimeout)
+	require.False(t, DeferLongCall(earlier.GetContext()))
+	f.startCall(3)
+	require.True(t, DeferLongCall((<-f.started).GetContext()))
+	require.Eventually(t, func() bool { return !f.isCallOpen(3) }, testTimeout, time.Millisecond)
+	require.Subset(t, []string{"PING", "ACK"}, f.exchangePing())
+	f.finishCall()
+	require.EqualValues(t, 3, waitForFrame[*http2.GoAwayFrame](f.frameClient).LastStreamID)
+	reset := waitForFrame[*http2.RSTStreamFrame](f.frameClient)
+	require.EqualValues(t, 3, reset.StreamID)
+	require.Equal(t, http2.ErrCodeRefusedStream, reset.ErrCode)
+}
+
 func TestShortCallsDoNotProlongAShutdown(t *testing.T) {
 	traits := map[string]MethodTraits{echoMethod: {IsShort: true}}
 	f := newFixtureWithTraits(t, traits)

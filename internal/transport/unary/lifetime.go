@@ -1,6 +1,7 @@
 package unary
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 
@@ -186,8 +187,31 @@ func (s *session) openOrDeferStream(frame *http2.MetaHeadersFrame) {
 		s.openStream(frame)
 		return
 	}
-	// Before the GOAWAY, the client would repeat a refused call on this connection.
-	s.highestResetID, s.deferredStreamIDs = frame.StreamID, append(s.deferredStreamIDs, frame.StreamID)
+	s.deferStream(frame.StreamID)
+}
+
+// deferStream refuses a stream after the GOAWAY. Before that, the client would repeat its call on this connection.
+func (s *session) deferStream(streamID uint32) {
+	s.highestResetID, s.deferredStreamIDs = max(s.highestResetID, streamID), append(s.deferredStreamIDs, streamID)
+}
+
+// DeferLongCall is for a handler of a method with MethodTraits.IsShort whose request proves long. The handler must
+// have had no effect. If the call has begun during a shutdown, DeferLongCall cancels ctx and returns true: the
+// response is discarded, and the stream is refused after the GOAWAY.
+func DeferLongCall(ctx context.Context) (isDeferred bool) {
+	call := FindCall(ctx)
+	if call == nil {
+		return false
+	}
+	s := call.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isDeferred = s.drain == drainDeferringGoAway && call.id > s.lastAwaitedID
+	if isDeferred && !call.isClosed {
+		s.deferStream(call.id)
+		call.abortCall()
+	}
+	return isDeferred
 }
 
 // forceShutdown closes the session. The GOAWAY tells the client which of its streams were ignored.
@@ -225,7 +249,7 @@ func (s *session) queueLastGoAway() {
 	s.drain = drainFinishing
 	_ = s.framer.WriteGoAway(s.lastStreamID, http2.ErrCodeNo, nil)
 	for _, streamID := range s.deferredStreamIDs {
-		if streamID < s.lastStreamID {
+		if streamID <= s.lastStreamID {
 			s.resetStream(streamID, http2.ErrCodeRefusedStream)
 		}
 	}

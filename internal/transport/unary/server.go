@@ -66,7 +66,7 @@ type Config struct {
 
 // MethodTraits decides how the calls of a method affect the GOAWAY of a client with Config.NeedsIdleGoAway.
 type MethodTraits struct {
-	// IsShort lets a call start in a shutdown, while an earlier call delays the GOAWAY.
+	// IsShort lets a call start in a shutdown, while an earlier call delays the GOAWAY. See also DeferLongCall.
 	IsShort bool
 	// MayBeLocal is set if a success does not show that the server reaches its cluster.
 	MayBeLocal bool
