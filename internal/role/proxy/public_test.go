@@ -15,21 +15,49 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
-func TestDrainFinishesRESTRequestsAndClosesSilentConnections(t *testing.T) {
+// startSingleReplicaProxy serves one collection, whose only replica is on replicaNode.
+func startSingleReplicaProxy(t *testing.T) (server *publicServer, collection *milvusapi.Collection, replicaNode *mockNode) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	env := newTestEnv(t)
-	defer env.Peers.Close()
+	t.Cleanup(func() { env.Peers.Close() })
 	created, err := New(env, Config{})
 	require.NoError(t, err)
 	proxy, nodes := created.(*component), startNodes(t, 1)
-	defer proxy.backend.closeRoutes()
-	collection := makeCollection(nodes)
+	t.Cleanup(proxy.backend.closeRoutes)
+	collection = makeCollection(nodes)
 	proxy.ApplyDirective(&seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*milvusapi.Collection{collection}}})
-	server := proxy.startPublicServer(listener)
+	return proxy.startPublicServer(listener), collection, nodes[0]
+}
+
+func TestKnownBugDrainInterruptsACallOfTwentySeconds(t *testing.T) {
+	server, collection, replicaNode := startSingleReplicaProxy(t)
+	blockedContext, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	runDrain := sync.OnceFunc(func() {
+		server.drainConnections(0)
+		cancel()
+	})
+	defer runDrain()
+	replicaNode.setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
+		go runDrain()
+		<-blockedContext.Done()
+		return response
+	})
+	response, violation := http.Post("http://"+server.listener.Addr().String()+"/v2/vectordb/collections/get_stats",
+		"application/json", strings.NewReader(`{"collectionName":"`+collection.Name+`"}`))
+	if violation == nil {
+		require.NoError(t, response.Body.Close())
+	}
+	knownbug.ExpectFailure(t, "BUG-822", violation)
+}
+
+func TestDrainFinishesRESTRequestsAndClosesSilentConnections(t *testing.T) {
+	server, collection, replicaNode := startSingleReplicaProxy(t)
+	listener := server.listener
 
 	silent, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
@@ -38,7 +66,7 @@ func TestDrainFinishesRESTRequestsAndClosesSilentConnections(t *testing.T) {
 	require.NoError(t, err)
 	defer connection.Close()
 	var draining sync.WaitGroup
-	nodes[0].setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
+	replicaNode.setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
 		draining.Go(func() { server.drainConnections(0) })
 		_, err := silent.Read(make([]byte, 1))
 		assert.ErrorIs(t, err, io.EOF)

@@ -1,0 +1,16 @@
+# BUG-822: a drain interrupts slow calls
+
+**Finder.** An independent tester (a model) of planned restarts.
+
+**State.** Open.
+
+**Symptom.** At 2.5 s of bucket latency, a proxy's planned stop gave 10 of 160, 1 of 166 and 1 of 163 Node inserts with automatic keys an unknown outcome. Each row was stored once. a3fa6a5 failed none of 153.
+
+**Cause.** A drain closes its connections after 8 s. Such an insert took under 8 s in a3fa6a5, but now needs a key check and a second PUT. The SDK resends it to another proxy, which finds an equal write and cannot return its keys.
+
+**Failed attempt.** With a drain of 30 s, no insert had an unknown outcome, but the stop took 16 and 19 s instead of 11 s. Node's later calls [wait](bug-766-node-calls-wait-in-a-drain.md) for that time, and in one of two runs
+126 of 155 were unanswered when the load ended. One stalled client would also hold every restart for 30 s.
+
+**Test.** `TestKnownBugDrainInterruptsACallOfTwentySeconds`.
+
+**Cost.** None.
