@@ -36,6 +36,52 @@ func Check(text []byte) error {
 	return fmt.Errorf("the escape %.6s is an unpaired surrogate, which is not valid Unicode", text[cause.ByteOffset:])
 }
 
+// maxDepth is below the nesting limits of Python's parsers: 1,024 in orjson, and a call stack of 1,000 in json.
+const maxDepth = 512
+
+// CheckForStorage is Check, but also refuses what would fail an SDK's parser for a whole response: a number that
+// overflows a float64, or more than maxDepth levels of arrays and objects.
+func CheckForStorage(text []byte) error {
+	if err := Check(text); err != nil {
+		return err
+	}
+	for index, depth := 0, 0; index < len(text); index++ {
+		switch text[index] {
+		case '"':
+			for index++; text[index] != '"'; index++ {
+				if text[index] == '\\' {
+					index++
+				}
+			}
+		case '[', '{':
+			if depth++; depth > maxDepth {
+				return fmt.Errorf("the JSON value has more than %d levels of nesting", maxDepth)
+			}
+		case ']', '}':
+			depth--
+		case '-', '0', '1', '2', '3', '4', '5', '6', '7', '8', '9':
+			length, err := checkLeadingNumber(text[index:])
+			if err != nil {
+				return err
+			}
+			index += length - 1
+		}
+	}
+	return nil
+}
+
+// checkLeadingNumber returns the length of the JSON number at the start of text, or an error if it overflows a float64.
+func checkLeadingNumber(text []byte) (length int, err error) {
+	const maxFiniteDigitCount = 308
+	length = len(text) - len(bytes.TrimLeft(text, "+-.0123456789Ee"))
+	if number := text[:length]; length > maxFiniteDigitCount || bytes.ContainsAny(number, "Ee") {
+		if _, err := strconv.ParseFloat(string(number), 64); err != nil {
+			return 0, fmt.Errorf("the JSON number %.64s is outside the range of Double", number)
+		}
+	}
+	return length, nil
+}
+
 // RemoveRepeatedKeys returns text with only the last value of each key, which is the one that clients and filters
 // read. It returns text itself unless repeated keys are its only fault.
 func RemoveRepeatedKeys(text []byte) ([]byte, error) {

@@ -73,7 +73,7 @@ func CheckValue(field *seguepb.Field, values *column.Column, row int) error {
 		if size := len(values.Bytes(row)); size > MaxJSONBytes {
 			return fmt.Errorf("the JSON value has %d bytes, and the limit is %d", size, MaxJSONBytes)
 		}
-		return jsonvalue.Check(values.Bytes(row))
+		return jsonvalue.CheckForStorage(values.Bytes(row))
 	case TypeVector:
 		return CheckVector(column.Cast[float32](values.Bytes(row)))
 	}

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,26 @@ func TestCheckRowsReturnsTheLowestInvalidRowOfAnyField(t *testing.T) {
 			rows[1].Append([]byte(row[1]))
 		}
 		require.EqualError(t, CheckRows(collection, rows), expected)
+	}
+}
+
+func TestCheckValueRefusesJSONThatAnSDKCannotParse(t *testing.T) {
+	makeNestedArray := func(depth int) string { return strings.Repeat("[", depth) + strings.Repeat("]", depth) }
+	field := &seguepb.Field{Type: TypeJSON}
+	checkText := func(text string) error {
+		values := NewColumn(field)
+		values.Append([]byte(text))
+		return CheckValue(field, &values, 0)
+	}
+	for _, text := range []string{`1e400`, `{"a\\":[true,-1.8E+308]}`, "2" + strings.Repeat("0", 308)} {
+		require.ErrorContains(t, checkText(text), "is outside the range of Double", text)
+	}
+	require.ErrorContains(t, checkText(makeNestedArray(513)), "more than 512 levels")
+	for _, text := range []string{
+		`[1e-400,0e999,-1.7976931348623157e308,false]`, `{"1e400":"\"1e400"}`, "1" + strings.Repeat("0", 308),
+		"[" + makeNestedArray(511) + "," + makeNestedArray(511) + "]", `"` + makeNestedArray(513) + `"`,
+	} {
+		require.NoError(t, checkText(text), text)
 	}
 }
 
