@@ -1249,7 +1249,13 @@ type LogBatch struct {
 	EndSequence  uint64                 `protobuf:"varint,2,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	Records      []*LogRecord           `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	// ReadTail: the batch is empty because the owner is still loading the chunks of earlier owners.
-	Loading       bool `protobuf:"varint,4,opt,name=loading,proto3" json:"loading,omitempty"`
+	Loading bool `protobuf:"varint,4,opt,name=loading,proto3" json:"loading,omitempty"`
+	// ReadTail, only if its metadata accepts parts: the records lack their data, which has these sizes.
+	DataSizes []uint32 `protobuf:"varint,10,rep,packed,name=data_sizes,json=dataSizes,proto3" json:"data_sizes,omitempty"`
+	// ReadTail with a part offset in its metadata: a part of the concatenated data of the records.
+	DataPart []byte `protobuf:"bytes,11,opt,name=data_part,json=dataPart,proto3" json:"data_part,omitempty"`
+	// ReadTail with data_sizes or data_part: identifies the owner's term. Only the parts of one term belong together.
+	FenceSequence uint64 `protobuf:"varint,12,opt,name=fence_sequence,json=fenceSequence,proto3" json:"fence_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,6 +1316,27 @@ func (x *LogBatch) GetLoading() bool {
 		return x.Loading
 	}
 	return false
+}
+
+func (x *LogBatch) GetDataSizes() []uint32 {
+	if x != nil {
+		return x.DataSizes
+	}
+	return nil
+}
+
+func (x *LogBatch) GetDataPart() []byte {
+	if x != nil {
+		return x.DataPart
+	}
+	return nil
+}
+
+func (x *LogBatch) GetFenceSequence() uint64 {
+	if x != nil {
+		return x.FenceSequence
+	}
+	return 0
 }
 
 type LogAssignment struct {
@@ -1855,12 +1882,17 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12.\n" +
 	"\bselector\x18\x02 \x01(\v2\x12.segue.LogSelectorR\bselector\x12#\n" +
 	"\rfrom_sequence\x18\x03 \x01(\x04R\ffromSequence\x12!\n" +
-	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\x98\x01\n" +
+	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\xfb\x01\n" +
 	"\bLogBatch\x12#\n" +
 	"\rfrom_sequence\x18\x01 \x01(\x04R\ffromSequence\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12*\n" +
 	"\arecords\x18\x03 \x03(\v2\x10.segue.LogRecordR\arecords\x12\x18\n" +
-	"\aloading\x18\x04 \x01(\bR\aloading\"\x8e\x02\n" +
+	"\aloading\x18\x04 \x01(\bR\aloading\x12\x1d\n" +
+	"\n" +
+	"data_sizes\x18\n" +
+	" \x03(\rR\tdataSizes\x12\x1b\n" +
+	"\tdata_part\x18\v \x01(\fR\bdataPart\x12%\n" +
+	"\x0efence_sequence\x18\f \x01(\x04R\rfenceSequence\"\x8e\x02\n" +
 	"\rLogAssignment\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\tR\aownerId\x12#\n" +

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
@@ -205,23 +203,4 @@ func TestOwnerPushesNoBatchAboveTheLimitOfItsFollower(t *testing.T) {
 			require.EqualValues(c, expectedReadCount, owner.getCallCount("ReadTail").Load())
 		}
 	})
-}
-
-func TestKnownBugBatchFromTheOwnerExceedsItsReservation(t *testing.T) {
-	var violation error
-	runCluster(t, func(c *testCluster) {
-		c.startOwner("a", Limits{})
-		sequence := c.appendValues(strings.Repeat("x", 2*tailReadBytes))
-		tailMemory := &c.client.totalTailMemory
-		tailMemory.getLimitBytes = func() int64 { return 2 * tailReadBytes }
-		// The bucket cannot supply the batch.
-		require.NoError(c, c.client.windowLimiter.sectionMemory.weights.Acquire(c.ctx, maxRecordBytes))
-		require.NoError(c, c.client.ReadRange(c.ctx, testSelector, sequence, sequence+1, func(Batch) error {
-			if tailMemory.weights.TryAcquire(maxRecordBytes / 2) {
-				violation = errors.New("a batch as large as the limit leaves half of the limit to other reads")
-			}
-			return nil
-		}))
-	})
-	knownbug.ExpectFailure(t, "BUG-814", violation)
 }

@@ -59,7 +59,7 @@ func (c *Client) ReadRange(ctx context.Context, selector Selector, from, end uin
 func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
 	batchCtx := ctx
 	readOwner := func(ctx context.Context) (_ *seguepb.LogBatch, err error) {
-		release, err := l.reserveTailBatch(ctx, batchCtx)
+		release, err := l.reserveTailBatch(ctx, batchCtx, tailReadBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +69,7 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 			}
 		}()
 		request := &seguepb.ReadTailRequest{Log: l.bucket.log, Selector: selector, FromSequence: from, EndSequence: end}
-		batch, err := l.readTail(ctx, request)
+		batch, err := l.readTail(addNumericHeader(ctx, acceptsPartsHeader, 1), request)
 		if err != nil {
 			return nil, err
 		}
@@ -79,7 +79,11 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 		if batch.FromSequence != from || batch.EndSequence <= from || batch.EndSequence > end {
 			return nil, errNotInMemory
 		}
-		return batch, nil
+		if len(batch.DataSizes) > 0 {
+			release()
+			err = l.readBatchParts(ctx, batchCtx, selector, batch)
+		}
+		return batch, err
 	}
 	// Replicas that restart together would overload the bucket, on which the owner's lease depends.
 	if end-from > windowChunkCount && l.route.Load().address != "" && l.config.Clock() >= time.Duration(l.backlogRetryTime.Load()) {

@@ -56,12 +56,12 @@ func (m recordMemory) reserveBytes(ctx, batchCtx context.Context, byteCount int6
 }
 
 // reserveTailBatch is reserveBytes for one batch from the log's owner.
-func (l *logClient) reserveTailBatch(ctx, batchCtx context.Context) (release func(), err error) {
-	releaseShare, err := l.tailMemory.reserveBytes(ctx, batchCtx, tailReadBytes*l.logCount.Load())
+func (l *logClient) reserveTailBatch(ctx, batchCtx context.Context, byteCount int64) (release func(), err error) {
+	releaseShare, err := l.tailMemory.reserveBytes(ctx, batchCtx, byteCount*l.logCount.Load())
 	if err != nil {
 		return nil, err
 	}
-	releaseTotal, err := l.totalTailMemory.reserveBytes(ctx, batchCtx, tailReadBytes)
+	releaseTotal, err := l.totalTailMemory.reserveBytes(ctx, batchCtx, byteCount)
 	if err != nil {
 		releaseShare()
 		return nil, err

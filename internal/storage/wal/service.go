@@ -103,5 +103,12 @@ func (s *Server) ReadTail(ctx context.Context, request *seguepb.ReadTailRequest)
 	if err != nil {
 		return nil, err
 	}
-	return term.readSelected(ctx, request.GetSelector(), request.GetFromSequence(), request.GetEndSequence()), nil
+	batch := term.readSelected(ctx, request.GetSelector(), request.GetFromSequence(), request.GetEndSequence())
+	if offset, hasOffset := findNumericHeader(ctx, partOffsetHeader); hasOffset {
+		return term.extractPart(batch, offset), nil
+	}
+	if _, acceptsParts := findNumericHeader(ctx, acceptsPartsHeader); acceptsParts {
+		return term.limitBatch(batch), nil
+	}
+	return batch, nil
 }
