@@ -36,4 +36,13 @@ so a node with little memory requests flushes earlier. The table has imports of 
 | Also the lists | 1 of 5 |
 | Also the unused parts of their chunks | 0 of 3. Not kept: up to 2 MiB per replica could refuse the writes of many small collections. |
 
-**Remaining.** At 250 MiB, that import ended a node in 4 of 4 runs (`test/knownbugs/cases/import_ends_query_node_at_low_data_limit.py`). Replicas that apply batches concurrently reserve no memory for them. A released owner ignores the limit of pushes. A read has at least the shard's records of one chunk, up to 64 MiB.
+**Concurrent batches.** Replicas that applied batches concurrently all counted on the same free memory. Each now reserves its batch, with 32 bytes per key
+(`TestConcurrentBatchesCountTowardsTheUnflushedLimit`), and [a load reserves its copy](bug-840-reads-without-a-flush.md) of the unflushed rows. The table has the same import, on a shared machine.
+
+| Limit | Runs with a crash, before | After | Thousand rows/s, before | After |
+| --- | --- | --- | --- | --- |
+| 600 MiB | 0 of 1 | 0 of 1 | 216 | 211 |
+| 300 MiB | 2 of 3 | 0 of 3 | 170 to 190, or a timeout | 117 to 145 |
+| 250 MiB | 3 of 3, with only the load's reservation | 2 of 4 | Timeout after 30 s | The same |
+
+**Remaining.** At 250 MiB, that import can still end a node (`test/knownbugs/cases/import_ends_query_node_at_low_data_limit.py`), and at 300 MiB a node has mapped its whole limit. A released owner ignores the limit of pushes. A read has at least the shard's records of one chunk, up to 64 MiB.

@@ -374,18 +374,23 @@ func (l *loader) prepareTail() {
 	l.next.tail = l.privateTail
 }
 
+// listPendingSteps returns the steps of view that are neither replayed nor flushed.
+func (l *loader) listPendingSteps(view *View) []historyStep {
+	steps := view.history.steps[l.replayedCount:]
+	return steps[sort.Search(len(steps), func(index int) bool { return steps[index].sequence >= l.getFlushSequence() }):]
+}
+
 // replay applies the steps of view that are new since the last call to the private parts.
 func (l *loader) replay(view *View) {
 	if view == nil {
 		return
 	}
-	steps := view.history.steps[l.replayedCount:]
+	steps := l.listPendingSteps(view)
 	l.replayedCount = len(view.history.steps)
 	if l.privateTail == nil && !slices.ContainsFunc(l.privateSegments, func(s liveSegment) bool { return s.deletes != nil }) {
 		return
 	}
 	target := mutationTarget{l.config.Shard.GetRange(), l.privateSegments, &l.next.segmentKeys, l.privateTail}
-	steps = steps[sort.Search(len(steps), func(index int) bool { return steps[index].sequence >= l.getFlushSequence() }):]
 	for len(steps) > 0 {
 		mutation := view.readMutation(steps, l.privateTail == nil)
 		target.applyMutation(steps[0].sequence, mutation)
@@ -395,7 +400,17 @@ func (l *loader) replay(view *View) {
 
 // replayLog replays the steps so far, and indexes the rows that they add.
 func (l *loader) replayLog(ctx context.Context) error {
-	l.replay(l.view.Load())
+	view, demandBytes := l.view.Load(), 0
+	if view != nil && l.privateTail != nil {
+		demandBytes = view.estimateReplayBytes(l.listPendingSteps(view))
+	}
+	err := memory.RunAllocation(ctx, memory.Essential, demandBytes, func() error {
+		l.replay(view)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	if l.privateTail != nil {
 		if err := l.config.Indexer.IndexTable(ctx, &l.privateTail.takeSnapshot().Table); err != nil {
 			return err

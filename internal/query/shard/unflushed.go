@@ -1,24 +1,62 @@
 package shard
 
+import (
+	"slices"
+
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
 // unflushedKeyBytes is about the memory of a key's entries in the history and in the key index.
 const unflushedKeyBytes = 32
 
 // CountUnflushedBytes returns the size of the rows and deletes that no loaded manifest has, with their vector indexes.
 func (r *Replica) CountUnflushedBytes() int64 {
-	view := r.view.Load()
-	if view == nil {
-		return 0
+	contiguousBytes, pagedBytes := r.view.Load().countTailBytes()
+	return int64(contiguousBytes + pagedBytes)
+}
+
+// CountContiguousBytes returns the part of CountUnflushedBytes that Apply may copy in order to extend it.
+func (r *Replica) CountContiguousBytes() int64 {
+	contiguousBytes, _ := r.view.Load().countTailBytes()
+	return int64(contiguousBytes)
+}
+
+// EstimateBatchBytes returns about what batch adds to CountUnflushedBytes.
+func EstimateBatchBytes(batch wal.Batch) (byteCount int64) {
+	for _, entry := range batch.Entries {
+		byteCount += int64(len(entry.Data) + entry.RowCount*unflushedKeyBytes)
 	}
-	part := view.GetUnflushedPart()
-	byteCount := len(view.history.steps)*unflushedKeyBytes + len(view.history.deletedKeys.Data)
+	return byteCount
+}
+
+// countTailBytes accepts a nil view. pagedBytes is the size of the vectors and of their indexes.
+func (v *View) countTailBytes() (contiguousBytes, pagedBytes int) {
+	if v == nil {
+		return 0, 0
+	}
+	part := v.GetUnflushedPart()
+	contiguousBytes = len(v.history.steps)*unflushedKeyBytes + len(v.history.deletedKeys.Data)
 	for index := range part.Table.Columns {
-		// A vector column has a width, but its values are elsewhere.
 		values := &part.Table.Columns[index]
-		byteCount += max(len(values.Data), values.Width*part.GetKeys().Len())
+		contiguousBytes += len(values.Data)
+		// A vector column has a width, but its values are elsewhere.
+		pagedBytes += max(values.Width*part.GetKeys().Len()-len(values.Data), 0)
 		// A list has room for many rows, so the lists of short vectors can take several times the memory of their rows.
 		if buffer := part.Vectors[index].Buffer; buffer != nil {
-			byteCount += buffer.CountListBytes()
+			pagedBytes += buffer.CountListBytes()
 		}
 	}
-	return int64(byteCount)
+	return contiguousBytes, pagedBytes
+}
+
+// estimateReplayBytes returns the memory for a copy of the rows of steps, which are a suffix of the history of v.
+// It adds half for the garbage of readMutation.
+func (v *View) estimateReplayBytes(steps []historyStep) int {
+	firstPut := slices.IndexFunc(steps, func(step historyStep) bool { return !step.isDelete })
+	if firstPut < 0 {
+		return 0
+	}
+	contiguousBytes, pagedBytes := v.countTailBytes()
+	rowCount := v.GetUnflushedPart().RowCount
+	return (contiguousBytes + pagedBytes) / rowCount * (rowCount - int(steps[firstPut].row)) * 3 / 2
 }

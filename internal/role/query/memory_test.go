@@ -225,6 +225,42 @@ func TestLargestCollectionThatIsNotFlushedDelaysNoOtherFlush(t *testing.T) {
 	})
 }
 
+// blockingCodec counts the calls of Decode, which wait until resume is closed.
+type blockingCodec struct {
+	recordv1.Codec
+	callCount atomic.Int64
+	resume    chan struct{}
+}
+
+func (c *blockingCodec) Decode(collection *seguepb.Schema, data []byte) (record.Mutation, error) {
+	c.callCount.Add(1)
+	<-c.resume
+	return c.Codec.Decode(collection, data)
+}
+
+func TestConcurrentBatchesCountTowardsTheUnflushedLimit(t *testing.T) {
+	runWithMemory(t, func(f *fixture, m *testMemory) {
+		records := &blockingCodec{resume: make(chan struct{})}
+		defer close(records.resume)
+		f.component.env.Codecs.Records[0] = records
+		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Required))
+		rows := schema.NewBatch(f.collection.GetSchema())
+		for key := range int64(largeRowCount) {
+			rows.Keys().AppendInt64(key)
+		}
+		directive, manifest := &seguepb.NodeDirective{}, f.updateManifest(func(*seguepb.Manifest) {})
+		for index := range uint64(4) {
+			collection := proto.CloneOf(f.collection)
+			collection.Id += index
+			f.appendMutationTo(collection.Id, record.Mutation{Operation: record.Insert, Rows: rows})
+			directive.Replicas = append(directive.Replicas, &seguepb.ReplicaAssignment{Collection: collection, Manifest: manifest})
+		}
+		f.component.ApplyDirective(directive)
+		time.Sleep(5 * time.Second)
+		require.EqualValues(f.t, 1, records.callCount.Load())
+	})
+}
+
 func TestLoadWaitsForMemoryWhileReadsContinue(t *testing.T) {
 	runWithMemory(t, func(f *fixture, m *testMemory) {
 		f.assignManifest(f.updateManifest(func(*seguepb.Manifest) {}))

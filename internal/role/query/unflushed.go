@@ -13,6 +13,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
@@ -52,6 +53,9 @@ type unflushedLimiter struct {
 	changes chan struct{}
 	// unmeasuredBytes is the size of the records since the last measurement that found the node within its limit.
 	unmeasuredBytes atomic.Int64
+	// reservedBytes is the demand of the batches that are being applied. reservationMutex serializes its increases.
+	reservedBytes    atomic.Int64
+	reservationMutex sync.Mutex
 	// flushingIDs has the ID of each collection with a running request, as a key.
 	flushingIDs sync.Map
 }
@@ -83,18 +87,26 @@ func (c *component) requestFlush(collectionID uint64) {
 
 // applyBatch returns errNoRoom, and applies nothing, if held must first call waitForRoom.
 func (l *unflushedLimiter) applyBatch(held *replica, batch wal.Batch) error {
-	var byteCount int64
-	for _, entry := range batch.Entries {
-		byteCount += int64(len(entry.Data))
-	}
+	byteCount := shard.EstimateBatchBytes(batch)
 	if byteCount > 0 && l.unmeasuredBytes.Add(byteCount) >= measurementStepBytes {
 		defer syncutil.Notify(l.changes)
-		if !l.checkRoom(held, byteCount) {
+		if !l.reserveRoom(held, byteCount) {
 			held.awaitedBytes.Store(byteCount)
 			return errNoRoom
 		}
+		defer l.reservedBytes.Add(-byteCount)
 	}
 	return held.shard.Apply(batch)
+}
+
+// reserveRoom is checkRoom, and on success adds byteCount to reservedBytes.
+func (l *unflushedLimiter) reserveRoom(held *replica, byteCount int64) (hasRoom bool) {
+	l.reservationMutex.Lock()
+	defer l.reservationMutex.Unlock()
+	if hasRoom = l.checkRoom(held, byteCount); hasRoom {
+		l.reservedBytes.Add(byteCount)
+	}
+	return hasRoom
 }
 
 // waitForRoom returns when the batch that held could not apply fits, or a manifest has supplied it.
@@ -113,10 +125,12 @@ func (l *unflushedLimiter) waitForRoom(ctx context.Context, held *replica) error
 }
 
 // checkRoom admits byteCount above the limit if held stays within an equal share of it, or if the heap also has room
-// for the load that will replace the unflushed rows. That room comes from the node indexes only in an urgent case.
+// for the load that will replace the unflushed rows. In an urgent case, the batch may take the memory of the node indexes
+// and of that load, which then waits for a flush of more rows.
 func (l *unflushedLimiter) checkRoom(held *replica, byteCount int64) (hasRoom bool) {
 	replicas, limitBytes := *l.replicas.Load(), l.getLimitBytes()
-	var totalBytes int64
+	reservedBytes := l.reservedBytes.Load()
+	totalBytes := reservedBytes
 	for _, other := range replicas {
 		totalBytes += other.shard.CountUnflushedBytes()
 	}
@@ -131,7 +145,9 @@ func (l *unflushedLimiter) checkRoom(held *replica, byteCount int64) (hasRoom bo
 	if !l.isUrgent.Load() {
 		return l.budget.CheckRoom(memory.Optional, totalBytes+byteCount) == nil
 	}
-	err := l.budget.CheckRoom(memory.Required, totalBytes+byteCount)
+	// An awaited batch is not in the heap, and must be read again.
+	demandBytes := reservedBytes + held.shard.CountContiguousBytes() + byteCount + held.awaitedBytes.Load()
+	err := l.budget.CheckRoom(memory.Required, demandBytes)
 	if err != nil {
 		l.dropIndexes(err)
 	}

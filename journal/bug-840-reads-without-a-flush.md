@@ -1,0 +1,19 @@
+# BUG-840: a bucket outage after large writes fails a shard's reads (partly open)
+
+**Finder.** An independent tester (a model) of write bursts.
+
+**Symptom.** Four clients sent 11 upserts of 24 MB to one shard on query nodes of 1 GiB, and the bucket was then paused. Reads failed as stale until it resumed, in 2 of 2 runs.
+
+**Cause.** Above the limit of unflushed rows, a replica applied a batch only if the heap also had room for a copy of all of them, which a load might make. Otherwise it waited for a flush, which needs the bucket.
+
+**Fix.** After a wait of 1 s, a batch needs room only for itself and for the columns that an append can reallocate, which excludes vectors. A load reserves its own copy.
+If that does not fit, it is repeated with the manifest of a later flush, which leaves fewer rows to copy.
+
+**Result.** No read failed in seven runs of that case, or in one with 16 upserts from eight clients.
+
+**Tests.** `TestReplicaAppliesAcceptedWritesWithoutRoomToCopyItsVectors` and `TestLoadWithoutRoomToCopyUnflushedRowsWaitsForALaterFlush`.
+
+**Cost.** The slowest Strong read of those runs took 1.3 s. A load can now wait for a second flush.
+
+**Remaining.** Writes are acknowledged before a replica has them, so a burst can exceed its heap: with 18 such upserts and nodes of 600 MiB, reads still failed
+(`TestKnownBugAcceptedWritesBeyondTheHeapFailReadsUntilAFlush`). Rows that consist mostly of strings still need room for a copy. A full fix needs unflushed rows on disk, or credits from the replicas. Neither was built.
