@@ -25,9 +25,21 @@ that token, would silently continue on the current rows.
 **Cost.** A restoration reads the shard's positions and tombstones, and keeps one bit per row. Each iterator costs a second replica a pass over the matching rows, and the memory of the view.
 A page from the copy takes three or four scans. None of that was measured.
 
-**Remaining.** An iterator that has lost both views still expires if a flush or a compaction has dropped one of its rows, which steady upserts make likely. Preventing that needs compaction to know the
-open iterators, which was not attempted. The Go SDK and the first iterator protocol carry no sequences, so they expire with both views after any change of the matching keys or vectors
+**Remaining.** An iterator that has lost both views still expires if a flush or a compaction has dropped one of its rows, which steady upserts make likely.
+`TestKnownBugRestartedReplicaCannotRestoreAViewAfterACompaction` shows it. The Go SDK and the first iterator protocol carry no sequences, so they expire with both views after any change of the matching keys or vectors
 (`TestKnownBugIteratorOfTheGoSDKSurvivesALostView`).
+
+**Keeping a view through compaction.** We tried this only in the test fixture of the shard package, with real files and replicas, but without a coordinator or a worker.
+
+| Maintenance after two rows of the view were replaced | A new replica restores the view |
+| --- | --- |
+| One flush | No |
+| A flush that ends at the view's sequence, and a second one | Yes |
+| Those, and an ordinary merge | No |
+| Those, and a merge that keeps the replaced rows and applies no later tombstone | Yes |
+
+The stored formats therefore suffice. It was not built: each iterator would force a flush, and the leader would have to learn its sequence before the next one starts. No client reports an iterator's end, so
+replaced rows would stay for 10 minutes after each page, and 1.5 of them per live row [refuse a collection's writes](../docs/compaction.md#debt-and-backpressure).
 
 **A longer token for the Go SDK.** We looked for one that a3fa6a5 still understands. Its `findHandle` passes all text after the prefix to `strconv.ParseUint`, which admits only leading zeros and the
 letter case beside the 64 bits. That cannot hold a sequence for each shard. Issuing the long token only while `Routing.proxy_features` shows no released proxy would still give an iterator other rows,

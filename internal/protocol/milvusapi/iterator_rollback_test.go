@@ -88,3 +88,10 @@ func TestKnownBugRolledBackProxyRepeatsARowOfAlmostEqualScore(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "BUG-788", violation)
 }
+
+func TestKnownBugFloat64IteratorExpiresInARollback(t *testing.T) {
+	client := newHandleClient(t, "search_iter_v2", "True")
+	client.requireFirstScore(t, true, 1)
+	_, err := client.readFirstScore(false)
+	knownbug.ExpectFailure(t, "BUG-841", err)
+}
