@@ -3,6 +3,7 @@ package milvusapi
 import (
 	"cmp"
 	"context"
+	"math"
 	"strconv"
 	"strings"
 
@@ -122,4 +123,16 @@ func (s *Server) resolveSearchedName(ctx context.Context, request *milvuspb.Sear
 		}
 	}
 	return request.GetCollectionName()
+}
+
+// adjustNodeScores moves each rounded score that is nearer to zero than its decimal to the next float32. The Node SDK
+// truncates a score to roundDecimal digits, so it would report 0.6 for the float32 that is nearest to 0.7.
+func adjustNodeScores(scores []float32, roundDecimal int) {
+	scale := math.Pow10(roundDecimal)
+	for index, score := range scores {
+		scaled, next := float64(score)*scale, math.Nextafter32(score, 2*score)
+		if digits := math.Round(scaled); math.Trunc(scaled) != digits && math.Trunc(float64(next)*scale) == digits {
+			scores[index] = next
+		}
+	}
 }

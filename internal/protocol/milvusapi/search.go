@@ -46,14 +46,13 @@ func (s *Server) runSearch(ctx context.Context, request *milvuspb.SearchRequest)
 	if err != nil {
 		return nil, err
 	}
-	var plan searchPlan
+	plan := searchPlan{isForNode: isNodeSDK(getHeader(ctx, userAgentHeader))}
 	if err := plan.parseRequest(findReservation(ctx), collection, request); err != nil {
 		return nil, err
 	}
 	// The Node SDK takes ConsistencyLevelEnum.Strong, which is 0, for absent, and sends a level that it has cached.
 	plan.search.Strong = plan.search.Strong ||
-		mayLackOwnWrite(s.backend, collection, request, request.GetGuaranteeTimestamp()) ||
-		isNodeSDK(getHeader(ctx, userAgentHeader))
+		mayLackOwnWrite(s.backend, collection, request, request.GetGuaranteeTimestamp()) || plan.isForNode
 	// pymilvus drops the other dynamic keys if one is listed, while the Node SDK needs it listed.
 	if plan.output.hasRedundantKeys() && strings.Contains(getHeader(ctx, userAgentHeader), "grpc-python") {
 		plan.outputNames = plan.outputNames[:len(plan.output.fields)]
@@ -80,7 +79,7 @@ func (s *Server) searchIteratorPage(
 	}
 	pages := newIteration(s.backend, plan.collection, parseToken(plan.parameters.iterator.token, guaranteeTimestamp))
 	// Node would take the expiry of a float64 iterator in a rollback for its end.
-	pages.usesFloat32 = isNodeSDK(getHeader(ctx, userAgentHeader)) ||
+	pages.usesFloat32 = plan.isForNode ||
 		pages.handle == 0 && plan.parameters.iterator.hasEarlierPageWithoutHandle(guaranteeTimestamp)
 	pages.proxyFeatures = feature.Set(s.backend.GetRouting().GetProxyFeatures())
 	result, cursor, err := pages.searchPage(ctx, plan.search, &plan.parameters, plan.maxRowCount)
@@ -104,6 +103,7 @@ type searchPlan struct {
 	collection *Collection
 	parameters searchParameters
 	output     projection
+	isForNode  bool
 	// These are derived from output.
 	maxRowCount int
 	outputNames []string
@@ -165,6 +165,9 @@ func (p *searchPlan) encodeResult(result SearchResult) (response *milvuspb.Searc
 		Topks:            make([]int64, len(result.HitCounts)),
 		OutputFields:     p.outputNames,
 		PrimaryFieldName: schema.FindPrimaryKey(getSchema(p.collection)).GetName(),
+	}
+	if p.isForNode && p.parameters.roundDecimal > 0 {
+		adjustNodeScores(data.Scores, p.parameters.roundDecimal)
 	}
 	for index, hitCount := range result.HitCounts {
 		data.Topks[index] = int64(hitCount)
