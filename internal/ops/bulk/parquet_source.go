@@ -47,9 +47,14 @@ func (a *boundedAllocator) Reallocate(size int, buffer []byte) []byte {
 	return a.GoAllocator.Reallocate(size, buffer)
 }
 
-// recoverDecoderPanic is deferred around calls to the Parquet library, which panics on some damaged files.
+// recoverDecoderPanic is deferred around calls to the Parquet library, which panics on some damaged files and on
+// encodings that it lacks.
 func recoverDecoderPanic(err *error) {
-	if cause := recover(); cause != nil {
+	switch cause := recover(); cause {
+	case nil:
+	case "unimplemented encoding type":
+		*err = errors.New("the Parquet encoding is not supported for this type; write the column with PLAIN, or see --ignore")
+	default:
 		*err = fmt.Errorf("the Parquet file is damaged: %v", cause)
 	}
 }
@@ -200,7 +205,8 @@ func (s *parquetSource) estimateRowBytes() error {
 	return nil
 }
 
-func readArray(reader *pqarrow.ColumnReader, rowCount int) (arrow.Array, error) {
+func readArray(reader *pqarrow.ColumnReader, rowCount int) (_ arrow.Array, err error) {
+	defer recoverDecoderPanic(&err)
 	chunked, err := reader.NextBatch(int64(rowCount))
 	if err != nil {
 		return nil, err

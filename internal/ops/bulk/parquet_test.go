@@ -11,6 +11,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/flight"
 	"github.com/apache/arrow-go/v18/arrow/memory"
+	"github.com/apache/arrow-go/v18/parquet"
 	"github.com/apache/arrow-go/v18/parquet/pqarrow"
 	"github.com/stretchr/testify/require"
 
@@ -141,4 +142,28 @@ func TestParquetExportHoldsMorePagesThanAFileHasRowGroups(t *testing.T) {
 	input, err := newParquetSource(bytes.NewReader(file.Bytes()), &ImportOptions{})
 	require.NoError(t, err)
 	require.EqualValues(t, pageCount, input.rowCount)
+}
+
+func TestUnsupportedEncodingIsRefusedByColumnAndNotAsDamage(t *testing.T) {
+	arrowSchema := arrow.NewSchema([]arrow.Field{
+		{Name: "id", Type: arrow.PrimitiveTypes.Int64},
+		{Name: "vector", Type: arrow.ListOf(arrow.PrimitiveTypes.Float32)},
+		{Name: "price", Type: &arrow.Decimal128Type{Precision: 20, Scale: 2}},
+	}, nil)
+	batch, _, err := array.RecordFromJSON(memory.DefaultAllocator, arrowSchema,
+		strings.NewReader(`[{"id": 1, "vector": [1, 2], "price": "19.99"}]`))
+	require.NoError(t, err)
+	var file bytes.Buffer
+	writer, err := pqarrow.NewFileWriter(arrowSchema, &file, parquet.NewWriterProperties(parquet.WithDictionaryDefault(false),
+		parquet.WithEncodingFor("price", parquet.Encodings.ByteStreamSplit)), pqarrow.DefaultWriterProps())
+	require.NoError(t, err)
+	require.NoError(t, writer.Write(batch))
+	require.NoError(t, writer.Close())
+	// The library cannot write the encoding either. These are the Thrift fields of a page's value count and encoding.
+	encodeHeader := func(encoding parquet.Encoding) string { return string([]byte{0x15, 2, 0x15, 2 * byte(encoding)}) }
+	original := encodeHeader(parquet.Encodings.ByteStreamSplit)
+	require.Equal(t, 1, strings.Count(file.String(), original))
+	content := strings.Replace(file.String(), original, encodeHeader(parquet.Encodings.DeltaByteArray), 1)
+	err = (&memoryService{}).importFile(t, writeInput(t, "rows.parquet", content))
+	require.ErrorContains(t, err, `column "price": the Parquet encoding is not supported`)
 }
