@@ -21,3 +21,6 @@ after the first page:
 | `id > -9223372036854775807` | 1 |
 
 The last one repeats a row, and is also the first page of a correct iteration with a batch size of 1. So the server cannot fix this.
+
+Another tester found that the query iterator sends its `offset` with every page, and returned the keys 1, 2, 4, 5, 1, 2 of six unchanged rows. Its second page had the same 46 bytes as a plain query
+with that filter and offset. `node_query_iterator_repeats_offset` in `test/knownbugs` is the expected failure.

@@ -18,4 +18,6 @@ since each ran on its own cluster:
 
 The server refuses the request if the lengths do not add up.
 
-**Test.** `node_changes_invalid_values` in `test/knownbugs`, an expected failure.
+A third tester found that pymilvus also concatenates vectors, and sends null for a NaN or an infinity in JSON. An upsert with such vectors and an infinity had the same 178 bytes as one with the stored values.
+
+**Tests.** `node_changes_invalid_values` and `pymilvus_changes_invalid_values` in `test/knownbugs`, expected failures.

@@ -1,0 +1,12 @@
+# BUG-819: a field named `score` replaces the score of a Node hit
+
+**Finder.** An independent tester (a model) of the clients.
+
+**Symptom.** All 200 hits had the field's value in `score`. a3fa6a5 does the same.
+
+**Cause.** The SDK 2.6.17 puts the score and the output fields into one object, and requests every field by default. The response has both values.
+
+**No fix is possible in the server.** A program that reads the field from `hit.score` works, and makes the same call as one that expects the similarity.
+A refusal, or a response without the field, would break the first.
+
+**Test.** `node_field_hides_score` in `test/knownbugs`, an expected failure.
