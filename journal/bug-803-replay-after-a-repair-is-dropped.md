@@ -14,6 +14,10 @@
 collections that had lost nothing. Now a chunk's intact index selects the collections, and a tombstone file whose chunks are all in the log gets no mark.
 The next tester found that a partly saved chunk then lost the request IDs of its unmarked collections. It keeps them (`TestPartlySavedChunkKeepsItsRequestIDs`).
 
-**Tests.** `TestIntactIndexNamesTheCollectionsThatARepairAffects`, `TestKeyedWriteAppliesOnceAfterEachLoss`, `TestOnlyARepairThatLosesWritesChangesTheLossMark`.
+**Second fix.** With the mark alone, the resend of a saved write applied twice. The record now keeps its last 64 marks, and a proxy first looks for a keyed write under each. If a log has it,
+the call writes nothing and reports an unknown outcome, since that write may be saved or lost. The remedies of one kind share one mark.
 
-**Cost.** A keyed resend across such a repair can apply twice (`TestKnownBugResendOfASavedWriteAppliesAgainAfterALoss`). An unknown outcome for keys from before the mark is untried. Afterwards, released proxies and these do not recognize each other's keyed writes to that collection.
+**Tests.** `TestKeyedResendAcrossARepairWithALossWritesNothing` runs real processes, and fails without the second fix. Also `TestKeyedWriteFromBeforeALossIsNeitherAppliedNorAcknowledged`,
+`TestIntactIndexNamesTheCollectionsThatARepairAffects`, `TestOnlyARepairThatLosesWritesChangesTheLossMark` and `TestRemovalOfSeveralSegmentsChangesTheLossMarkOnce`.
+
+**Cost.** A replay needs new keys. Each keyed write to a collection that has had a loss takes one more lookup per former mark and log, permanently. Released proxies and these do not recognize each other's keyed writes to that collection.

@@ -10,7 +10,7 @@ import (
 )
 
 // planFileRemoval is the remedy for a segment or tombstone file of which no query node has a copy.
-func (a *Auditor) planFileRemoval(collectionID uint64, damage catalog.Damage) remedy {
+func (a *Auditor) planFileRemoval(collectionID uint64, damage catalog.Damage, marker *lossMarker) remedy {
 	r, users := newRemedy(damage), "the collection and its snapshots"
 	r.LosesData = true
 	if damage.Reference.Use == catalog.UseSnapshot {
@@ -34,7 +34,7 @@ func (a *Auditor) planFileRemoval(collectionID uint64, damage catalog.Damage) re
 			if damage.Reference.Use == catalog.UseSnapshot {
 				return nil
 			}
-			return a.cluster.Mirror.MarkLoss(ctx, collectionID)
+			return marker.markLoss(ctx)
 		}
 		if segment == nil {
 			return a.replaceTombstoneFile(ctx, collectionID, damage.Key, markLoss)

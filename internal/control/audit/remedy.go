@@ -90,26 +90,27 @@ func (a *Auditor) planRemedies(collectionID uint64) (remedies []remedy) {
 		return nil
 	}
 	records := a.cluster.Mirror.GetCollectionRecords(collectionID)
+	marker := &lossMarker{mirror: a.cluster.Mirror, collectionID: collectionID}
 	for _, damage := range damages {
-		r := a.planRemedy(records, damage)
+		r := a.planRemedy(records, damage, marker)
 		r.CollectionName = records.Name
 		remedies = append(remedies, r)
 	}
 	return remedies
 }
 
-func (a *Auditor) planRemedy(records catalog.CollectionRecords, damage catalog.Damage) remedy {
+func (a *Auditor) planRemedy(records catalog.CollectionRecords, damage catalog.Damage, marker *lossMarker) remedy {
 	r := newRemedy(damage)
 	switch {
 	case damage.Copy != nil && damage.HasDiverged && damage.Key != catalog.FormatCollectionKey(records.ID):
-		return a.addLossMark(records.ID, a.planRestoration(damage, damage.Copy))
+		return marker.addLossMark(a.planRestoration(damage, damage.Copy))
 	case damage.Copy != nil:
 		return a.planRestoration(damage, damage.Copy)
 	case damage.Kind == catalog.DamageCodebookEntry || damage.IsDerived():
 		r.Remedy = "index the affected segments again; loses nothing"
 		r.apply = func(ctx context.Context) error { return a.removeIndexes(ctx, records.ID, damage) }
 	case damage.Kind == catalog.DamageFile:
-		return a.planFileRemoval(records.ID, damage)
+		return a.planFileRemoval(records.ID, damage, marker)
 	case damage.Kind == catalog.DamageSnapshotReference:
 		r.Remedy, r.LosesData = fmt.Sprintf("drop snapshot %q; loses that snapshot", damage.SnapshotName), true
 		r.apply = func(ctx context.Context) error { return a.dropSnapshot(ctx, records.Snapshots[damage.SnapshotName]) }
@@ -121,7 +122,7 @@ func (a *Auditor) planRemedy(records catalog.CollectionRecords, damage catalog.D
 		r.Remedy = "none: the collection's record is older than a split, and no copy exists. Restore the record " +
 			"from the bucket's version history or a backup"
 	default:
-		return a.planShardRestart(records, damage)
+		return a.planShardRestart(records, damage, marker)
 	}
 	return r
 }
@@ -135,7 +136,7 @@ func hasLaterShards(records catalog.CollectionRecords) bool {
 }
 
 // planShardRestart is the remedy for a manifest of which no copy is recent enough.
-func (a *Auditor) planShardRestart(records catalog.CollectionRecords, damage catalog.Damage) remedy {
+func (a *Auditor) planShardRestart(records catalog.CollectionRecords, damage catalog.Damage, marker *lossMarker) remedy {
 	if !records.IsLiveShard(damage.ShardID) {
 		r := a.planRestoration(damage, &seguepb.Manifest{Sealed: true})
 		r.Remedy, r.LosesData = "create an empty manifest, and drop the snapshots that used it; loses those snapshots", true
@@ -160,16 +161,33 @@ func (a *Auditor) planShardRestart(records catalog.CollectionRecords, damage cat
 		r.Remedy += fmt.Sprintf(". Saves the later writes; loses the shard's writes and deletes in chunks [%d, %d), and "+
 			"deletes the files that hold them. To keep them, restore the manifest's last version instead",
 			flushSequence, trimPoint)
-		return a.addLossMark(records.ID, r)
+		return marker.addLossMark(r)
 	}
 	return r
 }
 
+// lossMarker changes a collection's loss mark once for the remedies of one plan, between which the collection refuses
+// writes. Each former mark costs a keyed write one lookup.
+type lossMarker struct {
+	mirror       *catalog.Mirror
+	collectionID uint64
+	isMarked     bool
+}
+
+func (m *lossMarker) markLoss(ctx context.Context) error {
+	if m.isMarked {
+		return nil
+	}
+	err := m.mirror.MarkLoss(ctx, m.collectionID)
+	m.isMarked = err == nil
+	return err
+}
+
 // addLossMark makes r change the collection's loss mark first, so that a failure of the leader cannot omit it.
-func (a *Auditor) addLossMark(collectionID uint64, r remedy) remedy {
+func (m *lossMarker) addLossMark(r remedy) remedy {
 	apply := r.apply
 	r.apply = func(ctx context.Context) error {
-		if err := a.cluster.Mirror.MarkLoss(ctx, collectionID); err != nil {
+		if err := m.markLoss(ctx); err != nil {
 			return err
 		}
 		return apply(ctx)

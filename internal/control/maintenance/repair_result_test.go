@@ -46,3 +46,16 @@ func TestRepairReportsNoDamageOnlyAfterALostTrimPointIsRewritten(t *testing.T) {
 		require.Equal(t, expected, c.getTrimPoint())
 	})
 }
+
+func TestRemovalOfSeveralSegmentsChangesTheLossMarkOnce(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		c.insertAndFlush(c.createCollection("c", 3, noMetric), 0, 300)
+		// The trim prevents a reconstruction from the log.
+		time.Sleep(time.Minute)
+		for _, manifest := range c.mirror.GetCollectionRecords(1).Manifests {
+			c.replaceObject(catalog.ListSegmentFiles(manifest.GetContents().GetSegments()[0])[0].GetKey(), nil)
+		}
+		require.Len(t, c.repair().GetRepaired(), 3)
+		require.Equal(t, []string{""}, catalog.ListFormerLossMarks(c.mirror.GetCollection(1)))
+	})
+}

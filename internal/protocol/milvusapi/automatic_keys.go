@@ -89,6 +89,9 @@ func (s *Server) insertWithAutomaticKeys(
 	generator := keyGenerator{field: schema.FindPrimaryKey(getSchema(collection)), rowCount: rowCount}
 	callKey := findIdempotencyKey(ctx, collection)
 	if callKey != "" {
+		if err := s.checkWritesBeforeLosses(ctx, collection, request.Mutation); err != nil {
+			return err
+		}
 		request.ResendID = deriveResendID(callKey, collection, request.Mutation)
 		shards := collection.GetCollection().GetShards()
 		generator.hashRanges = listLogRanges(shards, schema.HashKey(request.ResendID[:]))

@@ -19,6 +19,9 @@ var ErrKeyHoldsOtherValues = NewError(ErrAlreadyExists, "a key of the request ho
 
 // writeUnlessRowsDiffer writes mutation if each of its keys is unused or holds an equal row.
 func (s *Server) writeUnlessRowsDiffer(ctx context.Context, collection *Collection, mutation record.Mutation) error {
+	if err := s.checkWritesBeforeLosses(ctx, collection, mutation); err != nil {
+		return err
+	}
 	request := &WriteRequest{
 		Collection: collection, Mutation: mutation,
 		ResendID: deriveResendID(findIdempotencyKey(ctx, collection), collection, mutation),

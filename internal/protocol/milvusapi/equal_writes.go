@@ -98,6 +98,10 @@ func (s *Server) writeDeletePage(
 	if callKey != "" {
 		request.ContentHash = hashContent(callKey+":"+string(encodedFilter), request.Collection, request.Mutation)
 		request.ExcludedContentHashes = []uint64{request.ContentHash}
+		for _, formerKey := range listKeysBeforeLosses(ctx, request.Collection) {
+			request.ExcludedContentHashes = append(request.ExcludedContentHashes,
+				hashContent(formerKey+":"+string(encodedFilter), request.Collection, request.Mutation))
+		}
 		result, err = s.backend.Write(ctx, request)
 	} else {
 		content := record.Mutation{Operation: record.Delete, Rows: column.Batch{{}, {Data: encodedFilter}}}

@@ -33,7 +33,7 @@ func getHeader(ctx context.Context, name string) string {
 }
 
 // findIdempotencyKey returns the call key that the application has set, or "". A repair that loses writes changes it,
-// so that their replay applies.
+// so that a log does not acknowledge their resends.
 func findIdempotencyKey(ctx context.Context, collection *Collection) string {
 	lossMark := catalog.GetLossMark(collection.GetCollection())
 	if key := getHeader(ctx, "idempotency-key"); key != "" {
@@ -65,6 +65,9 @@ func findNodeCallKey(ctx context.Context) string {
 func (s *Server) writeResendable(ctx context.Context, collection *Collection, mutation record.Mutation) error {
 	request := &WriteRequest{Collection: collection, Mutation: mutation}
 	if callKey := findIdempotencyKey(ctx, collection); callKey != "" {
+		if err := s.checkWritesBeforeLosses(ctx, collection, mutation); err != nil {
+			return err
+		}
 		request.ResendID = deriveResendID(callKey, collection, mutation)
 	} else if callKey := findNodeCallKey(ctx); callKey != "" {
 		return s.writeForNode(ctx, callKey, request)

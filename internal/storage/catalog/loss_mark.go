@@ -3,15 +3,29 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
+	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-const lossMarkAttribute = "catalog.loss_mark"
+const (
+	lossMarkAttribute = "catalog.loss_mark"
+	// formerLossMarksAttribute has the replaced marks, separated by commas. A collection's first mark is empty.
+	formerLossMarksAttribute = "catalog.former_loss_marks"
+	maxFormerLossMarkCount   = 64
+)
 
 // GetLossMark returns a value that changes before each repair that loses writes of a collection, or "".
 func GetLossMark(record *seguepb.CollectionRecord) string {
 	return string(record.GetAttributes()[lossMarkAttribute])
+}
+
+// ListFormerLossMarks returns the earlier results of GetLossMark, oldest first.
+func ListFormerLossMarks(record *seguepb.CollectionRecord) []string {
+	if GetLossMark(record) == "" {
+		return nil
+	}
+	return strings.Split(string(record.GetAttributes()[formerLossMarksAttribute]), ",")
 }
 
 // ChangeLossMark gives record a new loss mark.
@@ -19,6 +33,9 @@ func ChangeLossMark(record *seguepb.CollectionRecord) {
 	if record.Attributes == nil {
 		record.Attributes = map[string][]byte{}
 	}
+	marks := append(ListFormerLossMarks(record), GetLossMark(record))
+	marks = marks[max(0, len(marks)-maxFormerLossMarkCount):]
+	record.Attributes[formerLossMarksAttribute] = []byte(strings.Join(marks, ","))
 	record.Attributes[lossMarkAttribute] = []byte(rand.Text())
 }
 
