@@ -50,6 +50,15 @@ On real processes, all ten nodes refused a replica that lacked a write from 1.5 
 
 **Cost.** Four reads of etcd per second, and up to four small writes. One listing per log in a start at a new endpoint.
 
+## A replica with an outdated collection record
+
+A change of a setting or a schema can leave the directory and the logs as they are, so a replica without it passed. The leader now also keeps the revision of each named collection's record, in an etcd value of its own.
+A missing or corrupt record passes: it is purged, or its repair needs running nodes.
+
+**Tests.** `TestReplicaWithAnOutdatedCollectionRecordIsRefused` and `TestLeaderStoresTheCollectionRevisionsInEtcd` fail without the fix.
+
+**Cost.** One write to etcd of about 7 bytes per collection after a record changes, at most four per second. One GET per collection in a start at a new endpoint.
+
 ## What remains
 
 While no other node runs, three kinds of copy pass. Each gives a node the same responses as a correct start, so no check can separate them.
@@ -61,7 +70,7 @@ While no other node runs, three kinds of copy pass. Each gives a node the same r
 | With the same name and modification times, and with every change that etcd has recorded | A new address of the store, after a crash at the time of the copy |
 
 The last kind can lack the writes of about the last second, or of an outage of etcd or of the coordinators. etcd cannot cover each write, since writes must continue without it.
-The check also reads only the last chunk of each log, and no collection record or manifest. A replica with a gap before that chunk starts, and the audits treat the gap as damage.
+The check also reads only the last chunk of each log, and no manifest. A replica with a gap before that chunk starts, and the audits treat the gap as damage.
 
 **A failed attempt.** Refusing every unknown endpoint refused the last kind, and also a cluster whose store had only changed its address:
 `TestBucketIsAcceptedAfterARestoreInPlaceAndThroughAnotherEndpoint` failed. A standalone node never has a witness, so each such change would stop it.

@@ -1891,8 +1891,10 @@ type BucketProgress struct {
 	DirectoryRevision uint64   `protobuf:"varint,3,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
 	// By log; 0 until its owner has reported.
 	LogEndSequences []uint64 `protobuf:"varint,4,rep,packed,name=log_end_sequences,json=logEndSequences,proto3" json:"log_end_sequences,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// By collection ID. It changes rarely and can be large, so it is stored in an etcd value of its own.
+	CollectionRevisions map[uint64]uint64 `protobuf:"bytes,5,rep,name=collection_revisions,json=collectionRevisions,proto3" json:"collection_revisions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BucketProgress) Reset() {
@@ -1949,6 +1951,13 @@ func (x *BucketProgress) GetDirectoryRevision() uint64 {
 func (x *BucketProgress) GetLogEndSequences() []uint64 {
 	if x != nil {
 		return x.LogEndSequences
+	}
+	return nil
+}
+
+func (x *BucketProgress) GetCollectionRevisions() map[uint64]uint64 {
+	if x != nil {
+		return x.CollectionRevisions
 	}
 	return nil
 }
@@ -2412,12 +2421,16 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x13has_lost_query_node\x18\x06 \x01(\bR\x10hasLostQueryNode\x12)\n" +
 	"\x0ehas_query_peer\x18\a \x01(\bH\x00R\fhasQueryPeer\x88\x01\x01\x12'\n" +
 	"\x0fcoordinator_ids\x18\b \x03(\tR\x0ecoordinatorIdsB\x11\n" +
-	"\x0f_has_query_peer\"\xbf\x01\n" +
+	"\x0f_has_query_peer\"\xea\x02\n" +
 	"\x0eBucketProgress\x12'\n" +
 	"\x0fendpoint_hashes\x18\x01 \x03(\x06R\x0eendpointHashes\x12)\n" +
 	"\x10cluster_revision\x18\x02 \x01(\x04R\x0fclusterRevision\x12-\n" +
 	"\x12directory_revision\x18\x03 \x01(\x04R\x11directoryRevision\x12*\n" +
-	"\x11log_end_sequences\x18\x04 \x03(\x04R\x0flogEndSequences\"\xaf\x01\n" +
+	"\x11log_end_sequences\x18\x04 \x03(\x04R\x0flogEndSequences\x12a\n" +
+	"\x14collection_revisions\x18\x05 \x03(\v2..segue.BucketProgress.CollectionRevisionsEntryR\x13collectionRevisions\x1aF\n" +
+	"\x18CollectionRevisionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x01\n" +
 	"\n" +
 	"GraceTimes\x12D\n" +
 	"\vcollections\x18\x01 \x03(\v2\".segue.GraceTimes.CollectionsEntryR\vcollections\x1a[\n" +
@@ -2469,7 +2482,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(*VersionRange)(nil),            // 1: segue.VersionRange
@@ -2507,82 +2520,84 @@ var file_seguepb_control_proto_goTypes = []any{
 	nil,                             // 33: segue.CreateCollectionRequest.AttributesEntry
 	nil,                             // 34: segue.AlterCollectionRequest.AttributesEntry
 	nil,                             // 35: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 36: segue.GraceTimes.CollectionsEntry
-	nil,                             // 37: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 38: segue.LogReport
-	(*ClusterRecord)(nil),           // 39: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 40: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 41: segue.CollectionRecord
-	(*Manifest)(nil),                // 42: segue.Manifest
-	(*PathStep)(nil),                // 43: segue.PathStep
-	(*Schema)(nil),                  // 44: segue.Schema
-	(*Segment)(nil),                 // 45: segue.Segment
-	(*Shard)(nil),                   // 46: segue.Shard
-	(Metric)(0),                     // 47: segue.Metric
+	nil,                             // 36: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 37: segue.GraceTimes.CollectionsEntry
+	nil,                             // 38: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 39: segue.LogReport
+	(*ClusterRecord)(nil),           // 40: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 41: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 42: segue.CollectionRecord
+	(*Manifest)(nil),                // 43: segue.Manifest
+	(*PathStep)(nil),                // 44: segue.PathStep
+	(*Schema)(nil),                  // 45: segue.Schema
+	(*Segment)(nil),                 // 46: segue.Segment
+	(*Shard)(nil),                   // 47: segue.Shard
+	(Metric)(0),                     // 48: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	27, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
 	28, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	2,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	4,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	38, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
+	39, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
 	29, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
 	25, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
 	30, // 7: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	39, // 8: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	40, // 9: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	40, // 8: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	41, // 9: segue.NodeDirective.logs:type_name -> segue.LogAssignment
 	6,  // 10: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
 	9,  // 11: segue.NodeDirective.routing:type_name -> segue.Routing
-	41, // 12: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	42, // 13: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	42, // 12: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	43, // 13: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
 	7,  // 14: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
 	8,  // 15: segue.FilterUses.uses:type_name -> segue.FilterUse
 	0,  // 16: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	43, // 17: segue.FilterUse.path:type_name -> segue.PathStep
+	44, // 17: segue.FilterUse.path:type_name -> segue.PathStep
 	10, // 18: segue.Routing.collections:type_name -> segue.CollectionRoute
 	31, // 19: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
 	32, // 20: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	41, // 21: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	42, // 21: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
 	11, // 22: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	44, // 23: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	45, // 23: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
 	33, // 24: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
 	34, // 25: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
 	35, // 26: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	45, // 27: segue.CollectionState.segments:type_name -> segue.Segment
+	46, // 27: segue.CollectionState.segments:type_name -> segue.Segment
 	25, // 28: segue.Assignment.shards:type_name -> segue.ShardAssignment
 	26, // 29: segue.Assignment.drains:type_name -> segue.DrainRecord
-	36, // 30: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	37, // 31: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	46, // 32: segue.ShardAssignment.shard:type_name -> segue.Shard
-	2,  // 33: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	1,  // 34: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	1,  // 35: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	7,  // 36: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	47, // 37: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	24, // 38: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	3,  // 39: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	12, // 40: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	14, // 41: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	15, // 42: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	16, // 43: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	17, // 44: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	19, // 45: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	19, // 46: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	19, // 47: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	5,  // 48: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	13, // 49: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	18, // 50: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	18, // 51: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	18, // 52: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	18, // 53: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	20, // 54: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	20, // 55: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	20, // 56: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	48, // [48:57] is the sub-list for method output_type
-	39, // [39:48] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	36, // 30: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	37, // 31: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	38, // 32: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	47, // 33: segue.ShardAssignment.shard:type_name -> segue.Shard
+	2,  // 34: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	1,  // 35: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	1,  // 36: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 37: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	48, // 38: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	24, // 39: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	3,  // 40: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	12, // 41: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	14, // 42: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	15, // 43: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	16, // 44: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	17, // 45: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	19, // 46: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	19, // 47: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	19, // 48: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	5,  // 49: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	13, // 50: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	18, // 51: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	18, // 52: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	18, // 53: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	18, // 54: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	20, // 55: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	20, // 56: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	20, // 57: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	49, // [49:58] is the sub-list for method output_type
+	40, // [40:49] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -2603,7 +2618,7 @@ func file_seguepb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -14,16 +15,15 @@ import (
 // BucketProgressValue names the seguepb.BucketProgress that the leader keeps in etcd.
 const BucketProgressValue = "bucket-progress"
 
+// CollectionProgressValue names the seguepb.BucketProgress that has only the revisions of the collection records.
+const CollectionProgressValue = "collection-progress"
+
 // checkBucketProgress returns ErrBucketCopy if the bucket lacks a change that a leader has recorded in etcd. It
 // accepts any bucket at an endpoint of that leader's nodes, where a backup may have been restored in place.
 func (p *process) checkBucketProgress(ctx context.Context) error {
-	data, err := p.env.Membership.GetValue(ctx, BucketProgressValue)
-	if data == nil {
+	progress, err := p.readProgress(ctx, BucketProgressValue)
+	if progress == nil {
 		return err
-	}
-	progress := &seguepb.BucketProgress{}
-	if err := proto.Unmarshal(data, progress); err != nil {
-		return fmt.Errorf("decode the etcd value %q: %w", BucketProgressValue, err)
 	}
 	if slices.Contains(progress.GetEndpointHashes(), hashEndpoint(p.config.S3.Endpoint)) {
 		return nil
@@ -36,11 +36,51 @@ func (p *process) checkBucketProgress(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := p.checkCollectionRevisions(ctx); err != nil {
+		return err
+	}
 	cluster, err := p.env.Catalog.ReadCluster(ctx)
 	if err == nil && cluster.GetHeader().GetRevision() < progress.GetClusterRevision() {
 		return newOutdatedCopyError(fmt.Sprintf("revision %d of the cluster record", progress.GetClusterRevision()))
 	}
 	return err
+}
+
+// readProgress returns nil if etcd has no value with name.
+func (p *process) readProgress(ctx context.Context, name string) (*seguepb.BucketProgress, error) {
+	data, err := p.env.Membership.GetValue(ctx, name)
+	if data == nil {
+		return nil, err
+	}
+	progress := &seguepb.BucketProgress{}
+	if err := proto.Unmarshal(data, progress); err != nil {
+		return nil, fmt.Errorf("decode the etcd value %q: %w", name, err)
+	}
+	return progress, nil
+}
+
+// checkCollectionRevisions accepts a missing or corrupt record, which is purged or needs a repair by running nodes.
+func (p *process) checkCollectionRevisions(ctx context.Context) error {
+	const readConcurrency = 64
+	progress, err := p.readProgress(ctx, CollectionProgressValue)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readConcurrency)
+	for collectionID, revision := range progress.GetCollectionRevisions() {
+		group.Go(func() error {
+			record, err := p.env.Catalog.ReadCollection(ctx, collectionID)
+			if catalog.IsUnreadable(err) {
+				return nil
+			}
+			if err == nil && record.GetHeader().GetRevision() < revision {
+				return newOutdatedCopyError(fmt.Sprintf("revision %d of the record of collection %d", revision, collectionID))
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // checkDirectoryRevision accepts a missing or corrupt directory, whose repair needs running nodes.

@@ -61,6 +61,27 @@ func TestReplicaOfTheBucketIsRefusedUnlessItHasEveryRecordedChange(t *testing.T)
 	f.waitForStart()
 }
 
+func TestReplicaWithAnOutdatedCollectionRecordIsRefused(t *testing.T) {
+	f := newReplicaFixture(t)
+	mirror, err := catalog.LoadMirror(t.Context(), f.bucket, 2)
+	require.NoError(t, err)
+	changeRecord := func() {
+		_, err := mirror.UpdateCollection(t.Context(), 1, func(*seguepb.CollectionRecord) error { return nil })
+		require.NoError(t, err)
+	}
+	changeRecord()
+	f.storeBucketProgress(&seguepb.BucketProgress{DirectoryRevision: 1})
+	// Collection 2 has been purged since.
+	data, err := proto.Marshal(&seguepb.BucketProgress{CollectionRevisions: map[uint64]uint64{1: 2, 2: 5}})
+	require.NoError(t, err)
+	require.NoError(t, f.registry.PutValue(t.Context(), CollectionProgressValue, data))
+	f.addNode(f.config.ID).requireRefusal(ErrBucketCopy, "it lacks revision 2 of the record of collection 1")
+
+	changeRecord()
+	f.startNode()
+	f.waitForStart()
+}
+
 func TestBucketThatIsRestoredInPlaceIsAcceptedWithTheSameEtcd(t *testing.T) {
 	f := newReplicaFixture(t)
 	f.storeBucketProgress(&seguepb.BucketProgress{

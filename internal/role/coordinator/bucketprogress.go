@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -32,6 +33,13 @@ func (t *term) storeBucketProgress() error {
 	if err != nil {
 		return err
 	}
+	if data == nil {
+		// etcd may have come back empty.
+		t.storedCollectionRevisions = nil
+	}
+	if err := t.storeCollectionRevisions(); err != nil {
+		return err
+	}
 	progress, ownHash := t.scheduler.getBucketProgress(), t.registration.GetBucketEndpointHash()
 	progress.ClusterRevision = t.keeper.GetCluster().GetHeader().GetRevision()
 	progress.DirectoryRevision = t.mirror.GetDirectory().GetHeader().GetRevision()
@@ -49,6 +57,28 @@ func (t *term) storeBucketProgress() error {
 		return err
 	}
 	return t.registry.PutValue(t.ctx, node.BucketProgressValue, data)
+}
+
+// storeCollectionRevisions stores node.CollectionProgressValue if it has changed. After a failure it stores it again.
+func (t *term) storeCollectionRevisions() error {
+	revisions := map[uint64]uint64{}
+	for _, collectionID := range t.mirror.GetDirectory().GetCollections() {
+		if record := t.mirror.GetCollection(collectionID); record != nil {
+			revisions[collectionID] = record.GetHeader().GetRevision()
+		}
+	}
+	if t.storedCollectionRevisions != nil && maps.Equal(revisions, t.storedCollectionRevisions) {
+		return nil
+	}
+	t.storedCollectionRevisions = nil
+	data, err := proto.Marshal(&seguepb.BucketProgress{CollectionRevisions: revisions})
+	if err == nil {
+		err = t.registry.PutValue(t.ctx, node.CollectionProgressValue, data)
+	}
+	if err == nil {
+		t.storedCollectionRevisions = revisions
+	}
+	return err
 }
 
 // getBucketProgress returns the reported ends of the logs, and the endpoints of the live nodes.

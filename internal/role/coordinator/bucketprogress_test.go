@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -37,4 +38,26 @@ func TestLeaderStoresTheBucketProgressInEtcd(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLeaderStoresTheCollectionRevisionsInEtcd(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		items := c.createCollection("items", 1)
+		requireCurrentRevision := func() {
+			time.Sleep(time.Second)
+			progress := &seguepb.BucketProgress{}
+			data, err := c.GetValue(c.ctx, node.CollectionProgressValue)
+			require.NoError(c, err)
+			require.NoError(c, proto.Unmarshal(data, progress))
+			revision := c.getTerm().mirror.GetCollection(items).GetHeader().GetRevision()
+			require.Equal(c, map[uint64]uint64{items: revision}, progress.GetCollectionRevisions())
+		}
+		requireCurrentRevision()
+		_, err := c.getLeader().AlterCollection(c.ctx, &seguepb.AlterCollectionRequest{CollectionId: items, ReplicaCount: 1})
+		require.NoError(c, err)
+		requireCurrentRevision()
+		c.runLocked(func() { clear(c.values) })
+		requireCurrentRevision()
+	})
 }

@@ -48,6 +48,8 @@ type term struct {
 	editor     *catalogEditor
 	// gateHints asks for an early read of the cluster record.
 	gateHints chan struct{}
+	// storedCollectionRevisions is nil unless etcd is known to have them. Only recordBucketProgress uses it.
+	storedCollectionRevisions map[uint64]uint64
 }
 
 // startTerm acquires an epoch, stores it in every record, and starts the term's loops.
