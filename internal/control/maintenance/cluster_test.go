@@ -111,6 +111,8 @@ type testCluster struct {
 	prefetched     map[string]bool
 	// listUnknownNodes, if set, returns the registrations in etcd that ListNodes omits.
 	listUnknownNodes func() []*seguepb.NodeRegistration
+	// listingError is the result of a listing of etcd without listUnknownNodes.
+	listingError error
 	// cachedFiles is the cache of the query node, by key.
 	cachedFiles map[string][]byte
 	// staleListing, if set, answers the listings of the leaders.
@@ -240,7 +242,7 @@ func (c *testCluster) listRegistrations(context.Context) ([]*seguepb.NodeRegistr
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.listUnknownNodes == nil {
-		return nil, nil
+		return nil, c.listingError
 	}
 	return c.listUnknownNodes(), nil
 }

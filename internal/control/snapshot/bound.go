@@ -18,7 +18,7 @@ import (
 type ListRegistrationsFunc func(context.Context) ([]*seguepb.NodeRegistration, error)
 
 // holdLowerBound keeps conversion from raising converted_generation until release has been called and a step has
-// seen the restored collection.
+// seen the restored collection or the dropped snapshot.
 func (s *Service) holdLowerBound() (release func()) {
 	s.cluster.Mutex.Lock()
 	defer s.cluster.Mutex.Unlock()

@@ -43,10 +43,10 @@ func (s *Service) RestoreSnapshot(ctx context.Context, request *seguepb.Snapshot
 		return cmp.Or(catalog.CheckNameIsFree(directory, target, 0), catalog.ErrUnchanged)
 	})
 	if err != nil {
-		return nil, s.convertOperationError(err)
+		return nil, s.convertOperationError(ctx, err)
 	}
 	if err := s.restoreSnapshot(ctx, snapshot, target); err != nil {
-		return nil, s.convertOperationError(err)
+		return nil, s.convertOperationError(ctx, err)
 	}
 	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(name, snapshot)}}, nil
 }

@@ -4,6 +4,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"regexp"
 	"slices"
@@ -70,9 +71,13 @@ func (s *Service) isSnapshotInUse(snapshotID string) bool {
 }
 
 // convertOperationError is state.ConvertError for a context of beginOperation.
-func (s *Service) convertOperationError(err error) error {
+func (s *Service) convertOperationError(ctx context.Context, err error) error {
 	if s.cluster.Context.Err() != nil {
 		return state.ErrStopped
+	}
+	if ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
+		// A request to etcd or the bucket has timed out, and the caller can still retry.
+		return status.Error(codes.Unavailable, err.Error())
 	}
 	return state.ConvertError(err)
 }
@@ -89,7 +94,7 @@ func (s *Service) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotR
 		if err := s.DropIncompleteSnapshots(cleanupContext); err != nil {
 			s.cluster.Logger.Warn("an incomplete snapshot remains until the next sweep", "snapshot", request.GetName(), "error", err)
 		}
-		return nil, s.convertOperationError(err)
+		return nil, s.convertOperationError(ctx, err)
 	}
 	return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{describeSnapshot(request.GetName(), snapshot)}}, nil
 }
@@ -204,6 +209,11 @@ func (s *Service) ListSnapshots(_ context.Context, request *seguepb.SnapshotRequ
 
 // DropSnapshot removes a snapshot and returns it. Garbage collection deletes its files later.
 func (s *Service) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+	// The fence precedes the drop, so that its failure has no effect. No further swap starts until the release.
+	defer s.holdLowerBound()()
+	if err := s.fenceConversionSwap(ctx); err != nil {
+		return nil, state.ConvertError(err)
+	}
 	var dropped *seguepb.Snapshot
 	_, err := s.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 		snapshot := directory.GetSnapshots()[request.GetName()]
@@ -219,9 +229,6 @@ func (s *Service) DropSnapshot(ctx context.Context, request *seguepb.SnapshotReq
 		catalog.MarkSnapshotDropping(directory, snapshot)
 		return nil
 	})
-	if err == nil {
-		err = s.fenceConversionSwap(ctx)
-	}
 	if err != nil {
 		return nil, state.ConvertError(err)
 	}

@@ -66,7 +66,7 @@ type Cluster struct {
 	ShardCount  int
 	// IsReconciled is set once the directory has every collection that the bucket had at the start of the term.
 	IsReconciled bool
-	// RestoreCount is the number of restores whose files Collections may not show yet.
+	// RestoreCount is the number of restores and drops of snapshots whose files Collections may not show yet.
 	RestoreCount int
 	// Logs has a constant length, which may be read without the mutex.
 	Logs []Log
