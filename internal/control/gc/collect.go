@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -184,6 +185,9 @@ func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error)
 		return Plan{}, err
 	}
 	plan := collection.collector.Plan(input, time.Now())
+	if input.PendingReferences != nil {
+		return Plan{}, s.deleteDespitePendingSwaps(ctx, collection, input, plan)
+	}
 	if s.deletesInheritedOrphan(input, plan) {
 		// An intent is deleted after its files, so the audit must follow this read.
 		if err := s.keepInheritedOrphans(ctx, collection, input, &plan); err != nil {
@@ -262,19 +266,21 @@ func (s *Service) readCollectionState(ctx context.Context, collection *collectio
 		input.Tasks = append(input.Tasks, attempt.Task)
 	}
 	s.cluster.Mutex.Unlock()
-	for _, collectionID := range []uint64{0, collection.ID} {
-		if err := s.cluster.Mirror.ResolvePendingSwaps(ctx, collectionID); err != nil {
-			return input, err
-		}
-		if err := s.cluster.Mirror.CheckIntact(collectionID); err != nil {
-			return input, err
-		}
-	}
-	if err := s.releaseSnapshots(ctx, collection.ID); err != nil {
+	err := s.resolveSwaps(ctx, collection.ID)
+	if errors.Is(err, catalog.ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded) {
+		input.PendingReferences = s.cluster.Mirror.IndexPendingReferences(collection.ID)
+	} else if err != nil {
 		return input, err
 	}
+	if err := cmp.Or(s.cluster.Mirror.CheckIntact(0), s.cluster.Mirror.CheckIntact(collection.ID)); err != nil {
+		return input, err
+	}
+	if input.PendingReferences == nil {
+		if err := s.releaseSnapshots(ctx, collection.ID); err != nil {
+			return input, err
+		}
+	}
 	input.CollectionRecords = s.cluster.Mirror.GetCollectionRecords(collection.ID)
-	var err error
 	input.Pins, err = s.readPins(input.CollectionRecords)
 	return input, err
 }
@@ -296,8 +302,7 @@ func (s *Service) readPins(records catalog.CollectionRecords) (map[uint32]uint64
 }
 
 func (s *Service) applyPlan(ctx context.Context, collection *collectionState, input Input, plan Plan) error {
-	deletedKeys, intentError := s.storeIntent(ctx, collection, input, plan)
-	if err := errors.Join(intentError, s.deleteFiles(ctx, collection.ID, deletedKeys)); err != nil {
+	if err := s.deletePlannedFiles(ctx, collection, input, plan); err != nil {
 		return err
 	}
 	if err := s.recordCheckpoint(ctx, collection, input, plan); err != nil {

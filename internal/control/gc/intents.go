@@ -2,8 +2,11 @@ package gc
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,14 +39,54 @@ func (s *Service) storeIntent(ctx context.Context, collection *collectionState, 
 		return plan.DeletedKeys, nil
 	}
 	fileKeys := slices.Sorted(maps.Keys(unlisted))
-	ctx, cancel := context.WithTimeout(ctx, intentTimeout)
+	putContext, cancel := context.WithTimeout(ctx, intentTimeout)
 	defer cancel()
-	intentKey, err := s.cluster.Env.Catalog.CreateDeletionIntent(ctx, collection.ID, fileKeys)
+	intentKey, err := s.cluster.Env.Catalog.CreateDeletionIntent(putContext, collection.ID, fileKeys)
 	if err != nil {
-		return slices.DeleteFunc(slices.Clone(plan.DeletedKeys), func(key string) bool { return unlisted[key] }), err
+		isUnlisted := func(key string) bool { return unlisted[key] }
+		// The error keeps the files in their manifests, so the next value in etcd has them too.
+		if slices.ContainsFunc(plan.DeletedKeys, isUnlisted) && s.storeEtcdIntent(ctx, input, fileKeys) == nil {
+			return plan.DeletedKeys, err
+		}
+		return slices.DeleteFunc(slices.Clone(plan.DeletedKeys), isUnlisted), err
 	}
 	collection.intents[intentKey] = fileKeys
 	return plan.DeletedKeys, nil
+}
+
+// formatEtcdIntentName names the intent that a full bucket has refused. Each term has its own, so that a deposed leader
+// cannot replace its successor's.
+func formatEtcdIntentName(collectionID, epoch uint64) string {
+	return fmt.Sprintf("deletions/%d/%d", collectionID, epoch)
+}
+
+func (s *Service) storeEtcdIntent(ctx context.Context, input Input, fileKeys []string) error {
+	return s.values.PutValue(ctx, formatEtcdIntentName(input.ID, input.Epoch), []byte(strings.Join(fileKeys, "\n")))
+}
+
+// readInheritedIntents returns the file keys of the bucket's intents, and of those in etcd from the term of the oldest
+// orphan in plan on. An earlier leader has deleted no file that such an orphan replaces.
+func (s *Service) readInheritedIntents(
+	ctx context.Context, collection *collectionState, input Input, plan *Plan,
+) ([]string, error) {
+	intents, err := s.cluster.Env.Catalog.ReadDeletionIntents(ctx, input.ID, collection.intents)
+	fileKeys, firstEpoch := slices.Concat(slices.Collect(maps.Values(intents))...), input.Epoch
+	for _, key := range input.SelectUnreferenced(plan.DeletedKeys) {
+		epoch, _, _ := catalog.ParseDataKey(key)
+		firstEpoch = min(firstEpoch, epoch)
+	}
+	for epoch := firstEpoch; epoch < input.Epoch && err == nil; epoch++ {
+		var value []byte
+		value, err = s.values.GetValue(ctx, formatEtcdIntentName(input.ID, epoch))
+		fileKeys = append(fileKeys, strings.Fields(string(value))...)
+	}
+	return fileKeys, err
+}
+
+// deletePlannedFiles deletes those of plan.DeletedKeys that have an intent or need none.
+func (s *Service) deletePlannedFiles(ctx context.Context, collection *collectionState, input Input, plan Plan) error {
+	deletedKeys, intentError := s.storeIntent(ctx, collection, input, plan)
+	return errors.Join(intentError, s.deleteFiles(ctx, collection.ID, deletedKeys))
 }
 
 // deleteFiles follows storeIntent, so every later leader finds the intent or no DELETE is sent.
@@ -76,14 +119,10 @@ func (s *Service) deleteAsLeader(ctx context.Context, keys []string) error {
 // keepInheritedOrphans removes them from plan if an intent lists a file that the records need. A record has then been
 // rolled back, and a late DELETE would leave the orphans with the last copy of the file's rows.
 func (s *Service) keepInheritedOrphans(ctx context.Context, collection *collectionState, input Input, plan *Plan) error {
-	intents, err := s.cluster.Env.Catalog.ReadDeletionIntents(ctx, input.ID, collection.intents)
+	fileKeys, err := s.readInheritedIntents(ctx, collection, input, plan)
 	references := input.IndexReferences()
 	isNeeded := func(key string) bool { return references[key].Use != catalog.UseNone }
-	isRolledBack := false
-	for _, fileKeys := range intents {
-		isRolledBack = isRolledBack || slices.ContainsFunc(fileKeys, isNeeded)
-	}
-	if !isRolledBack {
+	if !slices.ContainsFunc(fileKeys, isNeeded) {
 		return err
 	}
 	for _, key := range input.SelectUnreferenced(plan.DeletedKeys) {

@@ -133,16 +133,61 @@ func TestFailingReleaseOfDeletedFilesDoesNotKeepLaterGarbage(t *testing.T) {
 	})
 }
 
-func TestKnownBugFileThatIsRetiredAsTheBucketBecomesFullIsKept(t *testing.T) {
-	var violation error
-	runWithCluster(t, newTestConfig(), func(_ *testing.T, c *testCluster) {
+// checkRetiredFileIsDeleted fails the PUTs under prefix from the compaction on that retires the file.
+func checkRetiredFileIsDeleted(t *testing.T, prefix string) (violation error) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		inputKey := c.createTwoSegments()
-		c.failLeaderPuts(deletionIntentPrefix)
+		time.Sleep(time.Second)
+		c.failLeaderPuts(prefix)
 		c.compact(1)
 		time.Sleep(settleDelay)
 		if slices.Contains(c.listKeys(""), inputKey) {
 			violation = errors.New("the input of the compaction is not deleted")
 		}
+		c.leaderStore.SetInterceptor(nil)
+		time.Sleep(settleDelay)
+		require.True(t, c.hasNoGarbage(1))
+		c.requireExpectedRows(1)
 	})
-	knownbug.ExpectFailure(t, "BUG-761", violation)
+	return violation
+}
+
+func TestFileThatIsRetiredAsTheBucketBecomesFullIsDeleted(t *testing.T) {
+	require.NoError(t, checkRetiredFileIsDeleted(t, deletionIntentPrefix))
+}
+
+func TestKnownBugFullBucketKeepsTheInputsOfACommitWithoutAShadow(t *testing.T) {
+	knownbug.ExpectFailure(t, "BUG-761", checkRetiredFileIsDeleted(t, catalog.ShadowsPrefix+manifestKey))
+}
+
+func TestRefusedCommitKeepsOnlyItsOwnFiles(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		orphanKey := c.createTwoSegments() + "-uncommitted"
+		time.Sleep(settleDelay)
+		lateCommits := make(chan func() error, 1)
+		c.leaderStore.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			if request.Method != "PUT" {
+				return apply()
+			}
+			if request.Key == manifestKey && len(lateCommits) == 0 {
+				lateCommits <- apply
+			}
+			return errors.New("status 507")
+		})
+		require.NoError(t, objstore.Create(t.Context(), c.store, orphanKey, []byte("rows"), nil))
+		c.write(1, makeKeys(200, 100), false)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		_, err := c.manager.FlushCollection(ctx, &seguepb.CollectionRequest{CollectionId: 1})
+		require.Error(t, err)
+		require.NotContains(t, c.listKeys(""), orphanKey)
+
+		// A gateway can answer with the refusal of its second attempt while its first is in transit.
+		require.NoError(t, (<-lateCommits)())
+		c.leaderStore.SetInterceptor(nil)
+		time.Sleep(16 * time.Minute)
+		require.Empty(t, c.listDamagedKeys())
+		require.True(t, c.hasNoGarbage(1))
+		c.requireExpectedRows(1)
+	})
 }

@@ -15,9 +15,12 @@ import (
 const deletionIntentPrefix = "trim/deletions/"
 
 // compactUntilDelete returns when the leader has sent a DELETE of inputKey, which stays in transit.
-func (c *testCluster) compactUntilDelete(inputKey string) {
+func (c *testCluster) compactUntilDelete(inputKey string, refusesIntents bool) {
 	var isSent atomic.Bool
 	c.leaderStore.SetInterceptor(func(ctx context.Context, request objstore.Request, apply func() error) error {
+		if refusesIntents && request.Method == "PUT" && strings.HasPrefix(request.Key, deletionIntentPrefix) {
+			return objstore.ErrRejected
+		}
 		if request.Method != "DELETE" {
 			return apply()
 		}
@@ -30,19 +33,23 @@ func (c *testCluster) compactUntilDelete(inputKey string) {
 }
 
 func TestLateDeleteAfterARollbackOfAManifestAndItsShadowLeavesACopy(t *testing.T) {
-	checkRemedyOfALateDelete(t, func(_ *testCluster, putBack func()) { putBack() })
+	checkRemedyOfALateDelete(t, false, func(_ *testCluster, putBack func()) { putBack() })
+}
+
+func TestLateDeleteFromAFullBucketLeavesACopyAfterARollback(t *testing.T) {
+	checkRemedyOfALateDelete(t, true, func(_ *testCluster, putBack func()) { putBack() })
 }
 
 func TestNextLeaderAcceptsTheLaterManifestAfterALateDelete(t *testing.T) {
-	checkRemedyOfALateDelete(t, (*testCluster).failOver)
+	checkRemedyOfALateDelete(t, false, (*testCluster).failOver)
 }
 
-func checkRemedyOfALateDelete(t *testing.T, applyRemedy func(c *testCluster, putBack func())) {
+func checkRemedyOfALateDelete(t *testing.T, refusesIntents bool, applyRemedy func(c *testCluster, putBack func())) {
 	config := newTestConfig()
 	config.GracePeriod = 10 * time.Second
 	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
 		inputKey, oldManifest := c.createTwoSegments(), c.readObject(manifestKey)
-		c.compactUntilDelete(inputKey)
+		c.compactUntilDelete(inputKey, refusesIntents)
 		outputKey, laterManifest := c.getFirstSegmentKey(), c.readObject(manifestKey)
 		require.NotEqual(t, inputKey, outputKey)
 		// Another compaction would make a third copy.
@@ -65,7 +72,7 @@ func checkRemedyOfALateDelete(t *testing.T, applyRemedy func(c *testCluster, put
 func checkInterruptedDeletion(t *testing.T, failOver func(c *testCluster, oldManifest []byte)) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		inputKey, oldManifest := c.createTwoSegments(), c.readObject(manifestKey)
-		c.compactUntilDelete(inputKey)
+		c.compactUntilDelete(inputKey, false)
 		require.NotEmpty(t, c.listKeys(deletionIntentPrefix))
 		failOver(c, oldManifest)
 		time.Sleep(16 * time.Minute)
@@ -113,7 +120,7 @@ func TestLaterManifestWithoutItsFilesDoesNotReplaceTheCopy(t *testing.T) {
 		inputKey := c.createTwoSegments()
 		time.Sleep(15 * time.Second)
 		oldManifest := c.readObject(manifestKey)
-		c.compactUntilDelete(inputKey)
+		c.compactUntilDelete(inputKey, false)
 		outputKey, laterManifest := c.getFirstSegmentKey(), c.readObject(manifestKey)
 		c.change(func() { c.nodes["data-1"].pausedAt, c.nodes["data-2"].pausedAt = time.Now(), time.Now() })
 		c.failOverWithoutShadows(manifestKey, oldManifest)

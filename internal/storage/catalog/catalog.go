@@ -18,11 +18,12 @@ import (
 
 // Catalog reads and updates records without caching them.
 type Catalog struct {
-	store objstore.Store
+	store        objstore.Store
+	pendingFiles pendingFiles
 }
 
 // New returns the catalog in store.
-func New(store objstore.Store) *Catalog { return &Catalog{store} }
+func New(store objstore.Store) *Catalog { return &Catalog{store: store} }
 
 var (
 	clusterLocation   = location{key: ClusterKey, kind: format.KindCluster}
