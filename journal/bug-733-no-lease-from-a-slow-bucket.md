@@ -16,5 +16,13 @@
 
 **Second fix.** At 1.5 s of latency, the four requests that store a term's first end exceeded their common timeout of 5 s. Later attempts have 10 s. The test has that latency too.
 
-**Remaining.** Above 2 s, each read is abandoned once, and so takes over 4 s. The read of the directory has 3 s, so the takeover does not pass it. Timeouts of 30 s for the first end and for the probe
-did not help, and were undone. `TestKnownBugTakeoverStallsAtALatencyOfTwoSeconds` shows it.
+**Third fix.** Above 2 s, each read is abandoned once, and so takes over 4 s. The read of the directory had 3 s, so the takeover did not pass it. Its repetitions now have 12 s, as do the probe and the read after
+a conflicting PUT. The first end has 34 s. A simulated takeover then takes 67 s at a latency of 2 s, and 133 s at 4.9 s.
+
+The leader would have moved the log on after 30 s. That timeout now doubles, up to 4 minutes, after each owner that reported no fault and did not become active.
+
+**Tests.** `TestTakeoverSucceedsAtALatencyAboveTwoSeconds` and `TestLogGetsAnOwnerIfEveryTakeoverExceedsTheActivationTimeout` fail without the fix.
+
+**Cost.** If two successive owners hang without reporting a fault, the second keeps the log for 60 s instead of 30 s.
+
+**Limit.** A PUT has 5 s, so a slower bucket is an outage, also for an existing owner.

@@ -27,6 +27,8 @@ const (
 	rebalanceDelay = 3 * time.Second
 	// logActivationTimeout is how long a log may be inactive or stalled before another node gets it.
 	logActivationTimeout = 30 * time.Second
+	// maxSlowTakeoverCount bounds how often that timeout doubles. A takeover takes about 30 times the bucket's latency.
+	maxSlowTakeoverCount = 3
 	// logFailureBackoff is how long a node that has exceeded logActivationTimeout gets no log for balance.
 	logFailureBackoff = 10 * time.Minute
 )
@@ -37,6 +39,8 @@ type logState struct {
 	shards  []*seguepb.ShardLogState
 	// activeTime is when the log was last assigned, or seen active and not stalled.
 	activeTime time.Time
+	// slowTakeoverCount counts the consecutive owners that had no fault, and lost the log before it was active.
+	slowTakeoverCount int
 	// previousOwnerDown is set if the log was last taken from a node that was not live.
 	previousOwnerDown bool
 	// reportedEnd is the highest end in a report. It shows the next owner that the last chunks are lost.
@@ -45,6 +49,14 @@ type logState struct {
 	refusesWrites bool
 	// assignment goes to every node, and ownerAssignment, which adds the shards, to the owner.
 	assignment, ownerAssignment *seguepb.LogAssignment
+}
+
+// getOwnerTimeout returns how long owner keeps the log while it accepts no write.
+func (l *logState) getOwnerTimeout(owner *nodeState) time.Duration {
+	if owner.describeFault() != "" {
+		return owner.getLogTimeout()
+	}
+	return owner.getLogTimeout() << l.slowTakeoverCount
 }
 
 // scheduler holds the state of one leadership term. It does no I/O: it turns reports and the mirror's
@@ -366,9 +378,12 @@ func (s *scheduler) excludeFailedOwnersLocked(
 		owner := s.nodes[state.ownerID]
 		isWritable := s.isLogActiveLocked(log) && !owner.findLogReport(log).GetStalled() &&
 			owner.describeFault() == "" && !owner.routes.hasBetterNode
+		if s.isLogActiveLocked(log) {
+			state.slowTakeoverCount = 0
+		}
 		if isWritable || !canTakeOver || state.activeTime.IsZero() {
 			state.activeTime = now
-		} else if owner != nil && owner.live && now.Sub(state.activeTime) > owner.getLogTimeout() {
+		} else if owner != nil && owner.live && now.Sub(state.activeTime) > state.getOwnerTimeout(owner) {
 			owner.logFailureTime = now
 			nodes = slices.DeleteFunc(nodes, func(node placement.Node) bool { return node.ID == state.ownerID })
 		}
@@ -403,6 +418,10 @@ func (s *scheduler) assignLogsLocked(nodes []placement.Node, shards []*shardStat
 		// Without a successor the previous owner stays: it may be cut off from the coordinator alone.
 		if ownerID != "" && ownerID != state.ownerID {
 			s.logger.Info("assigning log", "log", log, "owner_id", ownerID, "previous_owner_id", state.ownerID)
+			if previous != nil && previous.logFailureTime.After(state.activeTime) && previous.describeFault() == "" &&
+				!s.isLogActiveLocked(log) {
+				state.slowTakeoverCount = min(state.slowTakeoverCount+1, maxSlowTakeoverCount)
+			}
 			state.ownerID, state.activeTime = ownerID, now
 			state.previousOwnerDown = previous != nil && !previous.live
 		}

@@ -168,6 +168,7 @@ type testNode struct {
 	directive      *seguepb.NodeDirective
 	directiveCount int
 	hasStalledLogs bool
+	takeovers      testTakeovers
 	loadTimes      map[placement.ShardKey]time.Time
 	drainRequested bool
 	// paused stops the node's reports and its handling of directives.
@@ -495,7 +496,7 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 		})
 	}
 	for _, log := range s.node.directive.GetLogs() {
-		if log.GetOwnerId() == s.node.registration.GetId() {
+		if s.node.hasTakenOver(log) {
 			report.Logs = append(report.Logs, &seguepb.LogReport{
 				Log: log.GetLog(), Active: true, EndSequence: 7, Stalled: s.node.hasStalledLogs,
 			})

@@ -19,6 +19,8 @@ const (
 	prefixSize = 8 << 10
 	// readConcurrency bounds the parallel requests of one read, recovery or trim.
 	readConcurrency = 32
+	// slowReadTimeout covers a read at a latency of putAttemptTimeout, after its abandoned attempts of 2 s and 4 s.
+	slowReadTimeout = 12 * time.Second
 
 	// A second, identical PUT starts after hedgeDelay plus the body's duration at hedgeBytesPerSecond.
 	// See journal/log-commit.md.
@@ -96,11 +98,13 @@ func (b bucketLog) createChunk(ctx context.Context, sequence uint64, data []byte
 	key := catalog.FormatChunkKey(b.log, sequence)
 	timeoutRate, hedgeRate := minBytesPerSecond, hedgeBytesPerSecond
 	put := func(ctx context.Context) (created bool, err error) {
-		ctx, cancel := context.WithTimeout(ctx, putAttemptTimeout+getTransferDuration(len(data), timeoutRate))
+		putContext, cancel := context.WithTimeout(ctx, putAttemptTimeout+getTransferDuration(len(data), timeoutRate))
 		defer cancel()
-		if _, err = b.store.Put(ctx, key, data, objstore.PutOptions{Parallel: true}); !errors.Is(err, objstore.ErrPreconditionFailed) {
+		if _, err = b.store.Put(putContext, key, data, objstore.PutOptions{Parallel: true}); !errors.Is(err, objstore.ErrPreconditionFailed) {
 			return err == nil, err
 		}
+		ctx, cancelRead := context.WithTimeout(ctx, slowReadTimeout)
+		defer cancelRead()
 		// The prefix has the owner's nonce and the checksum of the whole payload.
 		prefix, err := b.readRange(ctx, sequence, 0, chunk.FenceSize)
 		return bytes.Equal(prefix, data[:chunk.FenceSize]), err

@@ -6,12 +6,15 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // directoryView is an owner's copy of the directory. Its reads are serialized, so it never moves back.
 type directoryView struct {
 	reads  batcher[struct{}]
 	latest atomic.Pointer[directoryIndex]
+	// slowTakeoverCount counts the takeovers whose first refresh has failed. Reads have slowReadTimeout meanwhile.
+	slowTakeoverCount atomic.Int32
 }
 
 // directoryIndex is one immutable revision of the directory.
@@ -53,7 +56,11 @@ func newDirectoryView(
 		return err
 	}
 	view.reads.execute = func() (struct{}, error) {
-		ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+		timeout := controlTimeout
+		if view.slowTakeoverCount.Load() > 0 {
+			timeout = slowReadTimeout
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		return struct{}{}, runAll(ctx, readDirectory, checkGate)
 	}
@@ -62,6 +69,23 @@ func newDirectoryView(
 
 // refresh makes the view and the process's gate at least as new as the bucket was at the call.
 func (v *directoryView) refresh(ctx context.Context) error {
+	// A read that is in progress precedes that of this call.
+	ctx, cancel := context.WithTimeout(ctx, 2*controlTimeout)
+	defer cancel()
+	return v.waitForRead(ctx)
+}
+
+// refreshForTakeover is refresh with retries, which also succeed on a bucket that is slower than controlTimeout.
+func (v *directoryView) refreshForTakeover(ctx context.Context) error {
+	if v.refresh(ctx) == nil {
+		return nil
+	}
+	v.slowTakeoverCount.Add(1)
+	defer v.slowTakeoverCount.Add(-1)
+	return objstore.Retry(ctx, v.waitForRead)
+}
+
+func (v *directoryView) waitForRead(ctx context.Context) error {
 	_, err := v.reads.getResult(ctx)
 	return err
 }

@@ -26,7 +26,7 @@ const (
 	keyWriteTimeout = 2 * time.Second
 	// keyProbeTimeout bounds the bucket probe that confirms the ownership key. It exceeds leaseDuration, because only a
 	// confirmed key gives a lease while the bucket is slower than that.
-	keyProbeTimeout = 5 * time.Second
+	keyProbeTimeout = slowReadTimeout
 )
 
 var errTermClosed = errors.New("the owner's term has ended")

@@ -2,13 +2,11 @@ package wal
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -30,21 +28,21 @@ func TestNewOwnerGetsALeaseFromABucketThatIsSlowerThanTheLease(t *testing.T) {
 	}
 }
 
-func TestKnownBugTakeoverStallsAtALatencyOfTwoSeconds(t *testing.T) {
-	var err error
-	runCluster(t, func(c *testCluster) {
-		c.startOwner("a", Limits{}).kill()
-		owner := c.addOwner("b", Limits{})
-		owner.setCancellableLatency(2*time.Second + time.Millisecond)
-		c.assignLog(owner, owner)
-		time.Sleep(2 * time.Minute)
-		if owner.getStatedEnd() == 0 {
-			err = errors.New("the owner states no end after 2 minutes")
-		}
-		owner.setLatency(storeLatency)
-		owner.waitUntilActive()
-	})
-	knownbug.ExpectFailure(t, "BUG-733", err)
+func TestTakeoverSucceedsAtALatencyAboveTwoSeconds(t *testing.T) {
+	for _, latency := range []time.Duration{2001 * time.Millisecond, 3001 * time.Millisecond, 4900 * time.Millisecond} {
+		runCluster(t, func(c *testCluster) {
+			c.startOwner("a", Limits{}).kill()
+			owner := c.addOwner("b", Limits{})
+			owner.setCancellableLatency(latency)
+			c.assignLog(owner, owner)
+			for startTime := time.Now(); owner.getStatedEnd() == 0; time.Sleep(time.Second) {
+				require.Less(c, time.Since(startTime), 40*latency, "the owner states no end at latency %s", latency)
+			}
+			c.Logf("the takeover took %s at latency %s", c.readClock(), latency)
+			sequence := c.appendValues("1")
+			require.Greater(c, owner.getStatedEnd(), sequence)
+		})
+	}
 }
 
 func (o *testOwner) setCancellableLatency(latency time.Duration) {

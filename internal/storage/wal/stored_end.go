@@ -16,7 +16,7 @@ import (
 // after it has stored an end above it. That PUT overlaps the next chunk's.
 
 // firstEndTimeout bounds the later attempts at a term's first end, which takes two PUTs and two reads in sequence.
-const firstEndTimeout = 2 * putAttemptTimeout
+const firstEndTimeout = 2 * (putAttemptTimeout + slowReadTimeout)
 
 // unacknowledgedChunk is written and published, and waits for the stored end.
 type unacknowledgedChunk struct {
