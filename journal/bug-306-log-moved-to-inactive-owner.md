@@ -25,6 +25,16 @@ or changes the ownership key and outlasts the lease. After 2 s it no longer asks
 
 **Cost.** No request in a normal handover.
 
-**What remains.** An idle owner whose successor does not call within 150 ms, or runs the first release, starts to write a release. It must stop stating the end first: that PUT may be applied, and a successor that
-finds it acknowledges writes at once. `TestKnownBugOutageDuringAReleaseStopsReads` shows it, and replaces `TestKnownBugOutageAfterTheProbeMovesALog`, which required that the log does not move.
+## An outage before a release
+
+An idle owner whose successor did not call within 150 ms, or ran the first release, sent a release even during an outage, and so stopped stating the end.
+
+**Fix.** It first reads from the bucket, and keeps its lease and its offer of a handover until that read succeeds. A node that stops does not wait.
+
+**Tests.** `TestOwnerSendsNoReleaseDuringAnOutage`, which has the case of the earlier expected failure, and `TestOwnerStatesTheEndInAnOutageWhileItsSuccessorIsLate`. Both fail without the fix.
+
+**Cost.** One GET before such a release, and none in a handover.
+
+**What remains.** An outage that begins between that read and the release's response (`TestKnownBugOutageDuringAReleaseStopsReads`). The PUT may have been applied, and a successor that finds it acknowledges writes
+without changing the ownership key, so a stated end could be stale. Never sending a release would leave the log without an owner whenever the successor lacks etcd.
 A node that starts during the outage does not know the previous owner, and one that stops states nothing.

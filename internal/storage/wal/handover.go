@@ -88,6 +88,7 @@ func (t *term) waitForHandover() bool {
 	t.mutex.Unlock()
 	close(t.handover.offered)
 	syncutil.SleepOrWake(t.owned.handoverContext, offerTimeout, t.handover.accepted)
+	t.waitForBucket()
 	if !syncutil.IsClosed(t.handover.accepted) {
 		return false
 	}
@@ -98,6 +99,14 @@ func (t *term) waitForHandover() bool {
 	case <-t.ctx.Done():
 	}
 	return false
+}
+
+// waitForBucket defers a release while the bucket is down, until a successor calls. A term that has sent its release
+// cannot state the end, and readers would then have no other source.
+func (t *term) waitForBucket() {
+	for !syncutil.IsClosed(t.handover.accepted) && t.isNeededForReads() && !t.bucket.isReadable(t.ctx, t.getEnd()) {
+		syncutil.SleepOrWake(t.ctx, maxRetryDelay, t.handover.accepted)
+	}
 }
 
 // WaitForRelease implements seguepb.LogServer.

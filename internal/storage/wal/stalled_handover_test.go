@@ -1,12 +1,14 @@
 package wal
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // moveLogDuringOutage returns 10 s after a reassignment that meets an outage of the bucket.
@@ -61,11 +63,58 @@ func TestOwnerThatWaitsForItsSuccessorStopsAtOnce(t *testing.T) {
 	})
 }
 
+func TestOwnerSendsNoReleaseDuringAnOutage(t *testing.T) {
+	for _, isPreviousCutOff := range []bool{false, true} {
+		runCluster(t, func(c *testCluster) {
+			previous := c.startOwner("a", Limits{})
+			previous.lacksHandover.Store(true)
+			successor := c.moveLogDuringOutage(previous, false)
+			end, err := c.client.ReadIndex(c.ctx, testLog)
+			require.NoError(c, err)
+			require.EqualValues(c, 3, end)
+
+			previous.bucketDown.Store(isPreviousCutOff)
+			successor.bucketDown.Store(false)
+			successor.waitUntilActive()
+			require.Zero(c, previous.getStatedEnd())
+			c.waitUntil("the previous term has ended", func() bool { return len(previous.CollectReports()) == 0 })
+		})
+	}
+}
+
+func TestOwnerStatesTheEndInAnOutageWhileItsSuccessorIsLate(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
+		sequence := c.appendValues("x")
+		time.Sleep(housekeepingInterval)
+		previous.bucketDown.Store(true)
+		c.assignLog(successor, previous)
+		time.Sleep(10 * time.Second)
+		require.Equal(c, sequence+1, previous.getStatedEnd())
+
+		c.assignLog(successor, successor)
+		successor.waitUntilActive()
+		require.Zero(c, previous.getStatedEnd())
+	})
+}
+
 func TestKnownBugOutageDuringAReleaseStopsReads(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		previous := c.startOwner("a", Limits{})
+		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
 		previous.lacksHandover.Store(true)
-		c.moveLogDuringOutage(previous, false)
+		releaseSequence := c.appendValues("x") + 1
+		time.Sleep(housekeepingInterval)
+		previous.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			if !isChunkRequest(request, "PUT", releaseSequence) {
+				return apply()
+			}
+			for _, process := range []*testProcess{previous.testProcess, successor.testProcess, c.client.testProcess} {
+				process.bucketDown.Store(true)
+			}
+			return errInjected
+		})
+		c.assignLog(successor, previous, successor)
+		time.Sleep(10 * time.Second)
 		_, err := c.client.ReadIndex(c.ctx, testLog)
 		knownbug.ExpectFailure(c, "BUG-306", err)
 	})
