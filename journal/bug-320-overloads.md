@@ -7,7 +7,7 @@
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | One lagging shard refused every collection of its log. | The leader marked the log. | It marks the collection's route. | `TestLaggingShardRefusesOnlyTheWritesOfItsCollection` |
-| A write overload refused small writes. | A proxy shed writes of any size. | Small ones are exempt, but [still wait](bug-320-write-window.md). | `TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite` |
+| A write overload refused small writes. | A proxy shed writes of any size. | Small ones are exempt, and [overtake a burst](bug-320-write-window.md). | `TestWriteOverloadUsesTheLogAndStallsNoSmallWrite` |
 | An assignment above 1.5 MiB blocked every permit. | etcd refused the value, which counts as an outage. | The value omits the shards that do not fit. A successor takes them from the reports. | `TestEtcdAcceptsTheAssignmentOf100000Shards` |
 | One replica's corrupting disk failed every compaction. | Its checksum error counted as damage of the output in the bucket. | Another replica's verification overrules it. | `TestOutputIsCommittedAlthoughTheDiskOfOneReplicaCorruptsIt` |
 | A merge could exceed Parquet's 2 GiB page. | Segments were cut by the average row, and sorting by list can put the large rows together. | A segment also ends at 1 GiB of variable-width values. | `TestSegmentIsCutBeforeItsValuesExceedThePageLimit`, with a limit of 1,000 bytes |

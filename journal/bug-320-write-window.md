@@ -2,7 +2,7 @@
 
 **Finder.** An independent tester (a model) of the journal, by reading.
 
-**State.** Open. Two windows in the proxy were built and removed: that of [BUG-663](bug-663-write-window-refuses-bursts.md), and the one below.
+**State.** A small write now waits for one chunk of the burst. Before that, two windows in the proxy were built and removed: that of [BUG-663](bug-663-write-window-refuses-bursts.md), and the one below.
 
 **Symptom.** A write of one row took 10.4 s behind 192 MiB on a store of 20 MiB/s.
 
@@ -27,6 +27,25 @@ It also did not shorten the wait enough. One proxy and one log got 64 concurrent
 | | Window that can fall to 2 MiB | 7.9 | 62 | 3 |
 
 The store moved about six times the bytes of the burst, probably for its flushes and the replicas' downloads. Without a window, the log has most of the burst before those start. With one, it got
-about 4 of the 20 MiB/s. A fix therefore needs a share of the store's bandwidth for the log, and a queue behind the token, in the log's owner. That was not tried.
+about 4 of the 20 MiB/s. A fix therefore needs a share of the store's bandwidth for the log, and a queue behind the token, in the log's owner.
 
-**Test.** `TestKnownBugSmallWriteWaitsForAnAdmittedBurst`.
+**Fix.** The queue behind the token is the owner's. After a chunk that took four times the store's latency, the owner commits up to 512 KiB of the smallest queued requests. None overtakes a write of one of its keys,
+a request with its ID prefix, or a write of its collection whose keys are unknown. A barrier now waits for every pending request instead of the last one.
+
+That alone changed nothing on a cluster, where one chunk of 62 MiB took 9.6 s. So a log with small requests also limits a chunk to 1 s of its measured bandwidth. With a minimum of 8 MiB, 8 of 64 inserts failed
+in one of three runs. The minimum is 24 MiB, which is a multipart upload.
+
+One log on a store of 20 MiB/s got 40, 64, 64 and 64 concurrent inserts of 3 MiB from pymilvus, on a busy host. None failed.
+
+| | Longest small write, s | Duration of the burst, s |
+| --- | --- | --- |
+| 3ce867e | 10.1, 3.9, 7.4, 8.9 | 23, 25, 34, 27 |
+| Fix | 4.5, at most 2, 5.4, 6.1 | 24, 24, 27, 34 |
+
+**Tests.** `TestSmallWriteWaitsForOneChunkOfABurst` fails without the fix. `TestSmallWriteDoesNotOvertakeAWriteThatItMustFollow`, `TestPlainAppendNeitherOvertakesNorIsOvertaken` and `TestBarrierWaitsForOvertakenWrites` check the order.
+`TestWriteOverloadUsesTheLogAndStallsNoSmallWrite` has its original clients and assertion again. Its simulated log was a FIFO queue, and now forms chunks with the owner's scheduler.
+
+**Cost.** One more chunk and stored end after each slow chunk, if small requests wait.
+
+**Remains.** The log has no share of the bandwidth, so one chunk can take seconds beside the flushes, and the log's backpressure applies to writes of every size. A write that first reads, such as a delete by filter,
+must wait for every earlier write.

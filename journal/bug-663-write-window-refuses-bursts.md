@@ -13,7 +13,7 @@ A window that delays and does not refuse [failed too](bug-320-write-window.md).
 
 **Tests.** `TestBoundedWritersAreNotRefused`. `TestWriteIsRefusedOnlyBehindALargeAndOldQueue` and `TestWriteLimitFollowsTheDurationOfWritesAndEndsByItself`, which fa53401 had deleted, are back unchanged.
 `TestWritesAreRefusedBehindAStalledLog` replaces `TestWritesAreRefusedBehindAStalledWindow`. That required the refusal of a write that arrives in the first second of a stall, which a proxy
-cannot tell from a store's latency. `TestWriteOverloadUsesTheLogAndStallsNoSmallWrite` is split, with the same clients and limit: `TestKnownBugSmallWriteWaitsForAnAdmittedBurst` has the
-write behind the initial burst, and `TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite` the rest.
+cannot tell from a store's latency. `TestWriteOverloadUsesTheLogAndStallsNoSmallWrite` failed for the
+write behind the initial burst, until the [owner's queue](bug-320-write-window.md) changed.
 
 **Cost.** As in a3fa6a5, a small write waits until the log has committed a burst that precedes it: up to 256 MiB per proxy.

@@ -13,27 +13,77 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
-// simulatedLog commits writes in order at bytesPerSecond, and acknowledges each after latency.
+// simulatedChunkBytes is the default of wal.Limits.ChunkBytes.
+const simulatedChunkBytes = 64 << 20
+
+// simulatedLog commits writes of distinct keys at bytesPerSecond, in the chunks that an owner would choose. It
+// acknowledges each chunk after latency.
 type simulatedLog struct {
 	bytesPerSecond int
 	latency        time.Duration
 
-	mutex     sync.Mutex
-	idleTime  time.Time
-	byteCount int
+	mutex         sync.Mutex
+	queue         []*simulatedAppend
+	scheduler     wal.PriorityScheduler
+	isWriting     bool
+	admittedCount uint64
+	byteCount     int
+}
+
+type simulatedAppend struct {
+	wal.AppendOrder
+	written chan struct{}
 }
 
 func (l *simulatedLog) appendBytes(byteCount int) error {
 	l.mutex.Lock()
-	transferTime := time.Duration(byteCount) * time.Second / time.Duration(l.bytesPerSecond)
-	delay := max(time.Until(l.idleTime), 0) + transferTime
-	l.idleTime, l.byteCount = time.Now().Add(delay), l.byteCount+byteCount
+	l.admittedCount++
+	order := wal.AppendOrder{Number: l.admittedCount, ByteCount: byteCount, CanOvertake: true}
+	request := &simulatedAppend{order, make(chan struct{})}
+	l.queue, l.byteCount = append(l.queue, request), l.byteCount+byteCount
+	if !l.isWriting {
+		l.isWriting = true
+		go l.writeChunks()
+	}
 	l.mutex.Unlock()
-	time.Sleep(delay + l.latency)
+	<-request.written
+	time.Sleep(l.latency)
 	return nil
+}
+
+func (l *simulatedLog) writeChunks() {
+	for requests := l.takeChunk(); len(requests) > 0; requests = l.takeChunk() {
+		byteCount, minRequestBytes := 0, simulatedChunkBytes
+		for _, request := range requests {
+			byteCount, minRequestBytes = byteCount+request.ByteCount, min(minRequestBytes, request.ByteCount)
+		}
+		duration := time.Duration(byteCount) * time.Second / time.Duration(l.bytesPerSecond)
+		time.Sleep(duration)
+		l.scheduler.RecordChunk(byteCount, minRequestBytes, duration+l.latency)
+		for _, request := range requests {
+			close(request.written)
+		}
+	}
+}
+
+func (l *simulatedLog) takeChunk() (requests []*simulatedAppend) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isWriting = len(l.queue) > 0
+	if requests, l.queue = wal.SplitPriorityChunk(&l.scheduler, l.queue); len(requests) > 0 {
+		return requests
+	}
+	maxBytes := l.scheduler.LimitChunkBytes(simulatedChunkBytes)
+	for byteCount := 0; len(l.queue) > 0; l.queue = l.queue[1:] {
+		if byteCount > 0 && byteCount+l.queue[0].ByteCount > maxBytes {
+			break
+		}
+		requests, byteCount = append(requests, l.queue[0]), byteCount+l.queue[0].ByteCount
+	}
+	return requests
 }
 
 func (l *simulatedLog) appendThrough(proxy *writeAdmission, collectionID uint64, byteCount int) error {
@@ -116,42 +166,15 @@ func (o writeOverload) measureSmallWrites(t *testing.T, duration time.Duration) 
 
 const maxSmallWriteDuration = 3 * time.Second
 
-// getBurstDuration returns the time in which the log commits one write of each client.
-func (o writeOverload) getBurstDuration() time.Duration {
-	return time.Duration(o.clientCount*o.writeBytes) * time.Second / time.Duration(o.mibPerSecond<<20)
-}
-
-// slowLogOverloads start with a burst that the log cannot commit within maxSmallWriteDuration.
-var slowLogOverloads = []writeOverload{{30, 128, 2 << 20, 1}, {30, 16, 16 << 20, 1}, {30, 2000, 128 << 10, 2}}
-
-func TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite(t *testing.T) {
+func TestWriteOverloadUsesTheLogAndStallsNoSmallWrite(t *testing.T) {
 	t.Parallel()
-	for _, overload := range append([]writeOverload{{400, 128, 2 << 20, 1}}, slowLogOverloads...) {
+	for _, overload := range []writeOverload{
+		{30, 128, 2 << 20, 1}, {30, 16, 16 << 20, 1}, {400, 128, 2 << 20, 1}, {30, 2000, 128 << 10, 2},
+	} {
 		t.Run(fmt.Sprintf("%+v", overload), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				durations := overload.measureSmallWrites(t, 30*time.Second)
-				if slices.Contains(slowLogOverloads, overload) {
-					// The second write follows the burst. TestKnownBugSmallWriteWaitsForAnAdmittedBurst subtracts nothing.
-					durations[1] -= overload.getBurstDuration()
-				}
-				require.Less(t, slices.Max(durations), maxSmallWriteDuration)
+				require.Less(t, slices.Max(overload.measureSmallWrites(t, 30*time.Second)), maxSmallWriteDuration)
 			})
-		})
-	}
-}
-
-func TestKnownBugSmallWriteWaitsForAnAdmittedBurst(t *testing.T) {
-	t.Parallel()
-	for _, overload := range slowLogOverloads {
-		t.Run(fmt.Sprintf("%+v", overload), func(t *testing.T) {
-			var violation error
-			synctest.Test(t, func(t *testing.T) {
-				longest := slices.Max(overload.measureSmallWrites(t, 30*time.Second))
-				if longest >= maxSmallWriteDuration {
-					violation = fmt.Errorf("a small write took %s, expected less than %s", longest, maxSmallWriteDuration)
-				}
-			})
-			knownbug.ExpectFailure(t, "BUG-320", violation)
 		})
 	}
 }

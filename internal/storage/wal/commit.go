@@ -77,11 +77,12 @@ func (t *term) finishAppendsLocked(appends []*pendingAppend, outcome seguepb.App
 	for _, finished := range appends {
 		finished.outcome, finished.sequence, finished.err = outcome, sequence, err
 		finished.records = nil
+		t.hasFailedAppend = t.hasFailedAppend || outcome != seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED
 		delete(t.pending, finished.lookupID)
 		if prefix := requestIDPrefix(finished.id[:]); t.pendingByPrefix[prefix] == finished {
 			delete(t.pendingByPrefix, prefix)
 		}
-		t.pendingBytes -= finished.byteCount
+		t.pendingBytes -= finished.ByteCount
 		close(finished.done)
 	}
 }
@@ -128,32 +129,44 @@ func (t *term) getCommitDelay(previousStart time.Time) time.Duration {
 func (t *term) takeAppends() (appends []*pendingAppend, sequence uint64, startedAt time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if appends, t.queue = SplitPriorityChunk(&t.priority, t.queue); len(appends) == 0 {
+		appends = t.takeOldestAppendsLocked()
+	}
+	if len(t.queue) > 0 {
+		syncutil.Notify(t.queued)
+	}
+	t.writing, t.writingSince, t.writingBytes = len(appends) > 0, t.config.Clock(), 0
+	for _, pending := range appends {
+		t.writingBytes += pending.ByteCount
+	}
+	return appends, t.tail.getEnd(), t.writingSince
+}
+
+func (t *term) takeOldestAppendsLocked() []*pendingAppend {
 	count, byteCount, rowCount := 0, 0, 0
+	maxBytes := t.priority.LimitChunkBytes(t.config.Limits.ChunkBytes)
 	for ; count < min(len(t.queue), maxChunkRequestCount); count++ {
-		byteCount += t.queue[count].byteCount
+		byteCount += t.queue[count].ByteCount
 		for _, record := range t.queue[count].records {
 			rowCount += int(record.RowCount)
 		}
-		if count > 0 && (byteCount > t.config.Limits.ChunkBytes || rowCount > schema.MaxChunkRows) {
+		if count > 0 && (byteCount > maxBytes || rowCount > schema.MaxChunkRows) {
 			break
 		}
 	}
-	appends = slices.Clone(t.queue[:count])
-	if t.queue = slices.Delete(t.queue, 0, count); len(t.queue) > 0 {
-		syncutil.Notify(t.queued)
-	}
-	t.writing, t.writingSince, t.writingBytes = count > 0, t.config.Clock(), byteCount
-	return appends, t.tail.getEnd(), t.writingSince
+	appends := slices.Clone(t.queue[:count])
+	t.queue = slices.Delete(t.queue, 0, count)
+	return appends
 }
 
 // commitChunk writes appends as one chunk. Only then does it publish them, and pass them to storeEnds.
 func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt time.Duration) error {
 	requestIDs := make([]chunk.RequestID, len(appends))
 	var records []*seguepb.LogRecord
-	byteCount := 0
+	byteCount, minRequestBytes := 0, MaxAppendBytes
 	for i, pending := range appends {
-		requestIDs[i], byteCount = pending.id, byteCount+pending.byteCount
-		records = append(records, pending.records...)
+		requestIDs[i], byteCount = pending.id, byteCount+pending.ByteCount
+		records, minRequestBytes = append(records, pending.records...), min(minRequestBytes, pending.ByteCount)
 	}
 	for _, record := range records {
 		t.maxRecordVersion = max(t.maxRecordVersion, record.GetVersion())
@@ -194,6 +207,7 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	if len(object) < smallChunkBytes {
 		t.server.putAverage.addDuration(duration)
 	}
+	t.priority.RecordChunk(byteCount, minRequestBytes, duration)
 	t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.getDuration())
 	t.unacknowledged = append(t.unacknowledged, unacknowledgedChunk{sequence, appends, byteCount, t.config.Clock()})
 	syncutil.Notify(t.chunkWritten)

@@ -79,12 +79,13 @@ type term struct {
 	// admittedCount also counts reservations, and revocations of tokens.
 	admittedCount uint64
 	tokenHistory  tokenHistory
-	// lastAdmitted is nil before the first admission.
-	lastAdmitted   *pendingAppend
-	queue          []*pendingAppend
-	queuedSince    time.Duration
-	pacer          batchPacer
-	unacknowledged []unacknowledgedChunk
+	// hasFailedAppend is set once an admitted request has ended without being acknowledged.
+	hasFailedAppend bool
+	queue           []*pendingAppend
+	queuedSince     time.Duration
+	pacer           batchPacer
+	priority        PriorityScheduler
+	unacknowledged  []unacknowledgedChunk
 	// pending has the requests that are queued, being written or unacknowledged, and pendingBytes their size.
 	pending      map[chunk.RequestID]*pendingAppend
 	pendingBytes int
