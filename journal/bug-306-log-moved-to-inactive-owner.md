@@ -33,7 +33,7 @@ An idle owner whose successor did not call within 150 ms, or ran the first relea
 
 **Tests.** `TestOwnerSendsNoReleaseDuringAnOutage`, which has the case of the earlier expected failure, and `TestOwnerStatesTheEndInAnOutageWhileItsSuccessorIsLate`. Both fail without the fix.
 
-**Cost.** One GET before such a release, and none in a handover.
+**Cost.** One GET if no successor has called within 100 ms.
 
 **What remains.** An outage that begins between that read and the release's response (`TestKnownBugOutageDuringAReleaseStopsReads`). The PUT may have been applied, and a successor that finds it acknowledges writes
 without changing the ownership key, so a stated end could be stale. Never sending a release would leave the log without an owner whenever the successor lacks etcd.

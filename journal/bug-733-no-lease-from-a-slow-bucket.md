@@ -17,12 +17,14 @@
 **Second fix.** At 1.5 s of latency, the four requests that store a term's first end exceeded their common timeout of 5 s. Later attempts have 10 s. The test has that latency too.
 
 **Third fix.** Above 2 s, each read is abandoned once, and so takes over 4 s. The read of the directory had 3 s, so the takeover did not pass it. Its repetitions now have 12 s, as do the probe and the read after
-a conflicting PUT. The first end has 34 s. A simulated takeover then takes 67 s at a latency of 2 s, and 133 s at 4.9 s.
+a conflicting PUT. A stored end that has timed out has 34 s; a cluster showed that later ends need that too. A simulated takeover then takes 67 s at a latency of 2 s, and 133 s at 4.9 s.
 
 The leader would have moved the log on after 30 s. That timeout now doubles, up to 4 minutes, after each owner that reported no fault and did not become active.
 
 **Tests.** `TestTakeoverSucceedsAtALatencyAboveTwoSeconds` and `TestLogGetsAnOwnerIfEveryTakeoverExceedsTheActivationTimeout` fail without the fix.
 
-**Cost.** If two successive owners hang without reporting a fault, the second keeps the log for 60 s instead of 30 s.
+**Result.** After the kill of one of three owners, writes resumed in 96 s at a latency of 2.2 s, and in 133 s at 3.5 s. On 3ce867e they had not after 331 s at 2.2 s.
+
+**Cost.** After an outage that drops packets, a stored end can wait for the store's timeout of 10 s instead of 5 s. If two successive owners hang without reporting a fault, the second keeps the log for 60 s instead of 30 s.
 
 **Limit.** A PUT has 5 s, so a slower bucket is an outage, also for an existing owner.

@@ -1,13 +1,18 @@
 package coordinator
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // testTakeovers delays the first report of each log that a node is assigned.
@@ -51,5 +56,35 @@ func TestLogGetsAnOwnerIfEveryTakeoverExceedsTheActivationTimeout(t *testing.T) 
 			}
 		})
 		require.Equal(c, testLogCount, activeLogCount)
+	})
+}
+
+func TestLeaderMovesALogAtABucketLatencyAboveTwoSeconds(t *testing.T) {
+	require.NoError(t, checkLogMovesAtLatency(t, 2900*time.Millisecond))
+	require.NoError(t, checkLogMovesAtLatency(t, 4900*time.Millisecond))
+}
+
+func checkLogMovesAtLatency(t *testing.T, latency time.Duration) error {
+	return simulateViolation(t, func(c *testCluster) error {
+		c.startNodes(1, 1)
+		time.Sleep(2 * rebalanceDelay)
+		require.Contains(c, c.listLogOwners(), "log-0")
+		delayRequest := func(ctx context.Context, _ objstore.Request, apply func() error) error {
+			if !syncutil.Sleep(ctx, latency) {
+				return ctx.Err()
+			}
+			return apply()
+		}
+		c.runLocked(func() {
+			c.nodes["coordinate-0"].bucket.SetInterceptor(delayRequest)
+			c.nodes["coordinate-1"].bucket.SetInterceptor(delayRequest)
+		})
+		time.Sleep(10 * time.Second)
+		c.stopNode("log-0")
+		time.Sleep(time.Minute)
+		if slices.Contains(c.listLogOwners(), "log-0") {
+			return errors.New("the stopped node log-0 still owns a log")
+		}
+		return nil
 	})
 }

@@ -23,6 +23,8 @@ const (
 	// offerTimeout is how long a reassigned owner waits for its successor's call. A successor without etcd cannot
 	// call, and needs the release within releaseWaitTimeout.
 	offerTimeout = 150 * time.Millisecond
+	// releaseProbeLead is how long before offerTimeout the owner tests the bucket, so that the test delays no release.
+	releaseProbeLead = 50 * time.Millisecond
 )
 
 // handoverState is the predecessor's side of a handover.
@@ -87,8 +89,10 @@ func (t *term) waitForHandover() bool {
 	t.refuseQueuedLocked()
 	t.mutex.Unlock()
 	close(t.handover.offered)
-	syncutil.SleepOrWake(t.owned.handoverContext, offerTimeout, t.handover.accepted)
+	deadline := time.Now().Add(offerTimeout)
+	syncutil.SleepOrWake(t.owned.handoverContext, offerTimeout-releaseProbeLead, t.handover.accepted)
 	t.waitForBucket()
+	syncutil.SleepOrWake(t.owned.handoverContext, time.Until(deadline), t.handover.accepted)
 	if !syncutil.IsClosed(t.handover.accepted) {
 		return false
 	}

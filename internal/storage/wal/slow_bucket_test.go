@@ -31,15 +31,19 @@ func TestNewOwnerGetsALeaseFromABucketThatIsSlowerThanTheLease(t *testing.T) {
 func TestTakeoverSucceedsAtALatencyAboveTwoSeconds(t *testing.T) {
 	for _, latency := range []time.Duration{2001 * time.Millisecond, 3001 * time.Millisecond, 4900 * time.Millisecond} {
 		runCluster(t, func(c *testCluster) {
-			c.startOwner("a", Limits{}).kill()
+			previous := c.startOwner("a", Limits{})
+			c.appendValues("0")
+			previous.kill()
 			owner := c.addOwner("b", Limits{})
 			owner.setCancellableLatency(latency)
 			c.assignLog(owner, owner)
 			for startTime := time.Now(); owner.getStatedEnd() == 0; time.Sleep(time.Second) {
 				require.Less(c, time.Since(startTime), 40*latency, "the owner states no end at latency %s", latency)
 			}
-			c.Logf("the takeover took %s at latency %s", c.readClock(), latency)
-			sequence := c.appendValues("1")
+			// The first append waits for the predecessor's counter, which can take longer than appendTimeout.
+			<-c.startAppend("1")
+			time.Sleep(6 * latency)
+			sequence := c.appendValues("2")
 			require.Greater(c, owner.getStatedEnd(), sequence)
 		})
 	}

@@ -15,8 +15,8 @@ import (
 // A log that has lost its last chunks looks as if they had never been written. So an owner acknowledges a chunk only
 // after it has stored an end above it. That PUT overlaps the next chunk's.
 
-// firstEndTimeout bounds the later attempts at a term's first end, which takes two PUTs and two reads in sequence.
-const firstEndTimeout = 2 * (putAttemptTimeout + slowReadTimeout)
+// endRetryTimeout bounds the attempts after a timeout. A counter that has changed takes two PUTs and two reads.
+const endRetryTimeout = 2 * (putAttemptTimeout + slowReadTimeout)
 
 // unacknowledgedChunk is written and published, and waits for the stored end.
 type unacknowledgedChunk struct {
@@ -79,8 +79,8 @@ func (t *term) storeEnd(ctx context.Context, writer *catalog.LogEndWriter, end u
 		if cancel(); err == nil {
 			return true
 		}
-		if errors.Is(err, context.DeadlineExceeded) && !syncutil.IsClosed(t.fenceEndStored) {
-			timeout = firstEndTimeout
+		if errors.Is(err, context.DeadlineExceeded) {
+			timeout = endRetryTimeout
 		}
 		if delay == minRetryDelay && ctx.Err() == nil {
 			t.logger.Warn("writes wait for the stored end", "end_sequence", end, "error", err)
