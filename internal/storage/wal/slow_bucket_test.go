@@ -41,7 +41,7 @@ func TestTakeoverSucceedsAtALatencyAboveTwoSeconds(t *testing.T) {
 				require.Less(c, time.Since(startTime), 40*latency, "the owner states no end at latency %s", latency)
 			}
 			// The first append waits for the predecessor's counter, which can take longer than appendTimeout.
-			<-c.startAppend("1")
+			c.Logf("the first append returned %v", <-c.startAppend("1"))
 			time.Sleep(6 * latency)
 			sequence := c.appendValues("2")
 			require.Greater(c, owner.getStatedEnd(), sequence)
