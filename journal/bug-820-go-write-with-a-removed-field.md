@@ -2,12 +2,12 @@
 
 **Finder.** An independent tester (a model) of the SDKs.
 
-**Symptom.** An alias moved to a collection with an added field, and back. A row-based write of a running Go client then got status 1100, `field "value" is not in the schema`. a3fa6a5 accepted it, because its client had never loaded the second schema.
+**State.** No defect. The refusal prevents the loss of a value, and the [manual](../docs/collections.md#cached-schemas) describes it.
+
+**Symptom.** An alias moved to a collection with an added field, and back. A row-based write of a running Go client then got status 1100, `field "value" is not in the schema`.
+a3fa6a5 accepted it without the value, because its client had never loaded the second schema.
 
 **Cause.** Such a write has the fields of the cached schema and no schema timestamp. The SDK evicts that schema only after status 109.
 
-**Fix.** A Go write with a column that the collection lacks gets status 109.
-
-**Test.** `TestGoWriteWithARemovedFieldGetsASchemaMismatch`.
-
-**Cost.** One more search of the schema per column, and one repeated call per client and move. After the reload the SDK discards the removed field's value, as a new client does, unless the collection has dynamic keys.
+**Failed attempt.** With status 109, the client reloaded the schema and discarded the value. Another independent tester (a model) saw 10 of 10 writes acknowledged without it,
+which a3fa6a5 refuses if the client has started on the larger schema. The change was reverted.

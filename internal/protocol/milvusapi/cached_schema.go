@@ -38,18 +38,6 @@ func checkKeyFilter(ctx context.Context, collection *Collection, text string) er
 	return nil
 }
 
-// checkRemovedFields refuses a row-based write of the Go client that has a field which collection lacks. That client
-// takes the fields from its cached schema, which it reloads only after ErrSchemaMismatch.
-func checkRemovedFields(ctx context.Context, collection *Collection, request putRequest) error {
-	for _, data := range request.GetFieldsData() {
-		if findWrittenField(getSchema(collection), data) == nil && identifyResendingSDK(ctx) == goSDK {
-			return NewError(ErrSchemaMismatch, "field %.255q is not in the schema; describe the collection and repeat the call",
-				data.GetFieldName())
-		}
-	}
-	return nil
-}
-
 // checkOmittedFields refuses a row-based write of the Go client that omits a field which an earlier collection
 // lacked, since that client discards the values of unknown fields. The client then describes the collection and
 // builds the request again, and its omissions are accepted from then on.

@@ -68,9 +68,6 @@ func (s *Server) putRows(ctx context.Context, request putRequest, operation reco
 	if timestamp := request.GetSchemaTimestamp(); timestamp != 0 && timestamp != getSchemaTimestamp(collection) {
 		return nil, NewError(ErrSchemaMismatch, "the request was built for another collection named %q", request.GetCollectionName())
 	}
-	if err := checkRemovedFields(ctx, collection, request); err != nil {
-		return nil, err
-	}
 	if err := s.checkOmittedFields(ctx, collection, request); err != nil {
 		return nil, err
 	}
