@@ -8,6 +8,7 @@
 
 **Fix.** That SDK gets the next float32 away from zero, if only that one truncates to the rounded score.
 
-**Test.** `TestNodeGetsTheRoundedScoreOfOtherClients`. The finder's script shows no difference for those three values.
+**Test.** `TestNodeGetsTheRoundedScoreOfOtherClients`. The finder's script shows no difference for those three values. Another independent tester (a model) found none up to 4 digits.
+With 5 or 6, the last digit of a large score can differ, where float32 has no value with that digit.
 
 **Cost.** One more pass over the scores of such a search.

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -23,7 +24,8 @@ import (
 )
 
 const (
-	maxLineBytes = 32 << 20
+	// maxLineBytes exceeds the text of any row. A request has at most 64 MiB, and an escaped byte takes six.
+	maxLineBytes = 400 << 20
 	// maxJSONDepth is the limit of encoding/json, which the cluster uses.
 	maxJSONDepth = 10000
 )
@@ -63,6 +65,7 @@ func newJSONSource(file inputFile, size int64, definitionPath string, options *I
 	s.isUTF16 = string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
 	s.scanner = bufio.NewScanner(transform.NewReader(buffered, unicode.BOMOverride(transform.Nop)))
 	s.scanner.Buffer(nil, maxLineBytes)
+	s.scanner.Split(newLineSplitter())
 	if err := s.readLine(); err != nil || s.next.text == "" {
 		return s, err
 	}
@@ -84,6 +87,19 @@ func newJSONSource(file inputFile, size int64, definitionPath string, options *I
 		s.columns = append(s.columns, described)
 	}
 	return s, nil
+}
+
+// newLineSplitter returns bufio.ScanLines in linear time. That function searches the whole line after each read.
+func newLineSplitter() bufio.SplitFunc {
+	searchedBytes := 0
+	return func(data []byte, atEOF bool) (int, []byte, error) {
+		if !atEOF && bytes.IndexByte(data[searchedBytes:], '\n') < 0 {
+			searchedBytes = len(data)
+			return 0, nil, nil
+		}
+		searchedBytes = 0
+		return bufio.ScanLines(data, atEOF)
+	}
 }
 
 func (s *jsonSource) listColumns() []inputColumn { return s.columns }
