@@ -56,7 +56,7 @@ func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors
 		for _, field := range record.GetSchema().GetFields() {
 			isAdded := schema.FindFieldByName(previous.GetSchema(), field.GetName()) == nil ||
 				slices.Contains(inheritedNames, field.GetName())
-			if isAdded && (field.GetNullable() || field.DefaultValue != nil) {
+			if isAdded && (field.GetNullable() || field.DefaultValue != nil || field.GetDynamic()) {
 				addedNames = append(addedNames, field.GetName())
 			}
 		}

@@ -1,0 +1,33 @@
+package milvusapi
+
+import (
+	"testing"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+func TestGoWriteThatOmitsAnAddedDynamicFieldGetsASchemaMismatch(t *testing.T) {
+	_, previous := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:2]})
+	server, backend := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:2], EnableDynamicField: true})
+	_ = catalog.AddPredecessors(
+		backend.collection.Collection, testCollectionName, []*seguepb.CollectionRecord{previous.collection.Collection})
+	ctx := addHeaders(t, "client-request-unixmsec=1 identifier=1 user-agent=grpc-go")
+	request := &milvuspb.UpsertRequest{
+		CollectionName: testCollectionName, NumRows: 1,
+		FieldsData: []*schemapb.FieldData{makeScalars("id", wrapInt64s([]int64{1})), makeVectors(2, 1, 1)},
+	}
+	_, err := server.Upsert(ctx, request)
+	require.ErrorIs(t, err, ErrSchemaMismatch)
+
+	// The Go client does not name that column.
+	dynamicData := makeScalars("", wrapJSON([][]byte{[]byte(`{"color":"red"}`)}))
+	dynamicData.IsDynamic = true
+	request.FieldsData = append(request.FieldsData, dynamicData)
+	_, err = server.Upsert(ctx, request)
+	require.NoError(t, err)
+}
