@@ -202,7 +202,12 @@ func (c *Call) queueError(err error) {
 // closeStream follows the last frame of the response.
 func (c *Call) closeStream() {
 	c.removeCall()
-	if !c.isInputEnded {
+	switch {
+	case c.isInputEnded:
+	case c.isComplete:
+		c.session.scheduleReset(c.id)
+	default:
+		// The reset stops the upload of a refused request.
 		c.session.resetStream(c.id, http2.ErrCodeNo)
 	}
 }

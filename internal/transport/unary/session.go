@@ -54,6 +54,8 @@ type session struct {
 	hasPushSetting bool
 	// Frames can still arrive for a stream that the server has reset. highestResetID is the highest such stream.
 	lastStreamID, highestResetID uint32
+	// resetTimers has the timers of scheduleReset, by stream ID.
+	resetTimers map[uint32]*time.Timer
 	// unacknowledgedBytes have been received since the last update of the session's window.
 	unacknowledgedBytes uint32
 	// handlerState belongs to GetConnectionState.
@@ -87,6 +89,7 @@ func HasPushSetting(ctx context.Context) bool {
 
 func newSession(server *Server, socket Socket, stream net.Conn) *session {
 	s := &session{server: server, socket: socket, stream: stream, calls: map[uint32]*Call{}}
+	s.resetTimers = map[uint32]*time.Timer{}
 	s.input = bufio.NewReaderSize(readerFunc(s.readStream), readBufferBytes)
 	s.framer = http2.NewFramer(&s.pending, s.input)
 	s.framer.SetMaxReadFrameSize(maxFrameBytes)
@@ -207,6 +210,7 @@ func (s *session) processFrame(frame http2.Frame) (*Call, error) {
 		if isIdle {
 			return nil, errProtocol
 		}
+		s.cancelScheduledReset(streamID)
 		if call := s.calls[streamID]; call != nil {
 			call.abortCall()
 			s.countFailedCall()
@@ -273,6 +277,9 @@ func (s *session) processHeaders(frame *http2.MetaHeadersFrame) error {
 	case call != nil:
 		call.receiveTrailers(frame)
 	case streamID <= s.highestResetID:
+		if frame.StreamEnded() {
+			s.cancelScheduledReset(streamID)
+		}
 	case streamID <= s.lastStreamID:
 		return errProtocol
 	case s.canServeShortCalls():
@@ -302,6 +309,9 @@ func (s *session) processData(frame *http2.DataFrame) *Call {
 	if call := s.calls[frame.StreamID]; call != nil {
 		return call.receiveData(frame)
 	}
+	if frame.StreamEnded() {
+		s.cancelScheduledReset(frame.StreamID)
+	}
 	if frame.StreamID > s.highestResetID && frame.StreamID <= s.lastStreamID {
 		s.resetStream(frame.StreamID, http2.ErrCodeStreamClosed)
 	}
@@ -318,6 +328,7 @@ func (s *session) acknowledgeData(streamID uint32, unacknowledgedBytes *uint32, 
 
 func (s *session) resetStream(streamID uint32, code http2.ErrCode) {
 	s.highestResetID = max(s.highestResetID, streamID)
+	s.cancelScheduledReset(streamID)
 	_ = s.framer.WriteRSTStream(streamID, code)
 	if call := s.calls[streamID]; call != nil {
 		call.abortCall()
