@@ -32,6 +32,7 @@ CASES = [
     ("BUG-628", "iterators_refuse_filter_params"),
 ]
 FIXED_CASES = [
+    "proxy_with_expired_certificate_stays_ready",
     "clean_stop_does_not_store_log_end",
     "proxy_without_etcd_misses_new_leader",
     "owner_unreachable_for_proxies_keeps_log",

@@ -97,6 +97,9 @@ type Env struct {
 	directiveSender atomic.Pointer[seguepb.GetLeaderResponse]
 	// leaderContactTime is the start of the last probe or stream that a leader has answered.
 	leaderContactTime atomic.Pointer[time.Time]
+	// hasLocalCertificateFault is set by certificateMonitor.
+	hasLocalCertificateFault atomic.Bool
+	logNodeHealth            logNodeHealth
 }
 
 // HasCapability reports whether this node has capability.

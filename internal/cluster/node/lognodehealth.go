@@ -84,3 +84,10 @@ func (h *logNodeHealth) fillReport(report *seguepb.NodeReport) {
 		}
 	}
 }
+
+// HasUnreachableLogNode reports whether a proxy's report would have unreachable_addresses.
+func (e *Env) HasUnreachableLogNode() bool {
+	var report seguepb.NodeReport
+	e.logNodeHealth.fillReport(&report)
+	return len(report.GetUnreachableAddresses()) > 0
+}

@@ -339,6 +339,9 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	if p.env.HasCapability(CapabilityLog) {
 		background.Go(func() { p.env.probeLeader(ctx) })
 	}
+	if p.env.Security.GetNodeServerTLS() != nil {
+		background.Go(func() { p.monitorCertificate(ctx) })
+	}
 	p.env.Logger.Info("node started", "generation", p.config.Generation, "address", p.config.AdvertiseAddress)
 
 	p.waitForPermit(ctx)

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,13 +27,14 @@ const (
 	reconnectDelay      = 50 * time.Millisecond
 )
 
+var errLeaderUnreachable = errors.New("cannot connect to the leader")
+
 // session keeps the node's stream to the leading coordinator.
 type session struct {
 	env           *Env
 	components    []Component
 	gateChecked   *atomic.Bool
 	bucketHealth  *bucketHealth
-	logNodeHealth logNodeHealth
 	leaderChanges <-chan struct{}
 	// drainChanges is notified after the components have applied a directive.
 	drainChanges     chan<- struct{}
@@ -78,14 +81,15 @@ func (s *session) run(ctx context.Context) {
 	}
 }
 
-// handleStreamError warns of a refused token, of a duplicate ID, and of any error before the first directive,
-// which is how a TLS mismatch appears. Other errors are normal during a failover.
+// handleStreamError warns of a refused token, of a duplicate ID, of errLeaderUnreachable, and of any error before the
+// first directive, which is how a TLS mismatch appears. Other errors are normal during a failover.
 func (s *session) handleStreamError(ctx context.Context, err error) {
 	isReplaced := status.Code(err) == codes.Aborted
 	if isReplaced {
 		s.resolveDuplicate(ctx)
 	}
-	needsOperator := isReplaced || status.Code(err) == codes.Unauthenticated || s.env.GetDirective() == nil
+	needsOperator := isReplaced || status.Code(err) == codes.Unauthenticated || s.env.GetDirective() == nil ||
+		errors.Is(err, errLeaderUnreachable)
 	if needsOperator && time.Since(s.lastWarning) > warningInterval {
 		s.lastWarning = time.Now()
 		s.env.Logger.Warn("no stream to the coordinator", "error", err)
@@ -104,7 +108,12 @@ func (s *session) synchronize(ctx, processContext context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// A cancelled wait returns the last connection error.
+	connectTimer := time.AfterFunc(warningInterval, cancel)
 	stream, err := seguepb.NewCoordinatorClient(connection).Sync(ctx, grpc.WaitForReady(s.env.GetDirective() != nil))
+	if hasTimedOut := !connectTimer.Stop(); hasTimedOut && err != nil {
+		return fmt.Errorf("%w at %s for %s: %s", errLeaderUnreachable, current.address, warningInterval, status.Convert(err).Message())
+	}
 	if err != nil {
 		return err
 	}
@@ -145,7 +154,7 @@ func (s *session) synchronize(ctx, processContext context.Context) error {
 			Address: current.address, Epoch: directive.GetEpoch(), ClusterId: directive.GetCluster().GetClusterId(),
 		})
 		s.env.recordLeaderContact(startTime)
-		s.logNodeHealth.setAddresses(processContext, s.env, directive.GetLogNodeAddresses())
+		s.env.logNodeHealth.setAddresses(processContext, s.env, directive.GetLogNodeAddresses())
 		s.env.Log.SetAssignments(directive.GetLogs())
 		for _, component := range s.components {
 			component.ApplyDirective(directive)
@@ -201,7 +210,7 @@ func (s *session) buildReport(directiveRevision uint64) *seguepb.NodeReport {
 	}
 	report.AcceptsSharedRecords = true
 	report.IsEtcdUnreachable = !s.env.Membership.IsReachable()
-	s.logNodeHealth.fillReport(report)
+	s.env.logNodeHealth.fillReport(report)
 	s.fillHeadroom(report)
 	for _, component := range s.components {
 		component.FillReport(report)

@@ -111,6 +111,7 @@ func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placemen
 	}
 	arePortsConfirmed := len(plan.Granted) > 0 && s.confirmPortsLocked(plan.Granted, now)
 	directoryDamage := s.mirror.CheckIntact(0)
+	unreportedProxyID := s.findUnreportedProxyLocked()
 	for _, id := range plan.Granted {
 		node := s.nodes[id]
 		switch outage := s.describeOutageLocked(); {
@@ -119,6 +120,8 @@ func (s *scheduler) grantPermitsLocked(nodes []placement.Node, shards []placemen
 			node.drain.blocker = outage
 		case directoryDamage != nil && node.hasCapability(placement.CapabilityLog):
 			node.drain.blocker = directoryDamage.Error()
+		case unreportedProxyID != "" && (node.hasCapability(placement.CapabilityLog) || len(node.serving) > 0):
+			node.drain.blocker = unreportedProxyID + " is registered and has not reported its connections: read its log, or kill it"
 		case plan.Saturations[id] != "":
 			node.drain.blocker = fmt.Sprintf("%s lacks the cores for its searches: add a query node or lower the "+
 				"load, or wait for the restart timeout of %s", plan.Saturations[id], s.config.RestartTimeout)

@@ -55,3 +55,16 @@ func (s *scheduler) listMissingAddressesLocked(proxy *nodeState) []string {
 	}
 	return slices.Sorted(maps.Keys(missing))
 }
+
+// findUnreportedProxyLocked returns the ID of a registered proxy that has not reported in this term, or "". It may
+// serve calls on connections that it cannot open again. The registration of a dead proxy ends with its lease.
+func (s *scheduler) findUnreportedProxyLocked() string {
+	for _, registration := range s.registrationList {
+		proxy := s.nodes[registration.GetId()]
+		if registration.GetGateChecked() && slices.Contains(registration.GetCapabilities(), placement.CapabilityProxy) &&
+			(proxy == nil || proxy.report == nil && !proxy.drain.granted) {
+			return registration.GetId()
+		}
+	}
+	return ""
+}

@@ -2,7 +2,9 @@ package security
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
+	"time"
 )
 
 // GetNodeAuthorization returns what this node presents to its peers, in the form that Authorize accepts.
@@ -31,4 +33,16 @@ func (p *Policy) NewNodeClientTLS(address string) *tls.Config {
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
 	return config
+}
+
+// CheckNodeCertificate returns an error if the certificate that this node presents to its peers has expired at now.
+func (p *Policy) CheckNodeCertificate(now time.Time) error {
+	if p.GetNodeServerTLS() == nil {
+		return nil
+	}
+	certificate, err := p.nodeServerTLS.GetCertificate(nil)
+	if err == nil && certificate.Leaf != nil && now.After(certificate.Leaf.NotAfter) {
+		return fmt.Errorf("the certificate of --node-tls-cert expired at %s", certificate.Leaf.NotAfter.Format(time.RFC3339))
+	}
+	return err
 }
