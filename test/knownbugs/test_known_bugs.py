@@ -17,6 +17,8 @@ PORTS_PER_WORKER = 400
 TIMEOUT_SECONDS = 600
 
 CASES = [
+    ("BUG-872", "go_upsert_changes_dynamic_values"),
+    ("BUG-874", "standby_with_expired_certificate_takes_over"),
     ("BUG-625", "go_get_changes_keys_of_later_upsert"),
     ("BUG-221", "node_query_iterator_repeats_and_omits_rows"),
     ("BUG-624", "node_string_keys_are_not_escaped"),
