@@ -79,14 +79,27 @@ that differs from x only in what the new schema loses. The requests are equal, a
 
 **Cause.** The ID hashes the SDK's JSON text. A rebuilt request lacks that text's order of keys and notation of values.
 
-**Fix.** The lookup rebuilds the likely texts from the request's values, and asks for the ID of each. For the reverse change it moves keys into columns. No ID changes and no value is removed, so a call that shares a key and
-would store another value still applies. On a cluster, pymilvus and Go stored 101 repeated rows in the new target before the fix and none after it, in both directions. A call with the same key and one other value applied.
+**Fix.** The lookup rebuilds one text from the request's values, in its SDK's notation, and asks for that ID. The fields follow the other dynamic keys in the schema's order; Go sorts all keys. For the reverse change it moves keys into columns.
+It converts a request once, for the latest former target that needs it. No ID changes.
 
-**Tests.** `TestResendIsFoundAfterADynamicKeyHasBecomeAFieldOrTheReverse`, which has the case of the former expected failure, and `TestResendIsFoundForEveryOrderOfFourDynamicKeys`.
+**Tests.** `TestResendIsFoundAfterADynamicKeyHasBecomeAFieldOrTheReverse`, `TestResendIsFoundAfterFieldsHaveBecomeDynamicKeysInAnyOrder`, `TestNewWriteIsConvertedOnceForAllFormerTargetsWithDynamicKeys` and `TestFormerTargetsAreListedLatestFirst`.
 
-**Cost.** Up to 48 lookups per such former target instead of one, until no name has changed for 10 minutes. A keyed insert of 100 rows with three such fields took a median of 45 ms instead of 19 ms (one run of 60 calls).
+**Failed attempt.** adacd52 tried up to 48 texts per former target: 24 orders of keys, and other notations. Every new keyed write paid for all of them, as an independent tester (a model) of values found.
+At that cost, 25,000 rows/s need about 19 proxy cores, so that search was removed.
+
+**Cost.** Proxy CPU seconds of one new keyed upsert, where 20 dynamic keys have become `Double` fields:
+
+| Rows | Former targets | Before (3ce867e) | adacd52 | Now |
+| --- | --- | --- | --- | --- |
+| 1,000 | 1 | under 0.01 | 0.68 to 0.87 | 0.01 to 0.04 |
+| 1,000 | 8 | 0.01 | 5.3 to 6.0 | 0.02 to 0.04 |
+| 10,000 | 8 | 0.07 | 13.9 to 14.6 | 0.13 to 0.20 |
+
+After the reverse change, 10,000 rows take 0.38 s, against 0.09 s by the collection's own name.
+
+A call that shares a key is now refused, with an error, if the former target would have stored the same row for it: 0.1 and 0.10000000001 in a `Float` field, or an omitted value and its default.
 
 **Rejected, without an implementation.** A second ID of the call's key and the primary keys would refuse every other call that shares both. One of canonical rows would not, but it must be logged atomically with the first, and an append has one ID.
 Every write would also parse and sort its JSON.
 
-**Remains.** Orders beyond the 24 that are tried (`TestKnownBugResendWhoseFiveDynamicKeysHaveBecomeFieldsIsAppliedToTheNewTarget`), rows of one call that differ in order or notation, and a number with more digits than its Float field holds.
+**Remains.** Another order of keys, or an explicit null (`TestKnownBugResendWhoseDynamicKeysHadAnotherOrderOrANullIsAppliedToTheNewTarget`), another notation, as in Go's `json.RawMessage`, a first attempt in an older of several such targets, and a number with more digits than its Float field holds.

@@ -21,7 +21,7 @@ var errEqualFormerWrite = NewError(ErrOutcomeUnknown, "this call wrote nothing, 
 type ResendBackend interface {
 	Backend
 	// ListFormerTargets returns, under their own names, the other collections that the requested name of collection
-	// has had. They include those of the time for which logs remember a request.
+	// has had, latest first. They include those of the time for which logs remember a request.
 	ListFormerTargets(ctx context.Context, collection *Collection) ([]*Collection, error)
 	// FindWrite writes nothing. It returns what Write returns for a logged resend, or else ErrWriteNotFound. No
 	// attempt under formerName is logged afterwards.
@@ -121,6 +121,8 @@ func (r retargetedPut) GetFieldsData() []*schemapb.FieldData { return r.fieldsDa
 func (s *Server) findEarlierPut(
 	ctx context.Context, collection *Collection, request putRequest, operation record.Operation,
 ) error {
+	// restoreDynamicKeys costs more than the write itself, so only the latest target that needs it gets it.
+	hasRestoredKeys := false
 	return s.checkFormerTargets(ctx, collection, func(lookup *Server) (_ *milvuspb.MutationResult, err error) {
 		retargeted := retargetedPut{request, lookup.backend.(*lookupBackend).target, request.GetFieldsData()}
 		if decode, hasDecoder := ctx.Value(rowDecoderKey{}).(RowDecoder); hasDecoder {
@@ -130,17 +132,17 @@ func (s *Server) findEarlierPut(
 			return lookup.putRows(ctx, retargeted, operation)
 		}
 		formerSchema := getSchema(retargeted.target)
-		candidates, err := s.listColumnCandidates(ctx, formerSchema, getSchema(collection), request)
-		if err != nil {
-			return nil, err
-		}
-		for fieldsData := range candidates {
-			retargeted.fieldsData = restoreFormerColumns(formerSchema, fieldsData)
-			if _, err = lookup.putRows(ctx, retargeted, operation); !errors.Is(err, ErrWriteNotFound) {
-				break
+		if !hasRestoredKeys {
+			fieldsData, err := restoreDynamicKeys(ctx, formerSchema, getSchema(collection), request)
+			if err != nil {
+				return nil, err
+			}
+			if fieldsData != nil {
+				retargeted.fieldsData, hasRestoredKeys = fieldsData, true
 			}
 		}
-		return nil, err
+		retargeted.fieldsData = restoreFormerColumns(formerSchema, retargeted.fieldsData)
+		return lookup.putRows(ctx, retargeted, operation)
 	})
 }
 

@@ -2,10 +2,7 @@ package milvusapi
 
 import (
 	"context"
-	"iter"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/proto"
@@ -14,31 +11,8 @@ import (
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
-const (
-	// The lookups of one request in one former target end at either limit.
-	maxCandidateCount, maxCandidateBytes = 48, 128 << 20
-	// candidateWindow exceeds the time for which a log must remember a request.
-	candidateWindow = 2 * contentHashPeriod
-	// memberOverheadBytes covers the punctuation of a JSON member and the text of a number.
-	memberOverheadBytes = 32
-)
-
-// directoryAge bounds from below the time since a name has moved. Its zero value is ready for use.
-type directoryAge struct {
-	mutex           sync.Mutex
-	revision        uint64
-	observationTime time.Time
-}
-
-// observeRevision returns the time since the first of the consecutive calls with revision.
-func (a *directoryAge) observeRevision(revision uint64) time.Duration {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.revision != revision || a.observationTime.IsZero() {
-		a.revision, a.observationTime = revision, time.Now()
-	}
-	return time.Since(a.observationTime)
-}
+// memberOverheadBytes covers the punctuation of a JSON member and the text of a number.
+const memberOverheadBytes = 32
 
 // listDynamicKeyFields returns the scalar fields of fieldSchema whose values are dynamic keys in dynamicSchema.
 func listDynamicKeyFields(fieldSchema, dynamicSchema *seguepb.Schema) []*seguepb.Field {
@@ -50,49 +24,35 @@ func listDynamicKeyFields(fieldSchema, dynamicSchema *seguepb.Schema) []*seguepb
 	})
 }
 
-// listColumnCandidates returns at least one set of columns that has the values of request, each as a dynamic key or
-// as a field according to formerSchema.
-func (s *Server) listColumnCandidates(
+// restoreDynamicKeys returns columns that have the values of request, each as a dynamic key or as a field according to
+// formerSchema. It returns nil if the schemas need no conversion, or request is invalid.
+func restoreDynamicKeys(
 	ctx context.Context, formerSchema, currentSchema *seguepb.Schema, request putRequest,
-) (iter.Seq[[]*schemapb.FieldData], error) {
-	unchanged := slices.Values([][]*schemapb.FieldData{request.GetFieldsData()})
+) ([]*schemapb.FieldData, error) {
 	removedFields, rowCount := listDynamicKeyFields(formerSchema, currentSchema), int(request.GetNumRows())
 	byteCount := 0
 	for _, field := range slices.Concat(removedFields, listDynamicKeyFields(currentSchema, formerSchema)) {
 		byteCount += rowCount * (len(field.GetName()) + memberOverheadBytes)
 	}
 	if byteCount == 0 || byteCount > maxWriteBytes || rowCount > MaxWriteRows {
-		return unchanged, nil
+		return nil, nil
 	}
-	vectorBytes := 0
 	for _, data := range request.GetFieldsData() {
-		byteCount, vectorBytes = byteCount+proto.Size(data.GetScalars()), vectorBytes+proto.Size(data.GetVectors())
+		byteCount += proto.Size(data.GetScalars())
 	}
 	if err := findReservation(ctx).reserveExpansion(rowCopyCount * byteCount); err != nil {
 		return nil, err
 	}
 	rows, isValid := splitDynamicColumn(request.GetFieldsData(), rowCount)
 	if !isValid {
-		return unchanged, nil
+		return nil, nil
 	}
-	for _, field := range removedFields {
-		rows.moveKeyToColumn(field)
-	}
+	rows.moveKeysToColumns(removedFields)
 	var added []addedColumn
 	if schema.FindDynamicField(formerSchema) != nil {
 		added = rows.removeAddedColumns(formerSchema, currentSchema)
 	}
-	remainingCount := min(maxCandidateCount, maxCandidateBytes/(byteCount+vectorBytes))
-	if s.directoryAge.observeRevision(s.backend.GetRouting().GetDirectoryRevision()) > candidateWindow {
-		remainingCount = 1
-	}
-	return func(yield func([]*schemapb.FieldData) bool) {
-		for fieldsData := range rows.iterateCandidates(added, identifyResendingSDK(ctx)) {
-			if remainingCount--; !yield(fieldsData) || remainingCount <= 0 {
-				return
-			}
-		}
-	}, nil
+	return rows.joinColumns(rows.appendKeys(added, identifyResendingSDK(ctx))), nil
 }
 
 // restoreFormerColumns returns the columns that an SDK builds for formerSchema from the rows that it has rebuilt as

@@ -2,7 +2,6 @@ package milvusapi
 
 import (
 	"encoding/json"
-	"iter"
 	"math"
 	"slices"
 	"strconv"
@@ -18,11 +17,8 @@ import (
 )
 
 // A value can be a dynamic key in one schema and a field in another. A request ID hashes the SDK's JSON text, whose
-// order of keys and notation of values a field does not retain, so a lookup tries several texts. Each has the values
-// of the request, so none matches a write of other values.
-
-// maxKeyLayoutCount covers every order of four keys, and every position of one key among 23 others.
-const maxKeyLayoutCount = 24
+// order of keys and notation of values a field does not retain, so a lookup tries one likely text. It has the values
+// of the request, so it matches no write of other values.
 
 // jsonMember is a member of a JSON object. quotedKey and value are JSON text.
 type jsonMember struct{ key, quotedKey, value string }
@@ -74,26 +70,59 @@ func (r *dynamicRows) joinColumns(objects [][]byte) []*schemapb.FieldData {
 	return append(slices.Clip(r.fieldsData), dynamicData)
 }
 
-// moveKeyToColumn changes nothing unless a row has the name of field as a key, and every such value has its type.
-func (r *dynamicRows) moveKeyToColumn(field *seguepb.Field) {
-	data := &schemapb.FieldData{FieldName: field.GetName(), ValidData: make([]bool, len(r.objects))}
-	objects, hasKey := slices.Clone(r.objects), false
-	var values []string
-	for row, object := range objects {
+// moveKeysToColumns skips a field unless a row has its name as a key, and every such value has its type.
+func (r *dynamicRows) moveKeysToColumns(fields []*seguepb.Field) {
+	if len(fields) == 0 {
+		return
+	}
+	isFieldName, isMoved := map[string]bool{}, map[string]bool{}
+	for _, field := range fields {
+		isFieldName[field.GetName()] = true
+	}
+	// The memory reservation covers only the members that have the name of a field.
+	membersByRow := make([][]jsonMember, len(r.objects))
+	for row, object := range r.objects {
+		for _, member := range splitObject(object) {
+			if isFieldName[member.key] {
+				membersByRow[row] = append(membersByRow[row], member)
+			}
+		}
+	}
+	for _, field := range fields {
+		if data := buildKeyColumn(field, membersByRow); data != nil {
+			r.fieldsData, isMoved[field.GetName()] = append(r.fieldsData, data), true
+		}
+	}
+	for row, object := range r.objects {
 		members := splitObject(object)
+		kept := slices.DeleteFunc(members, func(member jsonMember) bool { return isMoved[member.key] })
+		if len(kept) < len(members) {
+			r.objects[row] = joinMembers(kept)
+		}
+	}
+}
+
+// buildKeyColumn returns nil if no row has the name of field as a key, or one has a value of another type.
+func buildKeyColumn(field *seguepb.Field, membersByRow [][]jsonMember) *schemapb.FieldData {
+	data := &schemapb.FieldData{FieldName: field.GetName(), ValidData: make([]bool, len(membersByRow))}
+	hasKey := false
+	var values []string
+	for row, members := range membersByRow {
 		index := slices.IndexFunc(members, func(member jsonMember) bool { return member.key == field.GetName() })
 		if index < 0 {
 			continue
 		}
+		hasKey = true
 		if data.ValidData[row] = members[index].value != "null"; data.ValidData[row] {
 			values = append(values, members[index].value)
 		}
-		objects[row], hasKey = joinMembers(slices.Delete(members, index, index+1)), true
 	}
-	if scalars, err := parseScalars(field, values); err == nil && hasKey {
-		data.Field = &schemapb.FieldData_Scalars{Scalars: scalars}
-		r.fieldsData, r.objects = append(r.fieldsData, data), objects
+	scalars, err := parseScalars(field, values)
+	if err != nil || !hasKey {
+		return nil
 	}
+	data.Field = &schemapb.FieldData_Scalars{Scalars: scalars}
+	return data
 }
 
 // parseScalars converts JSON texts to the values of field.
@@ -144,39 +173,18 @@ func (r *dynamicRows) removeAddedColumns(formerSchema, currentSchema *seguepb.Sc
 	return added
 }
 
-// jsonNotation is how an SDK has serialized the values of an application's rows.
-type jsonNotation struct {
-	// isGo sorts the keys and escapes HTML characters.
-	isGo bool
-	// hasPythonFloats selects 7.0 and 1e-05 instead of 7 and 0.00001.
-	hasPythonFloats bool
-	// hasExplicitNulls selects a null instead of an absent key.
-	hasExplicitNulls bool
-}
-
-func listNotations(sdk resendingSDK) []jsonNotation {
-	if sdk == goSDK {
-		return []jsonNotation{{isGo: true}, {isGo: true, hasExplicitNulls: true}}
-	}
-	return []jsonNotation{{hasPythonFloats: true}, {}, {hasPythonFloats: true, hasExplicitNulls: true}, {hasExplicitNulls: true}}
-}
-
-// formatValue returns "" for an absent key.
-func (n jsonNotation) formatValue(added *addedColumn, row int) string {
-	values, fieldType := &added.values, added.field.GetType()
+// formatValue returns the JSON text that sdk sends for a value that is not null.
+func (c *addedColumn) formatValue(row int, sdk resendingSDK) string {
+	values, fieldType := &c.values, c.field.GetType()
 	switch {
-	case values.IsNull(row) && n.hasExplicitNulls:
-		return "null"
-	case values.IsNull(row):
-		return ""
 	case fieldType == schema.TypeBool:
 		return strconv.FormatBool(values.Data[row] != 0)
 	case fieldType == schema.TypeFloat:
 		shortest, _ := strconv.ParseFloat(strconv.FormatFloat(values.Float64(row), 'e', -1, 32), 64)
-		return n.formatFloat(shortest)
+		return formatJSONFloat(shortest, sdk)
 	case fieldType == schema.TypeDouble:
-		return n.formatFloat(values.Float64(row))
-	case fieldType == schema.TypeString && n.isGo:
+		return formatJSONFloat(values.Float64(row), sdk)
+	case fieldType == schema.TypeString && sdk == goSDK:
 		text, _ := json.Marshal(string(values.Bytes(row)))
 		return string(text)
 	case fieldType == schema.TypeString:
@@ -187,9 +195,9 @@ func (n jsonNotation) formatValue(added *addedColumn, row int) string {
 	return strconv.FormatInt(values.Int64(row), 10)
 }
 
-func (n jsonNotation) formatFloat(value float64) string {
+func formatJSONFloat(value float64, sdk resendingSDK) string {
 	switch magnitude := math.Abs(value); {
-	case !n.hasPythonFloats:
+	case sdk != pythonSDK:
 		text, _ := json.Marshal(value)
 		return string(text)
 	case value != 0 && magnitude < 1e-4 || magnitude >= 1e16:
@@ -200,69 +208,23 @@ func (n jsonNotation) formatFloat(value float64) string {
 	return strconv.FormatFloat(value, 'f', -1, 64)
 }
 
-func (n jsonNotation) hasEqualTexts(other jsonNotation, added []addedColumn) bool {
+// appendKeys returns the objects with the values of added that are not null as their last members. Go sorts all keys.
+func (r *dynamicRows) appendKeys(added []addedColumn, sdk resendingSDK) [][]byte {
+	quotedKeys := make([]string, len(added))
 	for index := range added {
-		for row := range added[index].values.Len() {
-			if n.formatValue(&added[index], row) != other.formatValue(&added[index], row) {
-				return false
-			}
-		}
+		quotedKeys[index] = string(jsonvalue.AppendString(nil, added[index].field.GetName()))
 	}
-	return true
-}
-
-// keyInsertion inserts the value of a column into each object, before its last trailingCount members.
-type keyInsertion struct {
-	*addedColumn
-	trailingCount int
-}
-
-// listKeyLayouts returns at most maxKeyLayoutCount ways to insert added into an object of memberCount members. Those
-// that keep added contiguous and in the schema's order are first.
-func listKeyLayouts(added []addedColumn, memberCount int) (layouts [][]keyInsertion) {
-	layout := make([]keyInsertion, len(added))
-	addLayout := func() {
-		if !slices.ContainsFunc(layouts, func(other []keyInsertion) bool { return slices.Equal(other, layout) }) {
-			layouts = append(layouts, slices.Clone(layout))
-		}
-	}
-	fillLayout := func(trailingCount int) {
-		for index := range added {
-			layout[index] = keyInsertion{&added[index], trailingCount}
-		}
-	}
-	fillLayout(0)
-	addLayout()
-	for leadingCount := range min(memberCount, maxKeyLayoutCount-1) {
-		fillLayout(memberCount - leadingCount)
-		addLayout()
-	}
-	// The trailing counts are the digits of a mixed-radix counter.
-	for fillLayout(0); len(layouts) < maxKeyLayoutCount; addLayout() {
-		index := 0
-		for ; index < len(layout) && layout[index].trailingCount == memberCount+index; index++ {
-			layout[index].trailingCount = 0
-		}
-		if index == len(layout) {
-			break
-		}
-		layout[index].trailingCount++
-	}
-	return layouts
-}
-
-func (r *dynamicRows) insertKeys(layout []keyInsertion, notation jsonNotation) [][]byte {
 	objects := slices.Clone(r.objects)
+	var members []jsonMember
 	for row, object := range objects {
-		members := splitObject(object)
+		members = append(members[:0], splitObject(object)...)
 		originalCount := len(members)
-		for _, insertion := range layout {
-			if key, value := insertion.field.GetName(), notation.formatValue(insertion.addedColumn, row); value != "" {
-				index := max(0, len(members)-insertion.trailingCount)
-				members = slices.Insert(members, index, jsonMember{key, string(jsonvalue.AppendString(nil, key)), value})
+		for index := range added {
+			if source := &added[index]; !source.values.IsNull(row) {
+				members = append(members, jsonMember{source.field.GetName(), quotedKeys[index], source.formatValue(row, sdk)})
 			}
 		}
-		if notation.isGo {
+		if sdk == goSDK {
 			slices.SortFunc(members, func(left, right jsonMember) int { return strings.Compare(left.key, right.key) })
 		}
 		if len(members) > originalCount {
@@ -270,32 +232,4 @@ func (r *dynamicRows) insertKeys(layout []keyInsertion, notation jsonNotation) [
 		}
 	}
 	return objects
-}
-
-// iterateCandidates yields the columns that sdk may have built while added were dynamic keys.
-func (r *dynamicRows) iterateCandidates(added []addedColumn, sdk resendingSDK) iter.Seq[[]*schemapb.FieldData] {
-	return func(yield func([]*schemapb.FieldData) bool) {
-		memberCount := 0
-		for _, object := range r.objects {
-			memberCount = max(memberCount, len(splitObject(object)))
-		}
-		notations := listNotations(sdk)
-		for index, notation := range notations {
-			if slices.ContainsFunc(notations[:index], func(other jsonNotation) bool { return notation.hasEqualTexts(other, added) }) {
-				continue
-			}
-			present := slices.DeleteFunc(slices.Clone(added), func(candidate addedColumn) bool {
-				nulls := candidate.values.Nulls
-				return !notation.hasExplicitNulls && len(nulls) > 0 && !slices.Contains(nulls, 0)
-			})
-			for _, layout := range listKeyLayouts(present, memberCount) {
-				if !yield(r.joinColumns(r.insertKeys(layout, notation))) {
-					return
-				}
-				if notation.isGo {
-					break
-				}
-			}
-		}
-	}
 }

@@ -23,7 +23,6 @@ type Server struct {
 	milvuspb.UnimplementedMilvusServiceServer
 	backend         Backend
 	schemaRefreshes schemaRefreshes
-	directoryAge    directoryAge
 }
 
 // NewServer returns a Server. A gRPC server that registers it needs NewTransportConfig.
