@@ -7,7 +7,10 @@ pymilvus 3.0.5, Java and Node read `1e400` as an infinity. Go, REST, export and 
 
 **Cause.** Both are valid JSON, but orjson refuses them.
 
-**Fix.** Every write path refuses a JSON number that overflows a `Double`, and more than 512 levels of nesting.
+**Fix.** Every write path refuses a JSON number that overflows a `Double`, and more than 255 levels of nesting. The object of a row's dynamic keys is one level.
+
+**Failed attempt.** The first limit, 512, was above that of gson. An independent tester (a model) of values found that a dynamic key with 255 nested arrays failed a whole query of the Java SDK 2.6.13.
+Java, pymilvus, Node, Go and REST read the deepest values that are now accepted: 255 levels in a field, and 254 in a dynamic key.
 
 **Test.** `TestCheckValueRefusesJSONThatAnSDKCannotParse`.
 

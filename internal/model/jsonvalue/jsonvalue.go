@@ -36,8 +36,9 @@ func Check(text []byte) error {
 	return fmt.Errorf("the escape %.6s is an unpaired surrogate, which is not valid Unicode", text[cause.ByteOffset:])
 }
 
-// maxDepth is below the nesting limits of Python's parsers: 1,024 in orjson, and a call stack of 1,000 in json.
-const maxDepth = 512
+// maxDepth is the lowest nesting limit of the SDKs' parsers, that of Java's gson. The object that contains a row's
+// dynamic keys is one level.
+const maxDepth = 255
 
 // CheckForStorage is Check, but also refuses what would fail an SDK's parser for a whole response: a number that
 // overflows a float64, or more than maxDepth levels of arrays and objects.

@@ -43,10 +43,12 @@ func TestCheckValueRefusesJSONThatAnSDKCannotParse(t *testing.T) {
 	for _, text := range []string{`1e400`, `{"a\\":[true,-1.8E+308]}`, "2" + strings.Repeat("0", 308)} {
 		require.ErrorContains(t, checkText(text), "is outside the range of Double", text)
 	}
-	require.ErrorContains(t, checkText(makeNestedArray(513)), "more than 512 levels")
+	for _, text := range []string{makeNestedArray(256), `{"key":` + makeNestedArray(255) + "}", makeNestedArray(513)} {
+		require.ErrorContains(t, checkText(text), "more than 255 levels")
+	}
 	for _, text := range []string{
 		`[1e-400,0e999,-1.7976931348623157e308,false]`, `{"1e400":"\"1e400"}`, "1" + strings.Repeat("0", 308),
-		"[" + makeNestedArray(511) + "," + makeNestedArray(511) + "]", `"` + makeNestedArray(513) + `"`,
+		"[" + makeNestedArray(254) + "," + makeNestedArray(254) + "]", `"` + makeNestedArray(513) + `"`,
 	} {
 		require.NoError(t, checkText(text), text)
 	}
