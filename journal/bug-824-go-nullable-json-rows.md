@@ -7,7 +7,7 @@
 **Cause.** In the Go client 2.6.2, `ColumnJSONBytes.AppendValue` omits the validity flag, so a nullable column reports a length of 0. The client's comparison of lengths passes only if a map yields that column first.
 
 **No fix is possible in the server.** The client fails before it sends the write, so there is no request to capture or to correct. Its only input from the server is the schema, which its source reads with the same `DescribeCollection` call as an application.
-Describing the field as not nullable would be a wrong answer to that application, and a copy of the schema would refuse nulls.
+Describing the field as not nullable would be a wrong answer to that application.
 
 **Test.** `go_row_with_nullable_json_is_refused` in `test/knownbugs`, an expected failure.
 

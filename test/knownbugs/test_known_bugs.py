@@ -20,6 +20,7 @@ CASES = [
     ("BUG-872", "go_upsert_changes_dynamic_values"),
     ("BUG-874", "standby_with_expired_certificate_takes_over"),
     ("BUG-625", "go_get_changes_keys_of_later_upsert"),
+    ("BUG-824", "go_row_with_nullable_json_is_refused"),
     ("BUG-221", "node_query_iterator_repeats_and_omits_rows"),
     ("BUG-624", "node_string_keys_are_not_escaped"),
     ("BUG-626", "node_changes_invalid_values"),
