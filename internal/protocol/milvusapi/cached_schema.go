@@ -44,7 +44,9 @@ func checkKeyFilter(ctx context.Context, collection *Collection, text string) er
 func (s *Server) checkOmittedFields(ctx context.Context, collection *Collection, request putRequest) error {
 	name := GetRequestedName(collection)
 	omittedNames := slices.DeleteFunc(catalog.ListAddedFields(collection.GetCollection(), name), func(name string) bool {
-		hasName := func(data *schemapb.FieldData) bool { return findWrittenField(getSchema(collection), data).GetName() == name }
+		hasName := func(data *schemapb.FieldData) bool {
+			return findWrittenField(getSchema(collection), data).GetName() == name
+		}
 		return slices.ContainsFunc(request.GetFieldsData(), hasName)
 	})
 	if len(omittedNames) == 0 || request.GetSchemaTimestamp() != 0 || s.isLookup() {
