@@ -22,16 +22,21 @@ func drawGroupedRows(
 	for range queryCount {
 		queries = append(queries, generator.drawNear(make([]float32, groupedDimension), 1))
 	}
-	var scales [groupedDimension]float32
+	scaleElements(slices.Concat(vectors, queries), -0.3)
+	return vectors, groups, queries
+}
+
+// scaleElements multiplies element i of each vector by (i+1)^exponent.
+func scaleElements(vectors [][]float32, exponent float64) {
+	scales := make([]float32, len(vectors[0]))
 	for element := range scales {
-		scales[element] = float32(math.Pow(float64(element+1), -0.3))
+		scales[element] = float32(math.Pow(float64(element+1), exponent))
 	}
-	for _, vector := range slices.Concat(vectors, queries) {
-		for element, scale := range &scales {
+	for _, vector := range vectors {
+		for element, scale := range scales {
 			vector[element] *= scale
 		}
 	}
-	return vectors, groups, queries
 }
 
 // getNormPercentiles returns the percentile of each vector's norm.

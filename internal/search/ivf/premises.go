@@ -26,7 +26,7 @@ const (
 	// lists.
 	minClusterSeparation = 2
 	// The centroids say little about the results of a query that needs this share of the lists.
-	minWideShare = 1.0 / 8
+	minWideShare = 1.0 / 16
 	// A query that has needed this multiple of its calibrated count may need that multiple again.
 	minMisjudgedRatio = 2
 )
@@ -40,7 +40,8 @@ func (s *Searcher) needsVerification(p *plan, threshold float32) bool {
 		return true
 	}
 	if p.probedCount >= p.codebook.ListCount() {
-		return false
+		// The second pass also widens the error margin, and MinProbeCount must not lower the recall by omitting it.
+		return s.query.MinProbeCount >= p.codebook.ListCount()
 	}
 	return p.hasUnevenMatches(threshold) || s.isWideSearch(p) || p.isOutsideClusters()
 }
