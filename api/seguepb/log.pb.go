@@ -1696,6 +1696,51 @@ func (x *LogRange) GetEndSequence() uint64 {
 	return 0
 }
 
+type GetRequestIDsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded request archive of the range.
+	Archive       []byte `protobuf:"bytes,1,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRequestIDsResponse) Reset() {
+	*x = GetRequestIDsResponse{}
+	mi := &file_seguepb_log_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRequestIDsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRequestIDsResponse) ProtoMessage() {}
+
+func (x *GetRequestIDsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRequestIDsResponse.ProtoReflect.Descriptor instead.
+func (*GetRequestIDsResponse) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetRequestIDsResponse) GetArchive() []byte {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
 type RepairLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Log           uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -1706,7 +1751,7 @@ type RepairLogRequest struct {
 
 func (x *RepairLogRequest) Reset() {
 	*x = RepairLogRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[22]
+	mi := &file_seguepb_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1763,7 @@ func (x *RepairLogRequest) String() string {
 func (*RepairLogRequest) ProtoMessage() {}
 
 func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[22]
+	mi := &file_seguepb_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1776,7 @@ func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLogRequest.ProtoReflect.Descriptor instead.
 func (*RepairLogRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RepairLogRequest) GetLog() uint32 {
@@ -1757,7 +1802,7 @@ type RepairLogResponse struct {
 
 func (x *RepairLogResponse) Reset() {
 	*x = RepairLogResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[23]
+	mi := &file_seguepb_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1814,7 @@ func (x *RepairLogResponse) String() string {
 func (*RepairLogResponse) ProtoMessage() {}
 
 func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[23]
+	mi := &file_seguepb_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1827,7 @@ func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLogResponse.ProtoReflect.Descriptor instead.
 func (*RepairLogResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RepairLogResponse) GetDamages() []*Damage {
@@ -1923,7 +1968,9 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\bLogRange\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12#\n" +
 	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\x12!\n" +
-	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\":\n" +
+	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"1\n" +
+	"\x15GetRequestIDsResponse\x12\x18\n" +
+	"\aarchive\x18\x01 \x01(\fR\aarchive\":\n" +
 	"\x10RepairLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x14\n" +
 	"\x05apply\x18\x02 \x01(\bR\x05apply\"<\n" +
@@ -1938,7 +1985,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
 	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
 	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12\x1d\n" +
-	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\x99\x06\n" +
+	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\xd9\x06\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x12F\n" +
@@ -1954,7 +2001,8 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x0eWaitForRelease\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x12=\n" +
 	"\x0eFinishHandover\x12\x1c.segue.FinishHandoverRequest\x1a\r.segue.LogEnd\x12.\n" +
 	"\fReportDamage\x12\x0f.segue.LogRange\x1a\r.segue.LogEnd\x12>\n" +
-	"\tRepairLog\x12\x17.segue.RepairLogRequest\x1a\x18.segue.RepairLogResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\tRepairLog\x12\x17.segue.RepairLogRequest\x1a\x18.segue.RepairLogResponse\x12>\n" +
+	"\rGetRequestIDs\x12\x0f.segue.LogRange\x1a\x1c.segue.GetRequestIDsResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_log_proto_rawDescOnce sync.Once
@@ -1969,7 +2017,7 @@ func file_seguepb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_seguepb_log_proto_goTypes = []any{
 	(AppendOutcome)(0),            // 0: segue.AppendOutcome
 	(*LogRequest)(nil),            // 1: segue.LogRequest
@@ -1994,19 +2042,20 @@ var file_seguepb_log_proto_goTypes = []any{
 	(*ShardLogState)(nil),         // 20: segue.ShardLogState
 	(*LogReport)(nil),             // 21: segue.LogReport
 	(*LogRange)(nil),              // 22: segue.LogRange
-	(*RepairLogRequest)(nil),      // 23: segue.RepairLogRequest
-	(*RepairLogResponse)(nil),     // 24: segue.RepairLogResponse
-	(*RecordHeader)(nil),          // 25: segue.RecordHeader
-	(*Directory)(nil),             // 26: segue.Directory
-	(*HashRange)(nil),             // 27: segue.HashRange
-	(*Damage)(nil),                // 28: segue.Damage
+	(*GetRequestIDsResponse)(nil), // 23: segue.GetRequestIDsResponse
+	(*RepairLogRequest)(nil),      // 24: segue.RepairLogRequest
+	(*RepairLogResponse)(nil),     // 25: segue.RepairLogResponse
+	(*RecordHeader)(nil),          // 26: segue.RecordHeader
+	(*Directory)(nil),             // 27: segue.Directory
+	(*HashRange)(nil),             // 28: segue.HashRange
+	(*Damage)(nil),                // 29: segue.Damage
 }
 var file_seguepb_log_proto_depIdxs = []int32{
-	25, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
-	26, // 1: segue.LogEnd.directory:type_name -> segue.Directory
-	25, // 2: segue.ReadIndexesRequest.known_directory:type_name -> segue.RecordHeader
-	26, // 3: segue.ReadIndexes.directory:type_name -> segue.Directory
-	27, // 4: segue.LogRecord.range:type_name -> segue.HashRange
+	26, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
+	27, // 1: segue.LogEnd.directory:type_name -> segue.Directory
+	26, // 2: segue.ReadIndexesRequest.known_directory:type_name -> segue.RecordHeader
+	27, // 3: segue.ReadIndexes.directory:type_name -> segue.Directory
+	28, // 4: segue.LogRecord.range:type_name -> segue.HashRange
 	6,  // 5: segue.AppendRequest.records:type_name -> segue.LogRecord
 	7,  // 6: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
 	8,  // 7: segue.AppendIfRequest.token:type_name -> segue.AppendToken
@@ -2017,15 +2066,15 @@ var file_seguepb_log_proto_depIdxs = []int32{
 	13, // 12: segue.AppendBatchResponse.results:type_name -> segue.AppendResult
 	10, // 13: segue.AppendResult.response:type_name -> segue.AppendResponse
 	8,  // 14: segue.AppendStatus.token:type_name -> segue.AppendToken
-	27, // 15: segue.LogSelector.range:type_name -> segue.HashRange
+	28, // 15: segue.LogSelector.range:type_name -> segue.HashRange
 	15, // 16: segue.FollowRequest.selectors:type_name -> segue.LogSelector
 	15, // 17: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
 	6,  // 18: segue.LogBatch.records:type_name -> segue.LogRecord
 	20, // 19: segue.LogAssignment.shards:type_name -> segue.ShardLogState
-	27, // 20: segue.ShardLogState.range:type_name -> segue.HashRange
+	28, // 20: segue.ShardLogState.range:type_name -> segue.HashRange
 	20, // 21: segue.LogReport.shards:type_name -> segue.ShardLogState
-	28, // 22: segue.LogReport.damages:type_name -> segue.Damage
-	28, // 23: segue.RepairLogResponse.damages:type_name -> segue.Damage
+	29, // 22: segue.LogReport.damages:type_name -> segue.Damage
+	29, // 23: segue.RepairLogResponse.damages:type_name -> segue.Damage
 	7,  // 24: segue.Log.Append:input_type -> segue.AppendRequest
 	9,  // 25: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
 	11, // 26: segue.Log.AppendBatch:input_type -> segue.AppendBatchRequest
@@ -2039,23 +2088,25 @@ var file_seguepb_log_proto_depIdxs = []int32{
 	1,  // 34: segue.Log.WaitForRelease:input_type -> segue.LogRequest
 	2,  // 35: segue.Log.FinishHandover:input_type -> segue.FinishHandoverRequest
 	22, // 36: segue.Log.ReportDamage:input_type -> segue.LogRange
-	23, // 37: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
-	10, // 38: segue.Log.Append:output_type -> segue.AppendResponse
-	10, // 39: segue.Log.AppendIf:output_type -> segue.AppendResponse
-	12, // 40: segue.Log.AppendBatch:output_type -> segue.AppendBatchResponse
-	14, // 41: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
-	14, // 42: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
-	3,  // 43: segue.Log.GetReadIndex:output_type -> segue.LogEnd
-	18, // 44: segue.Log.Follow:output_type -> segue.LogBatch
-	18, // 45: segue.Log.ReadTail:output_type -> segue.LogBatch
-	3,  // 46: segue.Log.RunBarrier:output_type -> segue.LogEnd
-	3,  // 47: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
-	3,  // 48: segue.Log.WaitForRelease:output_type -> segue.LogEnd
-	3,  // 49: segue.Log.FinishHandover:output_type -> segue.LogEnd
-	3,  // 50: segue.Log.ReportDamage:output_type -> segue.LogEnd
-	24, // 51: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
-	38, // [38:52] is the sub-list for method output_type
-	24, // [24:38] is the sub-list for method input_type
+	24, // 37: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
+	22, // 38: segue.Log.GetRequestIDs:input_type -> segue.LogRange
+	10, // 39: segue.Log.Append:output_type -> segue.AppendResponse
+	10, // 40: segue.Log.AppendIf:output_type -> segue.AppendResponse
+	12, // 41: segue.Log.AppendBatch:output_type -> segue.AppendBatchResponse
+	14, // 42: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
+	14, // 43: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
+	3,  // 44: segue.Log.GetReadIndex:output_type -> segue.LogEnd
+	18, // 45: segue.Log.Follow:output_type -> segue.LogBatch
+	18, // 46: segue.Log.ReadTail:output_type -> segue.LogBatch
+	3,  // 47: segue.Log.RunBarrier:output_type -> segue.LogEnd
+	3,  // 48: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
+	3,  // 49: segue.Log.WaitForRelease:output_type -> segue.LogEnd
+	3,  // 50: segue.Log.FinishHandover:output_type -> segue.LogEnd
+	3,  // 51: segue.Log.ReportDamage:output_type -> segue.LogEnd
+	25, // 52: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
+	23, // 53: segue.Log.GetRequestIDs:output_type -> segue.GetRequestIDsResponse
+	39, // [39:54] is the sub-list for method output_type
+	24, // [24:39] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2075,7 +2126,7 @@ func file_seguepb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_log_proto_rawDesc), len(file_seguepb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

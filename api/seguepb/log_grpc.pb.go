@@ -33,6 +33,7 @@ const (
 	Log_FinishHandover_FullMethodName   = "/segue.Log/FinishHandover"
 	Log_ReportDamage_FullMethodName     = "/segue.Log/ReportDamage"
 	Log_RepairLog_FullMethodName        = "/segue.Log/RepairLog"
+	Log_GetRequestIDs_FullMethodName    = "/segue.Log/GetRequestIDs"
 )
 
 // LogClient is the client API for Log service.
@@ -69,6 +70,8 @@ type LogClient interface {
 	ReportDamage(ctx context.Context, in *LogRange, opts ...grpc.CallOption) (*LogEnd, error)
 	// Reads every unflushed chunk, and replaces the missing and damaged ones if the request says so.
 	RepairLog(ctx context.Context, in *RepairLogRequest, opts ...grpc.CallOption) (*RepairLogResponse, error)
+	// Returns the request IDs that the owner remembers of at most 1,024 chunks.
+	GetRequestIDs(ctx context.Context, in *LogRange, opts ...grpc.CallOption) (*GetRequestIDsResponse, error)
 }
 
 type logClient struct {
@@ -237,6 +240,16 @@ func (c *logClient) RepairLog(ctx context.Context, in *RepairLogRequest, opts ..
 	return out, nil
 }
 
+func (c *logClient) GetRequestIDs(ctx context.Context, in *LogRange, opts ...grpc.CallOption) (*GetRequestIDsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetRequestIDsResponse)
+	err := c.cc.Invoke(ctx, Log_GetRequestIDs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LogServer is the server API for Log service.
 // All implementations must embed UnimplementedLogServer
 // for forward compatibility.
@@ -271,6 +284,8 @@ type LogServer interface {
 	ReportDamage(context.Context, *LogRange) (*LogEnd, error)
 	// Reads every unflushed chunk, and replaces the missing and damaged ones if the request says so.
 	RepairLog(context.Context, *RepairLogRequest) (*RepairLogResponse, error)
+	// Returns the request IDs that the owner remembers of at most 1,024 chunks.
+	GetRequestIDs(context.Context, *LogRange) (*GetRequestIDsResponse, error)
 	mustEmbedUnimplementedLogServer()
 }
 
@@ -322,6 +337,9 @@ func (UnimplementedLogServer) ReportDamage(context.Context, *LogRange) (*LogEnd,
 }
 func (UnimplementedLogServer) RepairLog(context.Context, *RepairLogRequest) (*RepairLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RepairLog not implemented")
+}
+func (UnimplementedLogServer) GetRequestIDs(context.Context, *LogRange) (*GetRequestIDsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRequestIDs not implemented")
 }
 func (UnimplementedLogServer) mustEmbedUnimplementedLogServer() {}
 func (UnimplementedLogServer) testEmbeddedByValue()             {}
@@ -582,6 +600,24 @@ func _Log_RepairLog_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_GetRequestIDs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRange)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).GetRequestIDs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_GetRequestIDs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).GetRequestIDs(ctx, req.(*LogRange))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Log_ServiceDesc is the grpc.ServiceDesc for Log service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -636,6 +672,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RepairLog",
 			Handler:    _Log_RepairLog_Handler,
+		},
+		{
+			MethodName: "GetRequestIDs",
+			Handler:    _Log_GetRequestIDs_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

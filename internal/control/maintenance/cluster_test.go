@@ -22,6 +22,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -298,6 +299,8 @@ func (c *testCluster) ReadIndex(context.Context, uint32) (uint64, error) {
 	defer c.mutex.Unlock()
 	return uint64(len(c.chunks)) + 1, nil
 }
+
+func (*testCluster) AddRememberedIDs(context.Context, *chunk.RequestArchive) error { return nil }
 
 func (c *testCluster) Trim(ctx context.Context, log uint32, sequence uint64) error {
 	_, err := c.catalog.RaiseTrimPoint(ctx, log, sequence)

@@ -20,6 +20,7 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // RecordTimeout bounds the update of a record.
@@ -30,6 +31,7 @@ var ErrStopped = status.Error(codes.Unavailable, "the coordinator has stopped le
 
 // LogClient is the part of wal.Client that background work uses.
 type LogClient interface {
+	wal.RequestIDSource
 	ReadIndex(ctx context.Context, log uint32) (endSequence uint64, err error)
 	Trim(ctx context.Context, log uint32, sequence uint64) error
 }

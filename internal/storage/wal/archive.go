@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
@@ -30,18 +33,30 @@ func formatArchiveKey(log uint32, end uint64) string {
 	return fmt.Sprintf("%s%016d", formatArchivePrefix(log), end)
 }
 
+// RequestIDSource is the part of Client that a RequestArchiver uses.
+type RequestIDSource interface {
+	AddRememberedIDs(ctx context.Context, archive *chunk.RequestArchive) error
+}
+
 // RequestArchiver keeps the request IDs of one log's trimmed chunks in the bucket for at least ResendWindow, so that
 // a new owner recognizes their resends. It is not safe for concurrent use.
 type RequestArchiver struct {
 	bucket      bucketLog
+	owner       RequestIDSource
+	logger      *slog.Logger
 	archivedEnd uint64
+	// A faulty chunk below blockedEnd waits for the owner until ResendWindow after blockedTime.
+	blockedEnd  uint64
+	blockedTime time.Time
 	// listedTimes has, by end, the time at which this process first listed each archive.
 	listedTimes map[uint64]time.Time
 }
 
 // NewRequestArchiver returns the archiver of a log.
-func NewRequestArchiver(store objstore.Store, log uint32) *RequestArchiver {
-	return &RequestArchiver{bucket: bucketLog{store, catalog.New(store), log}, listedTimes: map[uint64]time.Time{}}
+func NewRequestArchiver(store objstore.Store, owner RequestIDSource, logger *slog.Logger, log uint32) *RequestArchiver {
+	return &RequestArchiver{
+		bucket: bucketLog{store, catalog.New(store), log}, owner: owner, logger: logger, listedTimes: map[uint64]time.Time{},
+	}
 }
 
 // ArchiveRequests must succeed before the trim point rises from trimPoint to end. A repeated call resumes.
@@ -56,7 +71,10 @@ func (a *RequestArchiver) ArchiveRequests(ctx context.Context, trimPoint, end ui
 	}
 	for from < end {
 		archiveEnd := min(end, from+maxArchiveChunkCount)
-		archive, err := a.bucket.readRequestIDs(ctx, from, archiveEnd)
+		archive, hasFault, err := a.bucket.readRequestIDs(ctx, from, archiveEnd)
+		if hasFault {
+			err = a.completeArchive(ctx, archive, end)
+		}
 		if err != nil {
 			return err
 		}
@@ -69,6 +87,25 @@ func (a *RequestArchiver) ArchiveRequests(ctx context.Context, trimPoint, end ui
 		from, a.archivedEnd = archiveEnd, archiveEnd
 	}
 	return a.bucket.deleteTrimmedObjects(ctx, end)
+}
+
+// completeArchive adds the IDs in the owner's memory to an archive with a faulty chunk. It fails while the owner
+// does not answer, until every chunk below trimEnd is older than ResendWindow.
+func (a *RequestArchiver) completeArchive(ctx context.Context, archive *chunk.RequestArchive, trimEnd uint64) error {
+	err := a.owner.AddRememberedIDs(ctx, archive)
+	if err == nil {
+		return nil
+	}
+	if archive.FirstSequence >= a.blockedEnd {
+		a.blockedEnd, a.blockedTime = trimEnd, time.Now()
+	}
+	// An owner of an earlier release lacks the method.
+	if status.Code(err) != codes.Unimplemented && time.Since(a.blockedTime) < ResendWindow {
+		return fmt.Errorf("get the request IDs of a missing or corrupt chunk from the owner: %w", err)
+	}
+	a.logger.Warn("a trim drops the request IDs of a missing or corrupt chunk",
+		"log", archive.Log, "from_sequence", archive.FirstSequence, "error", err)
+	return nil
 }
 
 func (a *RequestArchiver) deleteExpiredArchives(ctx context.Context) error {
@@ -136,26 +173,28 @@ func FindCorruptArchives(ctx context.Context, store objstore.Store, log uint32) 
 	return faults, nil
 }
 
-// readRequestIDs reads the indexes of the chunks in [from, end). An absent or faulty chunk yields no ID.
-func (b bucketLog) readRequestIDs(ctx context.Context, from, end uint64) (*chunk.RequestArchive, error) {
-	// The last element is the unknown successor of the last chunk.
+// readRequestIDs reads the indexes of the chunks in [from, end). An absent or faulty chunk yields no ID, and sets hasFault.
+func (b bucketLog) readRequestIDs(ctx context.Context, from, end uint64) (_ *chunk.RequestArchive, hasFault bool, _ error) {
+	// The chunk at end, if it exists, confirms the last one.
 	indexes := make([]*chunk.Index, end-from+1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(backfillConcurrency)
-	for offset := range end - from {
+	for offset := range end - from + 1 {
 		group.Go(func() (err error) {
 			indexes[offset], err = b.readOptionalIndex(ctx, from+offset)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	archive := &chunk.RequestArchive{Log: b.log, FirstSequence: from, RequestIDs: make([][]chunk.RequestID, end-from)}
-	for offset, index := range indexes {
+	for offset, index := range indexes[:end-from] {
 		if index != nil && checkSuccessor(index, indexes[offset+1]) == nil {
 			archive.RequestIDs[offset] = index.RequestIDs
+		} else {
+			hasFault = true
 		}
 	}
-	return archive, nil
+	return archive, hasFault, nil
 }

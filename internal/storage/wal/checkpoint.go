@@ -67,7 +67,7 @@ func (b bucketLog) readCheckpoints(ctx context.Context, from, end uint64) ([]*ch
 	for index := range checkpoints {
 		group.Go(func() (err error) {
 			if end := getEnd(index); checkpoints[index] == nil {
-				checkpoints[index], err = b.readRequestIDs(ctx, max(from, end-checkpointChunkCount), end)
+				checkpoints[index], _, err = b.readRequestIDs(ctx, max(from, end-checkpointChunkCount), end)
 			}
 			return err
 		})

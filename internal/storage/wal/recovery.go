@@ -129,7 +129,7 @@ func (l *resendWindowLoader) loadRemainingChunks(from uint64) (err error) {
 	if from = max(from, l.trimPoint); err != nil || from >= end {
 		return err
 	}
-	archive, err := t.bucket.readRequestIDs(t.ctx, from, end)
+	archive, _, err := t.bucket.readRequestIDs(t.ctx, from, end)
 	if err != nil {
 		return err
 	}

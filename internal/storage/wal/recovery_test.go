@@ -28,8 +28,12 @@ func (c *testCluster) putNumberedChunks(end uint64) {
 	}
 }
 
+func (c *testCluster) newArchiver() *RequestArchiver {
+	return NewRequestArchiver(c.store, c.client, c.client.config.Logger, testLog)
+}
+
 func (c *testCluster) archiveAndTrim(trimPoint, end uint64) {
-	require.NoError(c, NewRequestArchiver(c.store, testLog).ArchiveRequests(c.ctx, trimPoint, end))
+	require.NoError(c, c.newArchiver().ArchiveRequests(c.ctx, trimPoint, end))
 	c.trimLog(end)
 }
 
@@ -163,7 +167,7 @@ func TestArchiveIsDeletedOnlyAfterTheResendWindow(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		c.putNumberedChunks(10)
 		c.archiveAndTrim(firstSequence, 2)
-		archiver := NewRequestArchiver(c.store, testLog)
+		archiver := c.newArchiver()
 		archiveChunk := func(sequence uint64) []uint64 {
 			require.NoError(c, archiver.ArchiveRequests(c.ctx, sequence, sequence+1))
 			ends, err := archiver.bucket.listArchiveEnds(c.ctx)

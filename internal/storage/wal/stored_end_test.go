@@ -95,7 +95,7 @@ func TestStoredEndsOfALongLogOverwriteNoKeyWithoutBound(t *testing.T) {
 			require.NoError(c, err)
 			require.Equal(c, sequence+1, storedEnd)
 		}
-		require.NoError(c, NewRequestArchiver(c.store, testLog).ArchiveRequests(c.ctx, firstSequence, chunkCount))
+		require.NoError(c, c.newArchiver().ArchiveRequests(c.ctx, firstSequence, chunkCount))
 		counters, err := c.store.List(c.ctx, catalog.FormatSpanEndPrefix(testLog), "", 0)
 		require.NoError(c, err)
 		require.Len(c, counters, 1)
