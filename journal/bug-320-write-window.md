@@ -32,15 +32,15 @@ about 4 of the 20 MiB/s. A fix therefore needs a share of the store's bandwidth 
 **Fix.** The queue behind the token is the owner's. After a chunk that took four times the store's latency, the owner commits up to 512 KiB of the smallest queued requests. None overtakes a write of one of its keys,
 a request with its ID prefix, or a write of its collection whose keys are unknown. A barrier now waits for every pending request instead of the last one.
 
-That alone changed nothing on a cluster, where one chunk of 62 MiB took 9.6 s. So a log with small requests also limits a chunk to 1 s of its measured bandwidth. With a minimum of 8 MiB, 8 of 64 inserts failed
-in one of three runs. The minimum is 24 MiB, which is a multipart upload.
+That alone changed nothing on a cluster, where one chunk of 62 MiB took 9.6 s. A limit of each chunk to 1 s of measured bandwidth, and at least 24 MiB, shortened the wait.
+It made large writes fail on another kind of store, and was [removed](bug-850-chunk-limit-fails-large-writes.md). So the fix helps only behind a queue of several chunks.
 
 One log on a store of 20 MiB/s got 40, 64, 64 and 64 concurrent inserts of 3 MiB from pymilvus, on a busy host. None failed.
 
 | | Longest small write, s | Duration of the burst, s |
 | --- | --- | --- |
 | 3ce867e | 10.1, 3.9, 7.4, 8.9 | 23, 25, 34, 27 |
-| Fix | 4.5, at most 2, 5.4, 6.1 | 24, 24, 27, 34 |
+| With the removed limit | 4.5, at most 2, 5.4, 6.1 | 24, 24, 27, 34 |
 
 **Tests.** `TestSmallWriteWaitsForOneChunkOfABurst` fails without the fix. `TestSmallWriteDoesNotOvertakeAWriteThatItMustFollow`, `TestPlainAppendNeitherOvertakesNorIsOvertaken` and `TestBarrierWaitsForOvertakenWrites` check the order.
 `TestWriteOverloadUsesTheLogAndStallsNoSmallWrite` has its original clients and assertion again. Its simulated log was a FIFO queue, and now forms chunks with the owner's scheduler.

@@ -56,13 +56,13 @@ func (l *simulatedLog) appendBytes(byteCount int) error {
 
 func (l *simulatedLog) writeChunks() {
 	for requests := l.takeChunk(); len(requests) > 0; requests = l.takeChunk() {
-		byteCount, minRequestBytes := 0, simulatedChunkBytes
+		byteCount := 0
 		for _, request := range requests {
-			byteCount, minRequestBytes = byteCount+request.ByteCount, min(minRequestBytes, request.ByteCount)
+			byteCount += request.ByteCount
 		}
 		duration := time.Duration(byteCount) * time.Second / time.Duration(l.bytesPerSecond)
 		time.Sleep(duration)
-		l.scheduler.RecordChunk(byteCount, minRequestBytes, duration+l.latency)
+		l.scheduler.RecordChunk(byteCount, duration+l.latency)
 		for _, request := range requests {
 			close(request.written)
 		}
@@ -76,9 +76,8 @@ func (l *simulatedLog) takeChunk() (requests []*simulatedAppend) {
 	if requests, l.queue = wal.SplitPriorityChunk(&l.scheduler, l.queue); len(requests) > 0 {
 		return requests
 	}
-	maxBytes := l.scheduler.LimitChunkBytes(simulatedChunkBytes)
 	for byteCount := 0; len(l.queue) > 0; l.queue = l.queue[1:] {
-		if byteCount > 0 && byteCount+l.queue[0].ByteCount > maxBytes {
+		if byteCount > 0 && byteCount+l.queue[0].ByteCount > simulatedChunkBytes {
 			break
 		}
 		requests, byteCount = append(requests, l.queue[0]), byteCount+l.queue[0].ByteCount

@@ -144,13 +144,12 @@ func (t *term) takeAppends() (appends []*pendingAppend, sequence uint64, started
 
 func (t *term) takeOldestAppendsLocked() []*pendingAppend {
 	count, byteCount, rowCount := 0, 0, 0
-	maxBytes := t.priority.LimitChunkBytes(t.config.Limits.ChunkBytes)
 	for ; count < min(len(t.queue), maxChunkRequestCount); count++ {
 		byteCount += t.queue[count].ByteCount
 		for _, record := range t.queue[count].records {
 			rowCount += int(record.RowCount)
 		}
-		if count > 0 && (byteCount > maxBytes || rowCount > schema.MaxChunkRows) {
+		if count > 0 && (byteCount > t.config.Limits.ChunkBytes || rowCount > schema.MaxChunkRows) {
 			break
 		}
 	}
@@ -163,10 +162,10 @@ func (t *term) takeOldestAppendsLocked() []*pendingAppend {
 func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt time.Duration) error {
 	requestIDs := make([]chunk.RequestID, len(appends))
 	var records []*seguepb.LogRecord
-	byteCount, minRequestBytes := 0, MaxAppendBytes
+	byteCount := 0
 	for i, pending := range appends {
 		requestIDs[i], byteCount = pending.id, byteCount+pending.ByteCount
-		records, minRequestBytes = append(records, pending.records...), min(minRequestBytes, pending.ByteCount)
+		records = append(records, pending.records...)
 	}
 	for _, record := range records {
 		t.maxRecordVersion = max(t.maxRecordVersion, record.GetVersion())
@@ -207,7 +206,7 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	if len(object) < smallChunkBytes {
 		t.server.putAverage.addDuration(duration)
 	}
-	t.priority.RecordChunk(byteCount, minRequestBytes, duration)
+	t.priority.RecordChunk(byteCount, duration)
 	t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.getDuration())
 	t.unacknowledged = append(t.unacknowledged, unacknowledgedChunk{sequence, appends, byteCount, t.config.Clock()})
 	syncutil.Notify(t.chunkWritten)

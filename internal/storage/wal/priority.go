@@ -16,12 +16,6 @@ const (
 	// That bounds the share of the log's time that priority chunks take.
 	slowChunkFactor      = 4
 	minSlowChunkDuration = 250 * time.Millisecond
-	// The maxLimitedChunkCount large chunks after a small request have the size that the store transfers in
-	// targetTransferDuration, or in slowChunkFactor times its latency, and at least minChunkLimitBytes.
-	maxLimitedChunkCount   = 8
-	targetTransferDuration = time.Second
-	// minChunkLimitBytes permits a multipart upload. One connection gets too small a share beside the flushes.
-	minChunkLimitBytes = 24 << 20
 )
 
 // AppendOrder is what determines a request's position in the log.
@@ -38,19 +32,14 @@ type AppendOrder struct {
 
 func (o *AppendOrder) getOrder() *AppendOrder { return o }
 
-// PriorityScheduler decides when a log writes a priority chunk, and bounds the other chunks while it has small requests.
+// PriorityScheduler decides when a log writes a priority chunk.
 type PriorityScheduler struct {
 	smallChunkDuration time.Duration
 	isDue              bool
-	// limitBytes is 0 before the first large chunk. It applies to the next limitedChunkCount large chunks.
-	limitBytes, limitedChunkCount int
 }
 
-// RecordChunk takes the size of a chunk and of its smallest request, and the duration of its PUT.
-func (s *PriorityScheduler) RecordChunk(byteCount, minRequestBytes int, duration time.Duration) {
-	if minRequestBytes <= maxPriorityChunkBytes {
-		s.limitedChunkCount = maxLimitedChunkCount
-	}
+// RecordChunk takes the size of a chunk and the duration of its PUT.
+func (s *PriorityScheduler) RecordChunk(byteCount int, duration time.Duration) {
 	if byteCount < smallChunkBytes {
 		s.smallChunkDuration = duration
 		return
@@ -58,17 +47,6 @@ func (s *PriorityScheduler) RecordChunk(byteCount, minRequestBytes int, duration
 	// The upper bound applies if the last small chunk met an outage.
 	slowDuration := min(slowChunkFactor*s.smallChunkDuration, stallTimeout)
 	s.isDue = duration >= max(slowDuration, minSlowChunkDuration)
-	bytesPerSecond := float64(byteCount) / max(duration-s.smallChunkDuration, time.Millisecond).Seconds()
-	s.limitBytes = max(int(bytesPerSecond*max(slowDuration, targetTransferDuration).Seconds()), minChunkLimitBytes)
-	s.limitedChunkCount = max(s.limitedChunkCount-1, 0)
-}
-
-// LimitChunkBytes returns the bound of the next chunk with several requests, which is at most maxBytes.
-func (s *PriorityScheduler) LimitChunkBytes(maxBytes int) int {
-	if s.limitedChunkCount == 0 || s.limitBytes == 0 {
-		return maxBytes
-	}
-	return min(s.limitBytes, maxBytes)
 }
 
 // SplitPriorityChunk returns the requests of a priority chunk, or none if the next chunk is a prefix of queue.

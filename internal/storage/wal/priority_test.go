@@ -129,19 +129,35 @@ func TestBarrierWaitsForOvertakenWrites(t *testing.T) {
 	})
 }
 
-func TestChunksAreLimitedOnlyOnASlowLinkWithSmallRequests(t *testing.T) {
-	const maxBytes = 64 << 20
-	var scheduler PriorityScheduler
-	scheduler.RecordChunk(100, 100, 700*time.Millisecond)
-	scheduler.RecordChunk(maxBytes, maxBytes, 2*time.Second)
-	require.Equal(t, maxBytes, scheduler.LimitChunkBytes(maxBytes), "latency is no lack of bandwidth")
-	require.False(t, scheduler.isDue)
-
-	scheduler.RecordChunk(100, 100, 0)
-	for range maxLimitedChunkCount - 1 {
-		scheduler.RecordChunk(maxBytes, maxBytes, 2*time.Second)
-		require.Equal(t, maxBytes/2, scheduler.LimitChunkBytes(maxBytes))
+// countBurstChunks queues four requests of 13 MiB behind a slow PUT, and returns the number of their chunks.
+func (c *testCluster) countBurstChunks(owner *testOwner) int {
+	burstSequence := owner.findTerm(testLog).getEnd() + 1
+	unblock := owner.blockRequests(func(request objstore.Request) bool { return request.Method == "PUT" })
+	results := []<-chan error{c.startAppend(strings.Repeat("x", smallChunkBytes))}
+	time.Sleep(time.Second)
+	for range 4 {
+		results = append(results, c.startAppend(strings.Repeat("x", 13<<20)))
 	}
-	scheduler.RecordChunk(maxBytes, maxBytes, 2*time.Second)
-	require.Equal(t, maxBytes, scheduler.LimitChunkBytes(maxBytes))
+	time.Sleep(time.Second)
+	unblock()
+	for _, result := range results {
+		require.NoError(c, <-result)
+	}
+	return int(owner.findTerm(testLog).getEnd() - burstSequence)
+}
+
+// On a store that limits each connection, smaller chunks have fewer parts and less throughput.
+func TestSmallWriteDoesNotShrinkTheChunksOfABurst(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		require.NoError(c, <-c.startAppend("small"))
+		require.Equal(c, 1, c.countBurstChunks(owner))
+	})
+}
+
+func TestStoreLatencyAloneCausesNoPriorityChunk(t *testing.T) {
+	var scheduler PriorityScheduler
+	scheduler.RecordChunk(100, 700*time.Millisecond)
+	scheduler.RecordChunk(64<<20, 2*time.Second)
+	require.False(t, scheduler.isDue)
 }
