@@ -36,6 +36,8 @@ const (
 	// leave mappingReserveBytes of RLIMIT_DATA unmapped.
 	largeAllocationBytes, mappingReserveBytes = 16 << 20, 64 << 20
 	mebibyte                                  = 1 << 20
+	// contiguousRoomFactor is the assumed ratio of the heap's free memory to its largest free range.
+	contiguousRoomFactor = 5
 )
 
 // Budget admits large allocations by the measured size of the heap, so what they retain needs no accounting. It is safe
@@ -77,6 +79,19 @@ func readHeapBytes() int64 {
 	return int64(samples[0].Value.Uint64())
 }
 
+func readReusableHeapBytes() uint64 {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() + samples[1].Value.Uint64()
+}
+
+// HasFreeHeap reports whether an array of sizeBytes probably fits into the memory that the heap has already mapped.
+func HasFreeHeap(sizeBytes int) bool {
+	return readReusableHeapBytes() >= contiguousRoomFactor*uint64(sizeBytes)+largeAllocationBytes
+}
+
 // GetHeapLimitBytes returns the size up to which allocations of priority may fill the heap.
 func (b *Budget) GetHeapLimitBytes(priority Priority) int64 {
 	usableBytes := GetUsableBytes(uint64(b.GetLimitBytes()))
@@ -113,11 +128,30 @@ func (b *Budget) checkRoomLocked(priority Priority, demandBytes int64) error {
 		ErrExhausted, demandBytes/mebibyte+1, limitBytes/mebibyte, b.GetLimitBytes()/mebibyte)
 }
 
+// checkMapping returns ErrExhausted if a large demandBytes would leave less than the reserve and extraBytes of RLIMIT_DATA.
+func (b *Budget) checkMapping(demandBytes, extraBytes int64) error {
+	if demandBytes > largeAllocationBytes && b.GetMappableBytes != nil &&
+		b.GetMappableBytes() < uint64(demandBytes+extraBytes+mappingReserveBytes) {
+		return fmt.Errorf("%w: %d MiB more could exceed RLIMIT_DATA", ErrExhausted, demandBytes/mebibyte+1)
+	}
+	return nil
+}
+
+// CheckContiguousRoom returns ErrExhausted unless RLIMIT_DATA allows a new mapping of 1.5 times demandBytes, or the heap
+// has so much free memory that an array of demandBytes probably needs none. The runtime does not report its largest free range.
+func (b *Budget) CheckContiguousRoom(demandBytes int64) error {
+	if err := b.checkMapping(demandBytes, demandBytes/2); err != nil && b.CheckRoom(Essential, contiguousRoomFactor*demandBytes) != nil {
+		return err
+	}
+	return nil
+}
+
 // reserve waits for running allocations while demandBytes do not fit beside them.
 func (b *Budget) reserve(ctx context.Context, priority Priority, demandBytes int64) error {
-	if priority == Optional && demandBytes > largeAllocationBytes && b.GetMappableBytes != nil &&
-		b.GetMappableBytes() < uint64(demandBytes+mappingReserveBytes) {
-		return fmt.Errorf("%w: %d MiB more could exceed RLIMIT_DATA", ErrExhausted, demandBytes/mebibyte+1)
+	if priority == Optional {
+		if err := b.checkMapping(demandBytes, 0); err != nil {
+			return err
+		}
 	}
 	for {
 		b.mutex.Lock()
@@ -172,4 +206,12 @@ func RunAllocation(ctx context.Context, priority Priority, demandBytes int, allo
 		defer b.release(int64(demandBytes))
 	}
 	return allocate()
+}
+
+// CheckContiguousRoom is Budget.CheckContiguousRoom of the budget of ctx, if it has one.
+func CheckContiguousRoom(ctx context.Context, demandBytes int) error {
+	if b, _ := ctx.Value(budgetKey{}).(*Budget); b != nil {
+		return b.CheckContiguousRoom(int64(demandBytes))
+	}
+	return nil
 }

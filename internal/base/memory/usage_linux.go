@@ -1,8 +1,6 @@
 package memory
 
 import (
-	"runtime/metrics"
-
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -40,12 +38,4 @@ func readMachineMemory() (machine procfs.Meminfo) {
 		machine, _ = fileSystem.Meminfo()
 	}
 	return machine
-}
-
-func readReusableHeapBytes() uint64 {
-	samples := []metrics.Sample{
-		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
-	}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64() + samples[1].Value.Uint64()
 }

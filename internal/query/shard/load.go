@@ -18,6 +18,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/tombstone"
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -390,6 +391,9 @@ func (l *loader) replay(view *View) {
 	if l.privateTail == nil && !slices.ContainsFunc(l.privateSegments, func(s liveSegment) bool { return s.deletes != nil }) {
 		return
 	}
+	if l.privateTail != nil {
+		l.privateTail.reserveColumns(func(index int) int { return view.countPutBytes(steps, index) })
+	}
 	target := mutationTarget{l.config.Shard.GetRange(), l.privateSegments, &l.next.segmentKeys, l.privateTail}
 	for len(steps) > 0 {
 		mutation := view.readMutation(steps, l.privateTail == nil)
@@ -402,7 +406,14 @@ func (l *loader) replay(view *View) {
 func (l *loader) replayLog(ctx context.Context) error {
 	view, demandBytes := l.view.Load(), 0
 	if view != nil && l.privateTail != nil {
-		demandBytes = view.estimateReplayBytes(l.listPendingSteps(view))
+		steps, growthBytes := l.listPendingSteps(view), 0
+		demandBytes = view.estimateReplayBytes(steps)
+		l.privateTail.forEachGrowth(
+			func(index int) int { return view.countPutBytes(steps, index) },
+			func(_ *column.Column, capacityBytes int) { growthBytes += capacityBytes })
+		if err := memory.CheckContiguousRoom(ctx, growthBytes); err != nil {
+			return err
+		}
 	}
 	err := memory.RunAllocation(ctx, memory.Essential, demandBytes, func() error {
 		l.replay(view)

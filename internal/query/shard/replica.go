@@ -123,6 +123,7 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 	if err := current.tail.checkRoom(mutations); err != nil {
 		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
 	}
+	current.tail.reserveMutations(mutations)
 	target := mutationTarget{r.config.Shard.GetRange(), current.segments, &current.segmentKeys, current.tail}
 	for index, entry := range batch.Entries {
 		if sequence := entry.Position.Sequence(); sequence >= current.endSequence {

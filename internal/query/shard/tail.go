@@ -80,6 +80,55 @@ func (t *tail) checkRoom(mutations []record.Mutation) error {
 	return nil
 }
 
+// computeGrownCapacity returns the next capacity of a column that must hold requiredBytes. No earlier array can hold a
+// later one, so with the factor of append, 1.25, they would sum to five times the column.
+func computeGrownCapacity(capacityBytes, requiredBytes int) int {
+	return max(capacityBytes+capacityBytes/2, requiredBytes)
+}
+
+// forEachGrowth calls visit for each column of variable width that cannot take countBytes(index) more bytes, with its next capacity.
+func (t *tail) forEachGrowth(countBytes func(index int) int, visit func(values *column.Column, capacityBytes int)) {
+	for index := range t.Table.Columns {
+		if values := &t.Table.Columns[index]; values.Width == 0 {
+			if requiredBytes := len(values.Data) + countBytes(index); requiredBytes > cap(values.Data) {
+				visit(values, computeGrownCapacity(cap(values.Data), requiredBytes))
+			}
+		}
+	}
+}
+
+// reserveColumns lets each column of variable width take countBytes(index) more bytes, by at most one allocation.
+func (t *tail) reserveColumns(countBytes func(index int) int) {
+	t.forEachGrowth(countBytes, func(values *column.Column, capacityBytes int) {
+		values.Data = append(make([]byte, 0, capacityBytes), values.Data...)
+	})
+}
+
+// reserveMutations is reserveColumns for the rows that mutations add.
+func (t *tail) reserveMutations(mutations []record.Mutation) {
+	t.reserveColumns(func(index int) (byteCount int) {
+		for _, mutation := range mutations {
+			if mutation.Operation != record.Delete && index < len(mutation.Rows) {
+				byteCount += len(mutation.Rows[index].Data)
+			}
+		}
+		return byteCount
+	})
+}
+
+// countPutBytes returns the size of the values that the puts of steps, a range of the history, have in the column at index.
+// It returns 0 for a column of fixed width.
+func (v *View) countPutBytes(steps []historyStep, index int) (byteCount int) {
+	if values := &v.GetUnflushedPart().Table.Columns[index]; values.Width == 0 {
+		for _, step := range steps {
+			if !step.isDelete {
+				byteCount += len(values.Bytes(int(step.row)))
+			}
+		}
+	}
+	return byteCount
+}
+
 func (t *tail) deleteKey(sequence uint64, key []byte, hash keyindex.Hash) {
 	if row := t.keyIndex.Find(t.GetKeys(), key, hash); row >= 0 {
 		t.deletes.markDeleted(uint32(row))
@@ -151,7 +200,7 @@ func (v *View) readMutation(steps []historyStep, keysOnly bool) record.Mutation 
 	}
 	for index := range mutation.Rows {
 		values := &mutation.Rows[index]
-		values.Data = make([]byte, 0, count*values.Width)
+		values.Data = make([]byte, 0, count*values.Width+v.countPutBytes(steps[:count], index))
 		for _, step := range steps[:count] {
 			if step.isDelete {
 				values.AppendRow(&v.history.deletedKeys, int(step.row))

@@ -21,6 +21,23 @@ func (r *Replica) CountContiguousBytes() int64 {
 	return int64(contiguousBytes)
 }
 
+// EstimateGrowthBytes bounds the arrays that Apply allocates for the columns of variable width, given a batch of batchBytes.
+func (r *Replica) EstimateGrowthBytes(batchBytes int64) int64 {
+	view := r.view.Load()
+	if view == nil {
+		return 0
+	}
+	// The bound is reached if one column takes the whole batch.
+	var growthBytes, excessBytes int
+	for _, values := range view.GetUnflushedPart().Table.Columns {
+		if requiredBytes := len(values.Data) + int(batchBytes); values.Width == 0 && requiredBytes > cap(values.Data) {
+			minimumBytes := computeGrownCapacity(cap(values.Data), 0)
+			growthBytes, excessBytes = growthBytes+minimumBytes, max(excessBytes, requiredBytes-minimumBytes)
+		}
+	}
+	return int64(growthBytes + excessBytes)
+}
+
 // EstimateBatchBytes returns about what batch adds to CountUnflushedBytes.
 func EstimateBatchBytes(batch wal.Batch) (byteCount int64) {
 	for _, entry := range batch.Entries {

@@ -56,6 +56,8 @@ type unflushedLimiter struct {
 	// reservedBytes is the demand of the batches that are being applied. reservationMutex serializes its increases.
 	reservedBytes    atomic.Int64
 	reservationMutex sync.Mutex
+	// reservedGrowthBytes is the sum of EstimateGrowthBytes of those batches.
+	reservedGrowthBytes atomic.Int64
 	// flushingIDs has the ID of each collection with a running request, as a key.
 	flushingIDs sync.Map
 }
@@ -88,23 +90,26 @@ func (c *component) requestFlush(collectionID uint64) {
 // applyBatch returns errNoRoom, and applies nothing, if held must first call waitForRoom.
 func (l *unflushedLimiter) applyBatch(held *replica, batch wal.Batch) error {
 	byteCount := shard.EstimateBatchBytes(batch)
-	if byteCount > 0 && l.unmeasuredBytes.Add(byteCount) >= measurementStepBytes {
+	growthBytes := held.shard.EstimateGrowthBytes(byteCount)
+	if byteCount > 0 && max(l.unmeasuredBytes.Add(byteCount), growthBytes) >= measurementStepBytes {
 		defer syncutil.Notify(l.changes)
-		if !l.reserveRoom(held, byteCount) {
+		if !l.reserveRoom(held, byteCount, growthBytes) {
 			held.awaitedBytes.Store(byteCount)
 			return errNoRoom
 		}
 		defer l.reservedBytes.Add(-byteCount)
+		defer l.reservedGrowthBytes.Add(-growthBytes)
 	}
 	return held.shard.Apply(batch)
 }
 
-// reserveRoom is checkRoom, and on success adds byteCount to reservedBytes.
-func (l *unflushedLimiter) reserveRoom(held *replica, byteCount int64) (hasRoom bool) {
+// reserveRoom is checkRoom, and on success adds byteCount to reservedBytes and growthBytes to reservedGrowthBytes.
+func (l *unflushedLimiter) reserveRoom(held *replica, byteCount, growthBytes int64) (hasRoom bool) {
 	l.reservationMutex.Lock()
 	defer l.reservationMutex.Unlock()
 	if hasRoom = l.checkRoom(held, byteCount); hasRoom {
 		l.reservedBytes.Add(byteCount)
+		l.reservedGrowthBytes.Add(growthBytes)
 	}
 	return hasRoom
 }
@@ -126,8 +131,12 @@ func (l *unflushedLimiter) waitForRoom(ctx context.Context, held *replica) error
 
 // checkRoom admits byteCount above the limit if held stays within an equal share of it, or if the heap also has room
 // for the load that will replace the unflushed rows. In an urgent case, the batch may take the memory of the node indexes
-// and of that load, which then waits for a flush of more rows.
+// and of that load, which then waits for a flush of more rows. The growth of the columns must fit even below the limit.
 func (l *unflushedLimiter) checkRoom(held *replica, byteCount int64) (hasRoom bool) {
+	growthBytes := held.shard.EstimateGrowthBytes(byteCount)
+	if growthBytes >= measurementStepBytes && l.budget.CheckContiguousRoom(l.reservedGrowthBytes.Load()+growthBytes) != nil {
+		return false
+	}
 	replicas, limitBytes := *l.replicas.Load(), l.getLimitBytes()
 	reservedBytes := l.reservedBytes.Load()
 	totalBytes := reservedBytes

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/column"
 )
@@ -38,16 +39,18 @@ func (c *Cache) selectBlockShift(kind format.Kind) uint8 {
 	return smallBlockShift
 }
 
-func newBlockChecksums(sizeBytes int, shift uint8) (blockChecksums, error) {
+func newBlockChecksums(sizeBytes int, shift uint8, mapMemory pageMapper) (blockChecksums, error) {
 	count := sizeBytes>>shift + 2
-	if count <= maxHeapChecksumCount {
-		return blockChecksums{prefixes: make([]uint32, 1, count), shift: shift}, nil
+	if count > maxHeapChecksumCount {
+		pages, err := mapMemory(nil, 4*count)
+		if err == nil {
+			return blockChecksums{column.Cast[uint32](pages)[:1], pages, shift}, nil
+		}
+		if !memory.HasFreeHeap(4 * count) {
+			return blockChecksums{}, fmt.Errorf("map the memory for %d block checksums: %w", count, err)
+		}
 	}
-	pages, err := mapPages(nil, 4*count)
-	if err != nil {
-		return blockChecksums{}, fmt.Errorf("map the memory for %d block checksums: %w", count, err)
-	}
-	return blockChecksums{column.Cast[uint32](pages)[:1], pages, shift}, nil
+	return blockChecksums{prefixes: make([]uint32, 1, count), shift: shift}, nil
 }
 
 func (b *blockChecksums) getTotal() uint32 { return b.prefixes[len(b.prefixes)-1] }

@@ -42,7 +42,7 @@ func (c *Cache) storeUnnamedFile(sizeBytes int, generate func(emit func([]byte))
 	}
 	_ = os.Remove(file.Name())
 	mapped := &mapping{file: file}
-	if mapped.blocks, err = newBlockChecksums(sizeBytes, c.selectBlockShift(format.KindSegment)); err == nil {
+	if mapped.blocks, err = newBlockChecksums(sizeBytes, c.selectBlockShift(format.KindSegment), mapPages); err == nil {
 		err = c.writeGenerated(file, sizeBytes, &mapped.blocks, generate)
 	}
 	if err == nil {

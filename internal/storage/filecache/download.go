@@ -97,7 +97,7 @@ func (c *Cache) mapFile(ctx context.Context, path string, reference *seguepb.Fil
 // page faults.
 func (c *Cache) verifyMapping(ctx context.Context, mapped *mapping, reference *seguepb.FileReference) (err error) {
 	blockShift := c.selectBlockShift(format.Kind(reference.GetKind()))
-	if mapped.blocks, err = newBlockChecksums(len(mapped.data), blockShift); err != nil {
+	if mapped.blocks, err = newBlockChecksums(len(mapped.data), blockShift, mapPages); err != nil {
 		return err
 	}
 	var yieldError error
