@@ -1,17 +1,22 @@
-package memory
+// Package fragmentation_test has its own process, because it changes the heap that the tests of package memory measure.
+package fragmentation_test
 
 import (
 	"fmt"
 	"runtime"
 	"testing"
 
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 func TestKnownBugFragmentedHeapGrowsBeyondTheDataLimit(t *testing.T) {
+	const mebibyte = 1 << 20
 	const heapBytes, demandBytes, retentionInterval = 512 * mebibyte, 48 * mebibyte, 8
 	runtime.GC()
-	arrays := make([][]byte, max(readReusableHeapBytes(), heapBytes)/mebibyte)
+	var initial runtime.MemStats
+	runtime.ReadMemStats(&initial)
+	arrays := make([][]byte, max(initial.HeapIdle, heapBytes)/mebibyte)
 	for index := range arrays {
 		arrays[index] = make([]byte, mebibyte)
 	}
@@ -21,10 +26,8 @@ func TestKnownBugFragmentedHeapGrowsBeyondTheDataLimit(t *testing.T) {
 		}
 	}
 	runtime.GC()
-	budget := &Budget{
-		GetLimitBytes: func() int64 { return runtimeBytes + heapBytes }, GetMappableBytes: func() uint64 { return 0 },
-		ReadHeapBytes: readHeapBytes, CollectGarbage: runtime.GC,
-	}
+	budget := memory.NewBudget()
+	budget.GetLimitBytes, budget.GetMappableBytes = func() int64 { return heapBytes + 96*mebibyte }, func() uint64 { return 0 }
 	var violation error
 	if budget.CheckContiguousRoom(demandBytes) == nil {
 		var before, after runtime.MemStats
