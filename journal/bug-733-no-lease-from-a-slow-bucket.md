@@ -27,4 +27,11 @@ The leader would have moved the log on after 30 s. That timeout now doubles, up 
 
 **Cost.** After an outage that drops packets, a stored end can wait for the store's timeout of 10 s instead of 5 s. If two successive owners hang without reporting a fault, the second keeps the log for 60 s instead of 30 s.
 
+**Remains.** An independent tester (a model) of slow buckets ran a cluster at 4 s of latency (p99 4.8 s). The leader's read of the cluster record exceeded its 5 s, the leader resigned, and nobody led until the bucket was fast again.
+A new term has 10 s for several requests in sequence: in a simulation it starts at 1.9 s of latency, and not at 2.1 s (`TestKnownBugNoCoordinatorStartsATermOnASlowBucket`).
+No fix was attempted: these timeouts also bound the failover from a coordinator that has lost the bucket, and no time remained to test longer ones.
+
+The first append after a takeover of a written log exceeds its 15 s at a latency of 3 s, with an unknown outcome (`TestKnownBugFirstAppendTimesOutAfterASlowTakeover`): it needs the chunk's PUT, and two PUTs and two reads for the predecessor's counter.
+On an empty log it succeeds (`TestFirstAppendSucceedsAfterASlowTakeoverOfAnEmptyLog`).
+
 **Limit.** A PUT has 5 s, so a slower bucket is an outage, also for an existing owner.

@@ -26,15 +26,16 @@ The leader now keeps the records of the last pass that had completed those PUTs.
 Writes then resumed in 21 of 21 such trials, within 8 s, and in 6 of 6 runs with a refused intent. With 260 intents, a snapshot took at most 2 s.
 
 **Fourth fix.** Garbage that arose after the last complete pass still stayed. If the bucket refuses an intent, the leader now stores it in etcd, under `deletions/<collection>/<epoch>`.
-If it cannot resolve a swap within 15 s, it deletes what is garbage after either outcome: the catalog remembers the files that each such swap references.
+
+**Failed attempt.** A pass that could not resolve a swap within 15 s deleted what seemed garbage after either outcome. That could delete committed files (BUG-890), and is reverted.
 
 **Rejected.** A quota refusal does not count as a definite failure. A gateway can return the refusal of its second attempt while the first is in transit, and the deletion would make room for that one.
-`TestRefusedCommitKeepsOnlyItsOwnFiles` applies such a commit late, and fails if the pass disregards its references.
+`TestKnownBugRefusedCommitKeepsUnrelatedOrphans` applies such a commit late, and requires every row.
 
-**Tests.** That one, `TestFileThatIsRetiredAsTheBucketBecomesFullIsDeleted` and `TestLateDeleteFromAFullBucketLeavesACopyAfterARollback` fail without the fix. It was not run on a cluster.
+**Tests.** `TestFileThatIsRetiredAsTheBucketBecomesFullIsDeleted` and `TestLateDeleteFromAFullBucketLeavesACopyAfterARollback` fail without the fix. It was not run on a cluster.
 
-**Cost.** A pass on a full bucket waits up to 30 s for its PUTs, and a deletion takes two passes. Each affected collection and term leaves one value in etcd. A pass that deletes an earlier leader's orphan reads
+**Cost.** A pass on a full bucket waits up to 15 s for its intent's PUT, and a deletion takes two passes. Each affected collection and term leaves one value in etcd. A pass that deletes an earlier leader's orphan reads
 one value per term since, and fails without etcd. Until the bucket accepts the intent, BUG-124's protection also depends on etcd keeping that value.
 
-**Remains.** The output of a refused commit stays, since the commit may still be applied. If the bucket becomes full between a commit and its shadow, the shadow references the inputs. The collection
+**Remains.** The output of a refused commit stays, since the commit may still be applied, and so do the collection's other new orphans. If the bucket becomes full between a commit and its shadow, the shadow references the inputs. The collection
 then keeps them, and its other garbage since the last complete pass (`TestKnownBugFullBucketKeepsTheInputsOfACommitWithoutAShadow`).

@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -185,9 +184,6 @@ func (s *Service) runPass(collection *collectionState, lists bool) (Plan, error)
 		return Plan{}, err
 	}
 	plan := collection.collector.Plan(input, time.Now())
-	if input.PendingReferences != nil {
-		return Plan{}, s.deleteDespitePendingSwaps(ctx, collection, input, plan)
-	}
 	if s.deletesInheritedOrphan(input, plan) {
 		// An intent is deleted after its files, so the audit must follow this read.
 		if err := s.keepInheritedOrphans(ctx, collection, input, &plan); err != nil {
@@ -266,21 +262,19 @@ func (s *Service) readCollectionState(ctx context.Context, collection *collectio
 		input.Tasks = append(input.Tasks, attempt.Task)
 	}
 	s.cluster.Mutex.Unlock()
-	err := s.resolveSwaps(ctx, collection.ID)
-	if errors.Is(err, catalog.ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded) {
-		input.PendingReferences = s.cluster.Mirror.IndexPendingReferences(collection.ID)
-	} else if err != nil {
-		return input, err
-	}
-	if err := cmp.Or(s.cluster.Mirror.CheckIntact(0), s.cluster.Mirror.CheckIntact(collection.ID)); err != nil {
-		return input, err
-	}
-	if input.PendingReferences == nil {
-		if err := s.releaseSnapshots(ctx, collection.ID); err != nil {
+	for _, collectionID := range []uint64{0, collection.ID} {
+		if err := s.cluster.Mirror.ResolvePendingSwaps(ctx, collectionID); err != nil {
+			return input, err
+		}
+		if err := s.cluster.Mirror.CheckIntact(collectionID); err != nil {
 			return input, err
 		}
 	}
+	if err := s.releaseSnapshots(ctx, collection.ID); err != nil {
+		return input, err
+	}
 	input.CollectionRecords = s.cluster.Mirror.GetCollectionRecords(collection.ID)
+	var err error
 	input.Pins, err = s.readPins(input.CollectionRecords)
 	return input, err
 }
@@ -302,7 +296,8 @@ func (s *Service) readPins(records catalog.CollectionRecords) (map[uint32]uint64
 }
 
 func (s *Service) applyPlan(ctx context.Context, collection *collectionState, input Input, plan Plan) error {
-	if err := s.deletePlannedFiles(ctx, collection, input, plan); err != nil {
+	deletedKeys, intentError := s.storeIntent(ctx, collection, input, plan)
+	if err := errors.Join(intentError, s.deleteFiles(ctx, collection.ID, deletedKeys)); err != nil {
 		return err
 	}
 	if err := s.recordCheckpoint(ctx, collection, input, plan); err != nil {

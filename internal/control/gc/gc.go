@@ -3,7 +3,7 @@
 //
 //  1. List the bucket.
 //  2. Copy the running tasks. A task that is not among them has committed or never will.
-//  3. Resolve every ambiguous swap or copy its references, then read the records, which hold the caller's epoch.
+//  3. Resolve every ambiguous swap, then read the records, which hold the caller's epoch.
 //  4. Read the readers' pins.
 package gc
 
@@ -26,8 +26,6 @@ type Input struct {
 	// Epoch is the caller's.
 	Epoch uint64
 	catalog.CollectionRecords
-	// PendingReferences is nil if every swap is resolved. Otherwise it has the files that the others reference.
-	PendingReferences map[string]catalog.Reference
 	// Pins has the lowest pinned revision of each shard that has a reader.
 	Pins map[uint32]uint64
 	// GraceTimes is the last Plan.GraceTimes of this collector or of an earlier leader's.

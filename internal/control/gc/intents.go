@@ -2,7 +2,6 @@ package gc
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -81,12 +80,6 @@ func (s *Service) readInheritedIntents(
 		fileKeys = append(fileKeys, strings.Fields(string(value))...)
 	}
 	return fileKeys, err
-}
-
-// deletePlannedFiles deletes those of plan.DeletedKeys that have an intent or need none.
-func (s *Service) deletePlannedFiles(ctx context.Context, collection *collectionState, input Input, plan Plan) error {
-	deletedKeys, intentError := s.storeIntent(ctx, collection, input, plan)
-	return errors.Join(intentError, s.deleteFiles(ctx, collection.ID, deletedKeys))
 }
 
 // deleteFiles follows storeIntent, so every later leader finds the intent or no DELETE is sent.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,7 +138,6 @@ func TestFailingReleaseOfDeletedFilesDoesNotKeepLaterGarbage(t *testing.T) {
 func checkRetiredFileIsDeleted(t *testing.T, prefix string) (violation error) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		inputKey := c.createTwoSegments()
-		time.Sleep(time.Second)
 		c.failLeaderPuts(prefix)
 		c.compact(1)
 		time.Sleep(settleDelay)
@@ -160,7 +160,8 @@ func TestKnownBugFullBucketKeepsTheInputsOfACommitWithoutAShadow(t *testing.T) {
 	knownbug.ExpectFailure(t, "BUG-761", checkRetiredFileIsDeleted(t, catalog.ShadowsPrefix+manifestKey))
 }
 
-func TestRefusedCommitKeepsOnlyItsOwnFiles(t *testing.T) {
+func TestKnownBugRefusedCommitKeepsUnrelatedOrphans(t *testing.T) {
+	var violation error
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		orphanKey := c.createTwoSegments() + "-uncommitted"
 		time.Sleep(settleDelay)
@@ -180,7 +181,9 @@ func TestRefusedCommitKeepsOnlyItsOwnFiles(t *testing.T) {
 		defer cancel()
 		_, err := c.manager.FlushCollection(ctx, &seguepb.CollectionRequest{CollectionId: 1})
 		require.Error(t, err)
-		require.NotContains(t, c.listKeys(""), orphanKey)
+		if slices.Contains(c.listKeys(""), orphanKey) {
+			violation = errors.New("an orphan that the refused commit does not reference is not deleted")
+		}
 
 		// A gateway can answer with the refusal of its second attempt while its first is in transit.
 		require.NoError(t, (<-lateCommits)())
@@ -188,6 +191,51 @@ func TestRefusedCommitKeepsOnlyItsOwnFiles(t *testing.T) {
 		time.Sleep(16 * time.Minute)
 		require.Empty(t, c.listDamagedKeys())
 		require.True(t, c.hasNoGarbage(1))
+		c.requireExpectedRows(1)
+	})
+	knownbug.ExpectFailure(t, "BUG-761", violation)
+}
+
+func TestFileOfAnAppliedCommitIsKeptWhileItsSwapIsUnresolved(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		inputKey := c.createTwoSegments()
+		time.Sleep(settleDelay)
+		var requestCount atomic.Int32
+		c.leaderStore.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			if request.Key != manifestKey {
+				return apply()
+			}
+			switch requestCount.Add(1) {
+			case 1: // The commit is applied, with an unknown outcome.
+				return errors.Join(apply(), objstore.ErrRejected)
+			case 2, 3, 4: // The resolving swap conflicts with the commit, and reloads the manifest.
+				return apply()
+			case 5: // Its next PUT conflicts with a concurrent request.
+				return objstore.ErrPreconditionFailed
+			case 6: // objstore.Write reads the object back.
+				return apply()
+			default: // The second reload is retried while the swap holds the write slot.
+				return errors.New("status 503")
+			}
+		})
+		outputKey, commitResult := inputKey+"-copy", make(chan error, 1)
+		require.NoError(t, objstore.Create(t.Context(), c.store, outputKey, c.readObject(inputKey), nil))
+		commitOutput := func() error {
+			_, err := c.mirror.UpdateManifest(t.Context(), 1, 1, func(manifest *seguepb.Manifest) error {
+				manifest.GetContents().GetSegments()[0].GetFiles()[0].Key = outputKey
+				return nil
+			})
+			return err
+		}
+		require.ErrorIs(t, commitOutput(), catalog.ErrOutcomeUnknown)
+		go func() { commitResult <- commitOutput() }()
+		time.Sleep(16 * time.Minute)
+		require.Empty(t, commitResult)
+		require.Contains(t, string(c.readObject(manifestKey)), outputKey)
+		require.Contains(t, c.listKeys(""), outputKey)
+
+		c.leaderStore.SetInterceptor(nil)
+		require.NoError(t, <-commitResult)
 		c.requireExpectedRows(1)
 	})
 }

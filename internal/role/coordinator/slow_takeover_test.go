@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -69,16 +71,7 @@ func checkLogMovesAtLatency(t *testing.T, latency time.Duration) error {
 		c.startNodes(1, 1)
 		time.Sleep(2 * rebalanceDelay)
 		require.Contains(c, c.listLogOwners(), "log-0")
-		delayRequest := func(ctx context.Context, _ objstore.Request, apply func() error) error {
-			if !syncutil.Sleep(ctx, latency) {
-				return ctx.Err()
-			}
-			return apply()
-		}
-		c.runLocked(func() {
-			c.nodes["coordinate-0"].bucket.SetInterceptor(delayRequest)
-			c.nodes["coordinate-1"].bucket.SetInterceptor(delayRequest)
-		})
+		c.setCoordinatorBucketLatency(latency)
 		time.Sleep(10 * time.Second)
 		c.stopNode("log-0")
 		time.Sleep(time.Minute)
@@ -87,4 +80,36 @@ func checkLogMovesAtLatency(t *testing.T, latency time.Duration) error {
 		}
 		return nil
 	})
+}
+
+func (c *testCluster) setCoordinatorBucketLatency(latency time.Duration) {
+	delayRequest := func(ctx context.Context, _ objstore.Request, apply func() error) error {
+		if !syncutil.Sleep(ctx, latency) {
+			return ctx.Err()
+		}
+		return apply()
+	}
+	c.runLocked(func() {
+		c.nodes["coordinate-0"].bucket.SetInterceptor(delayRequest)
+		c.nodes["coordinate-1"].bucket.SetInterceptor(delayRequest)
+	})
+}
+
+func checkElectionAtLatency(t *testing.T, latency time.Duration) error {
+	return simulateViolation(t, func(c *testCluster) error {
+		c.startNodes(1, 1)
+		leaderID, _ := c.getCoordinatorIDs()
+		c.setCoordinatorBucketLatency(latency)
+		c.stopNode(leaderID)
+		time.Sleep(5 * time.Minute)
+		if c.getStatus() == nil {
+			return fmt.Errorf("no coordinator leads after 5 minutes at a bucket latency of %s", latency)
+		}
+		return nil
+	})
+}
+
+func TestKnownBugNoCoordinatorStartsATermOnASlowBucket(t *testing.T) {
+	require.NoError(t, checkElectionAtLatency(t, 1500*time.Millisecond))
+	knownbug.ExpectFailure(t, "BUG-733", checkElectionAtLatency(t, 4*time.Second))
 }

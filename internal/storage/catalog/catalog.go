@@ -18,12 +18,11 @@ import (
 
 // Catalog reads and updates records without caching them.
 type Catalog struct {
-	store        objstore.Store
-	pendingFiles pendingFiles
+	store objstore.Store
 }
 
 // New returns the catalog in store.
-func New(store objstore.Store) *Catalog { return &Catalog{store: store} }
+func New(store objstore.Store) *Catalog { return &Catalog{store} }
 
 var (
 	clusterLocation   = location{key: ClusterKey, kind: format.KindCluster}

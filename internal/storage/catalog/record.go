@@ -135,8 +135,6 @@ func (c *Catalog) swap(ctx context.Context, at location, current storedRecord, e
 		if err == nil {
 			return storedRecord{next, etag}, nil
 		}
-		// A conflict leaves the outcome unknown too, until the record has been read again.
-		c.pendingFiles.addSwap(pendingRecordID{at, epoch}, current.etag, next)
 		if !errors.Is(err, objstore.ErrPreconditionFailed) {
 			return current, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -34,12 +35,7 @@ func TestTakeoverSucceedsAtALatencyAboveTwoSeconds(t *testing.T) {
 			previous := c.startOwner("a", Limits{})
 			c.appendValues("0")
 			previous.kill()
-			owner := c.addOwner("b", Limits{})
-			owner.setCancellableLatency(latency)
-			c.assignLog(owner, owner)
-			for startTime := time.Now(); owner.getStatedEnd() == 0; time.Sleep(time.Second) {
-				require.Less(c, time.Since(startTime), 40*latency, "the owner states no end at latency %s", latency)
-			}
+			owner := c.takeOverAtLatency(latency)
 			// The first append waits for the predecessor's counter, which can take longer than appendTimeout.
 			c.Logf("the first append returned %v", <-c.startAppend("1"))
 			time.Sleep(6 * latency)
@@ -58,4 +54,37 @@ func (o *testOwner) setCancellableLatency(latency time.Duration) {
 			return ctx.Err()
 		}
 	})
+}
+
+func (c *testCluster) takeOverAtLatency(latency time.Duration) *testOwner {
+	owner := c.addOwner("b", Limits{})
+	owner.setCancellableLatency(latency)
+	c.assignLog(owner, owner)
+	for startTime := time.Now(); owner.getStatedEnd() == 0; time.Sleep(time.Second) {
+		require.Less(c, time.Since(startTime), 40*latency, "the owner states no end at latency %s", latency)
+	}
+	return owner
+}
+
+func TestFirstAppendSucceedsAfterASlowTakeoverOfAnEmptyLog(t *testing.T) {
+	for _, latency := range []time.Duration{2001 * time.Millisecond, 3001 * time.Millisecond, 4900 * time.Millisecond} {
+		runCluster(t, func(c *testCluster) {
+			c.startOwner("a", Limits{}).kill()
+			owner := c.takeOverAtLatency(latency)
+			sequence := c.appendValues("1")
+			require.Greater(c, owner.getStatedEnd(), sequence)
+		})
+	}
+}
+
+func TestKnownBugFirstAppendTimesOutAfterASlowTakeover(t *testing.T) {
+	var violation error
+	runCluster(t, func(c *testCluster) {
+		previous := c.startOwner("a", Limits{})
+		c.appendValues("0")
+		previous.kill()
+		c.takeOverAtLatency(3001 * time.Millisecond)
+		violation = <-c.startAppend("1")
+	})
+	knownbug.ExpectFailure(t, "BUG-733", violation)
 }
