@@ -43,6 +43,11 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	releaseMemory, err := a.flushMemory.reserveEntries(ctx, groups)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseMemory()
 	parts, sets := make([]logPart, len(groups)), make([]tombstone.Set, len(groups))
 	err = a.threads.runJobs(ctx, len(groups), func(index int) (err error) {
 		parts[index], err = a.decodeEntries(groups[index])

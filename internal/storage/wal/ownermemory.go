@@ -15,6 +15,9 @@ func readOwnerLimitBytes() int64 {
 	return int64(memory.GetUsableBytes(memoryMonitor.GetUsage().LimitBytes) / unflushedMemoryDivisor)
 }
 
+// GetFlushLimitBytes returns the size of the records that this process can flush at once. It is positive.
+func GetFlushLimitBytes() int64 { return max(readOwnerLimitBytes(), 1) }
+
 // publishOwnershipsLocked lets a term read the other logs' volumes without the server's mutex.
 func (s *Server) publishOwnershipsLocked() {
 	isReleased := func(owned *ownership) bool { return owned.ctx.Err() != nil }
