@@ -37,7 +37,8 @@ The tester's sets show that this is no fix. Each has a million rows in groups of
 | L2, 1, 0.3, default | 0.903 | 0.964 | Not run |
 | Cosine, 4, 0.3, default | 0.934 | 0.956 | Not run |
 
-**Tests.** `TestKnownBugRecallOutsideLooseGroupsIsLowAfterGrowth` has 0.90. The mitigation has `TestRecallOutsideLooseGroupsInAMillionRows`, which takes a minute, and `TestOnlyAFixedProbeCountLowersRecall`.
+**Tests.** `TestKnownBugRecallOutsideLooseGroupsIsLowAfterGrowth` has 0.913 with AVX-512 and 0.903 with AVX2.
+The mitigation has `TestRecallOutsideLooseGroupsInAMillionRows`, which takes a minute, and `TestOnlyAFixedProbeCountLowersRecall`.
 
 **Cost.** The median CPU time of a search in `headline` rose by 25%. That load already saturated its one host ([BUG-319](bug-319-saturated-host.md)), so more searches fail there.
 Three alternated runs by the method of [performance.md](../docs/performance.md), none with a violation:
@@ -46,3 +47,30 @@ Three alternated runs by the method of [performance.md](../docs/performance.md),
 | --- | --- | --- |
 | Server CPU µs per search | 2,414, 2,223, 2,188 | 3,070, 2,633, 2,776 |
 | Failed searches | 127,954, 139,829, 50,114 | 859,637, 359,818, 377,244 |
+
+## Attempts at the cause
+
+None was applied: each either stays below 0.95 on a set, or costs many times the CPU. The baseline is the mitigation.
+
+In the first two sets below, 20% to 32% of the queries get no second pass. We compared their best rows with those of `headline`, and derived two signs:
+
+- **Correlated residuals.** The expected cosine of two independent residuals is the product of their cosines with the query. The sign is a mean excess over that product of three
+  standard errors, among the best rows of one list. The variance is that of the pairs, but at least that of the codes' estimate, (π/2)² over the dimension.
+- **Peripheral rows.** The best rows are farther from their centroids than the query is, in the mean square, and the query is not inside a cluster.
+
+The sets have a million rows in groups of 200, a deviation of 0.75, a decay of 0.4 and 750,000 training rows. The first two are package tests of 250 queries.
+The cost is the CPU time of an unfiltered search in `BenchmarkScenario/headline`, reduced to 3.5 million rows, on a busy host. It is relative to the same build with the change switched off.
+
+| Second pass for | Cosine | L2, worst seed | The tester's worst set, on a cluster | Cost |
+| --- | --- | --- | --- | --- |
+| The baseline's signs | 0.913 | 0.933 | 0.873 | 1 |
+| Every search | 1.000 | 0.996 | Not run | 13, one run |
+| Every search, with a `maxMissedShare` of 0.05 if it has no sign | 0.998 | Not run | Not run | 11, one run |
+| Correlated residuals | 0.970 | 0.942 | Not run | 1.13, medians of three |
+| Correlated residuals at two standard errors | 0.982 | 0.950 | Not run | Not run; 2.0 with the codes' variance alone |
+| Correlated residuals or peripheral rows | 0.970 | 0.960 | 0.934 | 1.21, medians of three |
+
+With both signs, ten sets in package tests had 0.956 to 0.988, against 0.913 to 0.977. In the tester's set, queries inside the groups took 3.8 times the CPU, for a recall of 0.998 instead of 0.988.
+
+The second pass's own estimate of the misses does not separate the searches that need it. Its median is 0.25 of the probed lists' expected results in `headline`, whose recall is 0.97.
+It is 0.13 to 0.95 for the searches that miss rows in five sets. The share of the expected results in the last half of the probed lists also overlaps: 0.14 against 0.15 to 0.34.
