@@ -10,4 +10,7 @@
 
 **Test.** `TestGoWriteThatOmitsAnAddedDynamicFieldGetsASchemaMismatch`. The finder's script loses 0 of 50.
 
+**Regression.** After the alias had moved back, another independent tester (a model) saw 50 of 50 writes fail, although they had no dynamic key.
+A dynamic column without keys is now ignored: `TestCollectionWithoutDynamicKeysAcceptsOnlyAnEmptyDynamicColumn`.
+
 **Cost.** One repeated call for each Go client and move.

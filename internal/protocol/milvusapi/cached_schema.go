@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -52,6 +53,13 @@ func (s *Server) checkOmittedFields(ctx context.Context, collection *Collection,
 	if len(omittedNames) == 0 || request.GetSchemaTimestamp() != 0 || s.isLookup() {
 		return nil
 	}
+	// After a reload, the client would discard the values that ConvertRows refuses.
+	isRemoved := func(data *schemapb.FieldData) bool {
+		return findWrittenField(getSchema(collection), data) == nil && !isEmptyDynamicColumn(data)
+	}
+	if schema.FindDynamicField(getSchema(collection)) == nil && slices.ContainsFunc(request.GetFieldsData(), isRemoved) {
+		return nil
+	}
 	refresh := s.findSchemaRefresh(ctx, collection)
 	if refresh == nil || refresh.precedesRequest(ctx) {
 		return nil
@@ -59,6 +67,14 @@ func (s *Server) checkOmittedFields(ctx context.Context, collection *Collection,
 	refresh.recordRefusal(ctx)
 	return NewError(ErrSchemaMismatch, "the request omits the fields %q, which an earlier collection named %q lacked; "+
 		"describe the collection and repeat the call", omittedNames, name)
+}
+
+// isEmptyDynamicColumn reports whether data is the column that a client with a dynamic field in its cached schema
+// sends for rows without dynamic keys.
+func isEmptyDynamicColumn(data *schemapb.FieldData) bool {
+	objects := data.GetScalars().GetJsonData().GetData()
+	hasKeys := func(object []byte) bool { return string(object) != "{}" }
+	return data.GetIsDynamic() && len(objects) > 0 && !slices.ContainsFunc(objects, hasKeys)
 }
 
 // recordDescription is called when a client has described collection.

@@ -31,3 +31,32 @@ func TestGoWriteThatOmitsAnAddedDynamicFieldGetsASchemaMismatch(t *testing.T) {
 	_, err = server.Upsert(ctx, request)
 	require.NoError(t, err)
 }
+
+func TestCollectionWithoutDynamicKeysAcceptsOnlyAnEmptyDynamicColumn(t *testing.T) {
+	server, _ := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:2]})
+	for object, expected := range map[string]error{`{}`: nil, `{"color":"red"}`: ErrInvalid} {
+		dynamicData := makeScalars("", wrapJSON([][]byte{[]byte("{}"), []byte(object)}))
+		dynamicData.IsDynamic = true
+		_, err := server.Upsert(t.Context(), &milvuspb.UpsertRequest{
+			CollectionName: testCollectionName, NumRows: 2,
+			FieldsData: []*schemapb.FieldData{makeScalars("id", wrapInt64s([]int64{1, 2})), makeVectors(2, 1, 1, 2, 2), dynamicData},
+		})
+		require.ErrorIs(t, err, expected, object)
+	}
+}
+
+func TestGoWriteIsRefusedIfAReloadWouldDiscardAValue(t *testing.T) {
+	for isDynamic, expected := range map[bool]error{false: ErrInvalid, true: ErrSchemaMismatch} {
+		_, previous := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:2]})
+		server, backend := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:3], EnableDynamicField: isDynamic})
+		require.NoError(t, catalog.AddPredecessors(
+			backend.collection.Collection, testCollectionName, []*seguepb.CollectionRecord{previous.collection.Collection}))
+		_, err := server.Upsert(addHeaders(t, "client-request-unixmsec=1 identifier=1 user-agent=grpc-go"), &milvuspb.UpsertRequest{
+			CollectionName: testCollectionName, NumRows: 1,
+			FieldsData: []*schemapb.FieldData{
+				makeScalars("id", wrapInt64s([]int64{1})), makeVectors(2, 1, 1), makeScalars("removed", wrapInt64s([]int64{1})),
+			},
+		})
+		require.ErrorIs(t, err, expected, "dynamic: %v", isDynamic)
+	}
+}

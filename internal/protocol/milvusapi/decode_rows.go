@@ -39,6 +39,9 @@ func ConvertRows(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldD
 	dataByField := make(map[uint32]*schemapb.FieldData, len(fieldsData))
 	for _, data := range fieldsData {
 		field := findWrittenField(collectionSchema, data)
+		if field == nil && isEmptyDynamicColumn(data) {
+			continue
+		}
 		if field == nil {
 			return nil, newInvalidError("field %.255q is not in the schema", data.GetFieldName())
 		}
