@@ -39,9 +39,6 @@ func (o *options) addComponentFlags(flags *pflag.FlagSet) {
 
 // newComponents creates the component of each capability that the node has.
 func (o *options) newComponents(env *node.Env) ([]node.Component, error) {
-	if o.hasCapability(node.CapabilityProxy) {
-		addStatusPage(env)
-	}
 	var components []node.Component
 	for _, factory := range []struct {
 		capabilities []string

@@ -48,6 +48,8 @@ type Config struct {
 	Codecs       codec.Set
 	// NewComponents creates the role's components. A proxy must be the last.
 	NewComponents func(env *Env) ([]Component, error)
+	// AddHTTPRoutes, if set, is called before the HTTP port opens.
+	AddHTTPRoutes func(env *Env)
 
 	ListenAddress string
 	// AdvertiseAddress is the internal port as other nodes reach it; it defaults to the listener's address.
@@ -113,6 +115,9 @@ func Run(ctx context.Context, config Config, drainRequested <-chan struct{}, log
 		return err
 	}
 	defer unlockCache()
+	if config.AddHTTPRoutes != nil {
+		config.AddHTTPRoutes(p.env)
+	}
 	httpListener, err := net.Listen("tcp", config.HTTPListenAddress)
 	if err != nil {
 		return err

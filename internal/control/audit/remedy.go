@@ -49,8 +49,9 @@ func (a *Auditor) planGlobalRemedies() (remedies []remedy) {
 	for _, damage := range a.cluster.Mirror.ListDamages(0) {
 		r := a.planRestoration(damage, cmp.Or[catalog.Record](damage.Copy, &seguepb.Directory{}))
 		if damage.Copy == nil {
-			r.Remedy = "create an empty directory. Saves every collection's rows, for seguectl collection undrop; " +
-				"loses the names of collections and snapshots, and the aliases"
+			r.Remedy = "create an empty directory. Saves each collection that has its record and manifests, for " +
+				"seguectl collection undrop; loses the names of collections and snapshots, and the aliases, and purges " +
+				"the other collections. To keep those, restore their records first"
 			r.LosesData = true
 		}
 		remedies = append(remedies, r)

@@ -3,6 +3,7 @@ package milvusapi
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -179,7 +180,8 @@ func (s *Server) deleteMatches(ctx context.Context, collection *Collection, expr
 			Collection: collection, Mutation: record.Mutation{Operation: record.Delete}, ReadRows: readPage,
 		}, pageOptions.Filter)
 		if err != nil && deletedCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
-			return 0, NewError(ErrOutcomeUnknown, "the delete failed after %d rows, in its next page: %v", deletedCount, err)
+			cause := strings.ReplaceAll(err.Error(), "no row was written: ", "")
+			return 0, NewError(ErrOutcomeUnknown, "the delete failed after %d rows, in its next page: %s", deletedCount, cause)
 		}
 		deletedCount += result.RowCount
 		if err != nil || !hasMore {

@@ -209,3 +209,11 @@ func TestDeleteByFilterReadsOnlyTheKeysOfItsPageAfterAConflict(t *testing.T) {
 	afterPage := filter.MatchGreater(schema.FindPrimaryKey(collectionSchema), page.Keys().Bytes(deletePageRows-1))
 	assert.True(t, proto.Equal(filter.And(expression, afterPage), backend.queries[2].Filter))
 }
+
+func TestPartialDeleteDoesNotClaimThatNoRowWasWritten(t *testing.T) {
+	server, backend := newTestServer(t, makeSchema())
+	backend.mutations = []record.Mutation{{Rows: column.Batch{{FieldID: 101, Width: 8, Data: make([]byte, 8*deletePageRows)}}}}
+	backend.writeErrors = []error{nil, NewError(ErrUnavailable, "no row was written: backpressure")}
+	_, err := server.Delete(t.Context(), &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: "price > 1"})
+	require.EqualError(t, err, "outcome unknown: the delete failed after 100000 rows, in its next page: unavailable: backpressure")
+}

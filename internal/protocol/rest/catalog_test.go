@@ -127,3 +127,16 @@ func TestAliasOfAnotherCollectionIsNotDropped(t *testing.T) {
 }
 
 func (*changingBackend) SetAlias(context.Context, *seguepb.SetAliasRequest) error { return nil }
+
+func TestCallWithAnEffectDoesNotReturnCode1100(t *testing.T) {
+	const indexes = `{"collectionName":"c","indexParams":[{"fieldName":"vector"},{"fieldName":"id"}]`
+	for successCount := range 3 {
+		f := newChangingFixture(&changingBackend{successCount: successCount, alterError: milvusapi.ErrInvalid})
+		require.Contains(t, f.sendText("collections/create", indexes+`,"dimension":2}`), `"code":10001`)
+	}
+	for successCount, expected := range []string{`"code":1100`, `"code":10001`} {
+		f := newChangingFixture(&changingBackend{successCount: successCount, alterError: milvusapi.ErrInvalid})
+		f.sendText("collections/create", creationBody)
+		require.Contains(t, f.sendText("indexes/create", indexes+"}"), expected)
+	}
+}

@@ -201,7 +201,10 @@ func newPartialError(progress string, err error) error {
 	if errors.Is(err, milvusapi.ErrUnavailable) {
 		return milvusapi.NewError(milvusapi.ErrOutcomeUnknown, "%s; repeat the call: %v", progress, err)
 	}
-	return fmt.Errorf("%s: %w", progress, err)
+	if errors.Is(err, milvusapi.ErrOutcomeUnknown) {
+		return fmt.Errorf("%s: %w", progress, err)
+	}
+	return milvusapi.NewError(milvusapi.ErrOutcomeUnknown, "%s: %v", progress, err)
 }
 
 type createIndexParameters struct {

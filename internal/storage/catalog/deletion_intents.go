@@ -16,8 +16,11 @@ import (
 // A deletion intent lists the data files whose DELETE may be in transit. It is an immutable manifest that has only
 // retired files, so no rollback of another object hides it.
 
+// DeletionIntentsPrefix is the key prefix of the deletion intents of all collections.
+const DeletionIntentsPrefix = "trim/deletions/"
+
 func formatDeletionIntentPrefix(collectionID uint64) string {
-	return fmt.Sprintf("trim/deletions/%d/", collectionID)
+	return fmt.Sprintf("%s%d/", DeletionIntentsPrefix, collectionID)
 }
 
 // CreateDeletionIntent stores fileKeys, and returns the key of the new object.

@@ -18,12 +18,15 @@ import (
 
 const logEndSpan = 1024
 
+// SpanEndsPrefix is the key prefix of the span counters of all logs.
+const SpanEndsPrefix = "trim/ends/"
+
 func locateLogEnd(log uint32) location {
 	return location{key: fmt.Sprintf("%slog-ends/%d", ShadowsPrefix, log), kind: format.KindCounter}
 }
 
 // FormatSpanEndPrefix returns the prefix of a log's span counters. A key ends with a sequence above its span.
-func FormatSpanEndPrefix(log uint32) string { return fmt.Sprintf("trim/ends/%d/", log) }
+func FormatSpanEndPrefix(log uint32) string { return fmt.Sprintf("%s%d/", SpanEndsPrefix, log) }
 
 func locateSpanEnd(log uint32, end uint64) location {
 	key := fmt.Sprintf("%s%016d", FormatSpanEndPrefix(log), end-end%logEndSpan+logEndSpan)

@@ -150,23 +150,30 @@ func (c *checker) checkCluster(ctx context.Context, directory *seguepb.Directory
 	return nil
 }
 
-// checkShadows warns of each corrupt shadow, and of a corrupt name history. No read depends on one, and its writer replaces it.
+// checkShadows warns of each corrupt shadow, span counter, deletion intent and name history. No read depends on one.
 func (c *checker) checkShadows(ctx context.Context) error {
-	objects, err := objstore.List(ctx, c.store, catalog.ShadowsPrefix, "", 0)
-	if err != nil {
-		return fmt.Errorf("list the shadows: %w", err)
+	kindsByKey := map[string]string{catalog.NameHistoryKey: "name history"}
+	for prefix, kind := range map[string]string{
+		catalog.ShadowsPrefix: "shadow", catalog.SpanEndsPrefix: "stored end", catalog.DeletionIntentsPrefix: "deletion intent",
+	} {
+		objects, err := objstore.List(ctx, c.store, prefix, "", 0)
+		if err != nil {
+			return fmt.Errorf("list the %ss: %w", kind, err)
+		}
+		for _, object := range objects {
+			kindsByKey[object.Key] = kind
+		}
 	}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(checkConcurrency)
-	for _, object := range append(objects, objstore.ObjectInfo{Key: catalog.NameHistoryKey}) {
+	for key, kind := range kindsByKey {
 		group.Go(func() error {
-			err := c.verifyRecord(ctx, object.Key)
+			err := c.verifyRecord(ctx, key)
 			if errors.Is(err, format.ErrCorrupt) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				kind := map[bool]string{true: "name history", false: "shadow"}[object.Key == catalog.NameHistoryKey]
-				c.addWarning(object.Key, "the %s is damaged: %v", kind, err)
+				c.addWarning(key, "the %s is damaged: %v", kind, err)
 			}
 			if isDamaged(err) {
 				return nil

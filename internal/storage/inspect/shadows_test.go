@@ -52,3 +52,26 @@ func TestCheckBucketWarnsOfACorruptShadow(t *testing.T) {
 	require.NoError(t, err)
 	require.Subset(t, listKeys(result.Warnings), keys)
 }
+
+func TestCheckBucketWarnsOfACorruptSpanCounterOrDeletionIntent(t *testing.T) {
+	store, mirror := newTestBucket(t)
+	updateTestManifest(t, mirror, func(manifest *seguepb.Manifest) { manifest.Snapshots = nil })
+	bucket := catalog.New(store)
+	intentKey, err := bucket.CreateDeletionIntent(t.Context(), 9, []string{"file"})
+	require.NoError(t, err)
+	writer := bucket.NewLogEndWriter(9)
+	require.NoError(t, writer.RaiseEnd(t.Context(), 1))
+	require.NoError(t, writer.RaiseEnd(t.Context(), 2))
+	result, err := CheckBucket(t.Context(), store)
+	require.NoError(t, err)
+	require.Empty(t, result.Warnings)
+
+	keys := []string{intentKey, "trim/ends/9/0000000000001024"}
+	for _, key := range keys {
+		replaceObject(t, store, key, []byte("corrupt"))
+	}
+	result, err = CheckBucket(t.Context(), store)
+	require.NoError(t, err)
+	require.Equal(t, keys, listKeys(result.Warnings))
+	require.Empty(t, result.Problems)
+}
