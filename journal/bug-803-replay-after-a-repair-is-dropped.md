@@ -21,3 +21,7 @@ the call writes nothing and reports an unknown outcome, since that write may be 
 `TestIntactIndexNamesTheCollectionsThatARepairAffects`, `TestOnlyARepairThatLosesWritesChangesTheLossMark` and `TestRemovalOfSeveralSegmentsChangesTheLossMarkOnce`.
 
 **Cost.** A replay needs new keys. Each keyed write to a collection that has had a loss takes one more lookup per former mark and log, permanently. Released proxies and these do not recognize each other's keyed writes to that collection.
+
+**Third fix.** An independent tester (a model) of the fix showed that a proxy without the leader never learned the mark. It acknowledged a replay without its rows, and its resend restored a deleted row.
+The mark had changed only the collection's record. A swap of the directory and a barrier now follow it: before a collection's remedy, after a log's, and in the background after a failure (`TestDirectorySwapAndBarrierFollowEachLossMark`).
+Proxies can still differ until that barrier, which a damaged log delays. Each mark costs one swap and one barrier, or up to 3 s beside a damaged log.

@@ -15,6 +15,6 @@ and for up to 5 s at any other end of its term. It omits diverged records and th
 
 **Tests.** `TestLeaderRestoresLostShadowsBeforeItsHandover` and `TestStoppingLeaderStoresTheShadowOfARecordWhoseLossItHasNotNoticed` fail without it. `TestDeposedLeaderRestoresNoShadow` covers the epoch.
 
-**Limit.** If both objects are lost and the leader crashes before its audit, no copy exists.
+**Limit.** If both objects are lost and the leader crashes or is deposed before its audit, no copy exists. A pause of 12 s caused that in 2 of 2 runs.
 
 **Cost.** One GET per damaged record and audit. One GET per record at a stop, and up to two at a handover, 64 at a time. A stop during an outage of the bucket takes up to 5 s longer.

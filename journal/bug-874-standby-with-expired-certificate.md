@@ -6,6 +6,8 @@
 
 **Cause.** The leader probes the standby on an open connection, which survives the expiry. No node can open a new one. The standby resigns after about 20 s, and the first leader then cannot connect to the nodes either.
 
-**Not fixed, and no fix was attempted.** The standby would have to report the expiry as a fault. Every node logs the expiry (BUG-871).
+**Fix.** Each probe of a standby also makes a TLS handshake. A standby that presents an expired certificate gets no handover. It can still win the election after the leader's crash.
 
-**Test.** `standby_with_expired_certificate_takes_over` in `test/knownbugs`, an expected failure.
+**Test.** `standby_with_expired_certificate_takes_over` in `test/knownbugs`.
+
+**Cost.** With node TLS, one handshake per standby and probe. The leader's planned stop waits for the renewal.

@@ -18,7 +18,6 @@ TIMEOUT_SECONDS = 600
 
 CASES = [
     ("BUG-872", "go_upsert_changes_dynamic_values"),
-    ("BUG-874", "standby_with_expired_certificate_takes_over"),
     ("BUG-625", "go_get_changes_keys_of_later_upsert"),
     ("BUG-824", "go_row_with_nullable_json_is_refused"),
     ("BUG-221", "node_query_iterator_repeats_and_omits_rows"),
@@ -36,6 +35,7 @@ CASES = [
     ("BUG-628", "iterators_refuse_filter_params"),
 ]
 FIXED_CASES = [
+    "standby_with_expired_certificate_takes_over",
     "proxy_with_expired_certificate_stays_ready",
     "clean_stop_does_not_store_log_end",
     "proxy_without_etcd_misses_new_leader",

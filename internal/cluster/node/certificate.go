@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"slices"
 	"time"
 
@@ -57,4 +59,14 @@ func (m *certificateMonitor) verifyPeerCertificate(ctx context.Context, address 
 	}
 	defer connection.Close()
 	return tls.Client(connection, m.env.Security.NewNodeClientTLS(address)).HandshakeContext(ctx)
+}
+
+// IsPeerCertificateExpired reports whether the node at address presents an expired certificate to a new connection.
+func (e *Env) IsPeerCertificateExpired(ctx context.Context, address string) bool {
+	if e.Security.GetNodeServerTLS() == nil {
+		return false
+	}
+	var invalid x509.CertificateInvalidError
+	monitor := certificateMonitor{env: e}
+	return errors.As(monitor.verifyPeerCertificate(ctx, address), &invalid) && invalid.Reason == x509.Expired
 }

@@ -107,10 +107,16 @@ func (e *catalogEditor) publishSettings(ctx context.Context, collectionID uint64
 	if e.publishedIDs[collectionID] {
 		return nil
 	}
-	e.lastNameChange++
-	if _, err := e.mirror.UpdateDirectory(ctx, func(*seguepb.Directory) error { return nil }); err != nil {
+	if err := e.raiseDirectoryRevision(ctx); err != nil {
 		return err
 	}
 	e.publishedIDs[collectionID] = true
 	return nil
+}
+
+// raiseDirectoryRevision requires the slot. It swaps the directory unchanged, as a change that needs a barrier.
+func (e *catalogEditor) raiseDirectoryRevision(ctx context.Context) error {
+	e.lastNameChange++
+	_, err := e.mirror.UpdateDirectory(ctx, func(*seguepb.Directory) error { return nil })
+	return err
 }

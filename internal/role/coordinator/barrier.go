@@ -65,10 +65,7 @@ func (e *catalogEditor) runMissingBarriers(ctx context.Context) {
 		// changeNumber is one interval old, so a call that succeeds has usually run its own barrier.
 		err := e.confirmChanges(ctx, changeNumber)
 		if err == nil {
-			err = e.runExclusively(ctx, func(context.Context) error {
-				changeNumber = e.lastNameChange
-				return nil
-			})
+			changeNumber, err = e.publishLossMarks(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
 			e.scheduler.logger.Debug("cannot confirm the last changes of names", "error", err)

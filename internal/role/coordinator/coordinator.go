@@ -105,6 +105,8 @@ type coordinator struct {
 	registry     registry
 	store        objstore.Store
 	canReachPort func(ctx context.Context, address string) bool
+	// isCertificateExpired tests a new connection, whereas canReachPort may use an open one.
+	isCertificateExpired func(ctx context.Context, address string) bool
 	// newMaintainer creates the maintenance loop of one term.
 	newMaintainer  func(*catalog.Mirror, state.Host) (maintainer, error)
 	runLogBarrier  logBarrierFunc
@@ -152,6 +154,7 @@ func newCoordinator(env *node.Env, config Config, registry registry) *coordinato
 		store:          env.Store,
 		clusterChanges: make(chan struct{}, 1),
 	}
+	c.isCertificateExpired = env.IsPeerCertificateExpired
 	c.keeper.Subscribe(func() { syncutil.Notify(c.clusterChanges) })
 	return c
 }

@@ -33,12 +33,12 @@ func (n *nodeState) describeFault() string {
 // canLead reports whether the node is a coordinator that may be given the leadership.
 func (n *nodeState) canLead() bool {
 	return n.live && !n.drain.granted && n.port.isConfirmed && !n.report.GetIsEtcdUnreachable() &&
-		n.hasCapability(placement.CapabilityCoordinate) && n.describeFault() == ""
+		n.hasCapability(placement.CapabilityCoordinate) && n.describeFault() == "" && !n.port.hasExpiredCertificate
 }
 
 // hasBetterStandbyLocked reports whether standby has a fault, and another one could succeed the leader.
 func (s *scheduler) hasBetterStandbyLocked(standby *nodeState) bool {
-	return standby.describeFault() != "" &&
+	return (standby.describeFault() != "" || standby.port.hasExpiredCertificate) &&
 		slices.ContainsFunc(s.nodeIDs, func(id string) bool { return id != s.leaderID && s.nodes[id].canLead() })
 }
 

@@ -103,6 +103,8 @@ type portState struct {
 	isProbeRequested bool
 	// failureCount counts the consecutive failed probes.
 	failureCount int
+	// hasExpiredCertificate is set only for a standby.
+	hasExpiredCertificate bool
 }
 
 func (p portState) isUnreachable() bool { return p.failureCount >= node.MaxPortFailureCount }
@@ -156,7 +158,11 @@ func (t *term) probePorts() {
 			running.Go(func() {
 				ctx, cancel := context.WithTimeout(t.ctx, portProbeInterval)
 				defer cancel()
-				t.scheduler.recordPortProbe(node, t.canReachPort(ctx, address))
+				isReachable := t.canReachPort(ctx, address)
+				if isReachable && t.scheduler.isStandby(node) {
+					t.scheduler.recordCertificateExpiry(node, t.isCertificateExpired(ctx, address))
+				}
+				t.scheduler.recordPortProbe(node, isReachable)
 			})
 		}
 	}
@@ -197,4 +203,16 @@ func (s *scheduler) recordPortProbe(node *nodeState, isReachable bool) {
 		node.port.failureCount++
 	}
 	s.requestPass()
+}
+
+func (s *scheduler) isStandby(node *nodeState) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return node.hasCapability(placement.CapabilityCoordinate) && node.registration.GetId() != s.leaderID
+}
+
+func (s *scheduler) recordCertificateExpiry(node *nodeState, isExpired bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	node.port.hasExpiredCertificate = isExpired
 }

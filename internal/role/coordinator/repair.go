@@ -29,11 +29,19 @@ func (c *coordinator) Repair(ctx context.Context, request *seguepb.RepairRequest
 		if err != nil || !request.GetApply() || len(plan.Remaining) == 0 {
 			return plan, err
 		}
+		lossMarkSwapCount := t.mirror.GetLossMarkSwapCount()
 		result, err := t.maintainer.RepairCatalog(ctx, true, false)
 		if err != nil {
 			return nil, err
 		}
 		t.visitLogs(result, func(log uint32) *seguepb.RepairResult { return t.applyLogRemedies(ctx, log, plan.Remaining) })
+		if t.mirror.GetLossMarkSwapCount() != lossMarkSwapCount {
+			t.editor.finishLossMarks(ctx, result)
+		}
+		if len(result.Remaining) > 0 && ctx.Err() != nil {
+			// The entries include the cancelled audits of intact objects.
+			return nil, ctx.Err()
+		}
 		if len(result.Repaired) > 0 && len(result.Remaining) == 0 {
 			// No error may hide the applied remedies.
 			_ = waitAtMost(ctx, repairServingTimeout, t.scheduler.waitForRecovery)
@@ -110,7 +118,12 @@ func (t *term) markLogRepair(ctx context.Context, log uint32, damages []*seguepb
 	if err != nil {
 		return err
 	}
-	return t.mirror.MarkLogRepair(ctx, log, isAffected)
+	if err := t.mirror.MarkLogRepair(ctx, log, isAffected); err != nil {
+		return err
+	}
+	// The damaged log cannot run a barrier yet, but its owner reads the directory when it becomes active.
+	_, err = t.editor.publishLossMarks(ctx)
+	return err
 }
 
 // waitForRecovery returns when every log is active, every shard serves, and the proxies know it.

@@ -100,6 +100,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	}
 	t.upgrader = &upgrader{keeper: c.keeper, scheduler: t.scheduler, listRegistrations: c.registry.ListNodes}
 	t.editor = newCatalogEditor(mirror, t.scheduler, c.runLogBarrier)
+	mirror.SetLossMarkListener(t.editor.tryConfirmLossMarks)
 	t.ctx, t.end = context.WithCancelCause(ctx)
 	c.logger.Info("leading", "epoch", mirror.Epoch())
 	t.running.Go(func() { t.scheduler.runPasses(t.ctx) })

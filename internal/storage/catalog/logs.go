@@ -21,6 +21,7 @@ func GetLogRepairMark(record *seguepb.CollectionRecord, log uint32) []byte {
 // MarkLogRepair changes the repair mark of each collection with a shard on log. Their replicas then reload, also
 // those that cannot reach the log's owner and have applied a lost chunk. losesRecords selects those that also get a loss mark.
 func (m *Mirror) MarkLogRepair(ctx context.Context, log uint32, losesRecords func(collectionID uint64) bool) error {
+	defer m.lossMarks.swapCount.Add(1)
 	mark := []byte(rand.Text())
 	setMark := func(record *seguepb.CollectionRecord) error {
 		if record.Attributes == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"strings"
+	"sync/atomic"
 
 	"github.com/segue-db/segue/api/seguepb"
 )
@@ -39,11 +40,26 @@ func ChangeLossMark(record *seguepb.CollectionRecord) {
 	record.Attributes[lossMarkAttribute] = []byte(rand.Text())
 }
 
+type lossMarkState struct {
+	swapCount atomic.Uint64
+	listener  func(context.Context)
+}
+
+// GetLossMarkSwapCount returns how many attempts to store a loss mark have ended. A failed one may have been applied.
+func (m *Mirror) GetLossMarkSwapCount() uint64 { return m.lossMarks.swapCount.Load() }
+
+// SetLossMarkListener makes MarkLoss call listener after it has stored a mark. It must precede any concurrent use of m.
+func (m *Mirror) SetLossMarkListener(listener func(context.Context)) { m.lossMarks.listener = listener }
+
 // MarkLoss stores a new loss mark.
 func (m *Mirror) MarkLoss(ctx context.Context, collectionID uint64) error {
 	_, err := m.UpdateCollection(ctx, collectionID, func(record *seguepb.CollectionRecord) error {
 		ChangeLossMark(record)
 		return nil
 	})
+	m.lossMarks.swapCount.Add(1)
+	if err == nil && m.lossMarks.listener != nil {
+		m.lossMarks.listener(ctx)
+	}
 	return err
 }

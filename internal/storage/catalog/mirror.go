@@ -23,6 +23,8 @@ import (
 //
 // A collection's record and manifests are written first, and the directory entry last.
 type Mirror struct {
+	lossMarks lossMarkState
+
 	catalog    *Catalog
 	epoch      uint64
 	fenced     chan struct{}
