@@ -12,4 +12,4 @@
 
 **Cost.** Two listings per check, and one GET per listed object.
 
-**Open lead.** With these objects written directly into the emulator's directory, and the damage of BUG-878 as well, the verification after `repair --yes` timed out twice, after 15 and 45 s. The intent alone causes that: a garbage collection pass waits in `ReadDeletionIntents`. That file lacked the extended attributes of the emulator, so the harness may be the cause.
+**Lead that does not reproduce through S3.** With a corrupt intent written directly into the emulator's directory, without its extended attributes, a garbage collection pass waited in `ReadDeletionIntents` and `repair --yes` timed out. Four corrupt intents were then written through S3 (arbitrary bytes, empty, a record of another kind, and that record truncated), once beside an intact collection and once with the damage of BUG-878. `repair --yes` succeeded in 0.6 and 6.4 s, and garbage collection deleted all four each time.

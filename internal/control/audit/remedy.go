@@ -50,8 +50,8 @@ func (a *Auditor) planGlobalRemedies() (remedies []remedy) {
 		r := a.planRestoration(damage, cmp.Or[catalog.Record](damage.Copy, &seguepb.Directory{}))
 		if damage.Copy == nil {
 			r.Remedy = "create an empty directory. Saves each collection that has its record and manifests, for " +
-				"seguectl collection undrop; loses the names of collections and snapshots, and the aliases, and purges " +
-				"the other collections. To keep those, restore their records first"
+				"seguectl collection undrop; loses the names of collections and snapshots, and the aliases, and moves " +
+				"the files of the other collections to quarantine/. To keep those collections, restore their records first"
 			r.LosesData = true
 		}
 		remedies = append(remedies, r)

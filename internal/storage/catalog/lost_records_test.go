@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,21 +13,76 @@ import (
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
-func TestKnownBugCollectionWithoutEntryAndRecordIsPurged(t *testing.T) {
-	store := objstore.NewMemory()
-	mirror := loadMirror(t, store, 1)
-	emptyDirectory := readObject(t, store, DirectoryKey)
-	require.NoError(t, commitCreation(t.Context(), beginCreation(t, mirror), "items"))
-	replaceObject(t, store, FormatDataKey(1, "1-a", "segment"), []byte("rows"))
-	replaceObject(t, store, DirectoryKey, emptyDirectory)
-	for _, key := range []string{ShadowsPrefix + DirectoryKey, FormatCollectionKey(1), ShadowsPrefix + FormatCollectionKey(1)} {
-		replaceObject(t, store, key, nil)
+var lostFileKeys = []string{FormatDataKey(1, "1-a", "first"), FormatDataKey(1, "1-a", "second")}
+
+// createUnlistedCollection creates collection 1 with lostFileKeys, each of which contains its key. It then deletes
+// recordKey and rolls the directory back, both without a shadow. With isIDAllocated, that directory has allocated ID 1.
+func createUnlistedCollection(t *testing.T, recordKey string, isIDAllocated bool) *objstore.Memory {
+	source, store := objstore.NewMemory(), objstore.NewMemory()
+	mirror := loadMirror(t, source, 1)
+	directory := readObject(t, source, DirectoryKey)
+	creation := beginCreation(t, mirror)
+	if isIDAllocated {
+		directory = readObject(t, source, DirectoryKey)
 	}
-	mirror = loadMirror(t, store, 2)
+	require.NoError(t, commitCreation(t.Context(), creation, "items"))
+	replaceObject(t, store, DirectoryKey, directory)
+	for _, key := range []string{FormatCollectionKey(1), FormatManifestKey(1, 0)} {
+		if key != recordKey {
+			replaceObject(t, store, key, readObject(t, source, key))
+		}
+	}
+	for _, key := range lostFileKeys {
+		replaceObject(t, store, key, []byte(key))
+	}
+	return store
+}
+
+func readQuarantinedFiles(t *testing.T, store objstore.Store) (contents []string) {
+	objects, err := objstore.List(t.Context(), store, quarantinePrefix+FormatDataPrefix(1), "", 0)
+	require.NoError(t, err)
+	for _, object := range objects {
+		contents = append(contents, string(readObject(t, store, object.Key)))
+	}
+	return contents
+}
+
+func TestCollectionWithoutEntryAndRecordIsQuarantined(t *testing.T) {
+	for _, recordKey := range []string{FormatCollectionKey(1), FormatManifestKey(1, 0)} {
+		store := createUnlistedCollection(t, recordKey, false)
+		mirror := loadMirror(t, store, 2)
+		require.NoError(t, mirror.ReconcileDirectory(t.Context()))
+		require.Equal(t, lostFileKeys, readQuarantinedFiles(t, store), recordKey)
+		require.Equal(t, []uint64{1}, mirror.GetDirectory().GetDroppedCollectionIds())
+	}
+}
+
+func TestFailedQuarantinePreventsThePurgeAndResumes(t *testing.T) {
+	store := createUnlistedCollection(t, FormatCollectionKey(1), false)
+	mirror := loadMirror(t, store, 2)
+	rejectCopy := func(key string) {
+		store.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			if request.Method == "PUT" && strings.HasPrefix(request.Key, quarantinePrefix+key) {
+				return objstore.ErrRejected
+			}
+			return apply()
+		})
+	}
+	rejectCopy(lostFileKeys[1])
+	require.ErrorIs(t, mirror.ReconcileDirectory(t.Context()), objstore.ErrRejected)
+	require.Empty(t, mirror.GetDirectory().GetDroppedCollectionIds())
+	rejectCopy(lostFileKeys[0])
+	require.NoError(t, mirror.ReconcileDirectory(t.Context()))
+	require.Equal(t, lostFileKeys, readQuarantinedFiles(t, store))
+}
+
+func TestKnownBugCollectionWithAllocatedIDAndNoRecordIsPurged(t *testing.T) {
+	store := createUnlistedCollection(t, FormatCollectionKey(1), true)
+	mirror := loadMirror(t, store, 2)
 	require.NoError(t, mirror.ReconcileDirectory(t.Context()))
 	var violation error
-	if slices.Contains(mirror.GetDirectory().GetDroppedCollectionIds(), 1) {
-		violation = errors.New("collection 1 has data files and was never dropped, but is listed for a purge")
+	if slices.Contains(mirror.GetDirectory().GetDroppedCollectionIds(), 1) && len(readQuarantinedFiles(t, store)) == 0 {
+		violation = errors.New("collection 1 has data files and was never dropped, but is listed for a purge without a copy")
 	}
 	knownbug.ExpectFailure(t, "BUG-878", violation)
 }

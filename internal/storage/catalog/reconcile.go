@@ -15,7 +15,8 @@ const listingPageSize = 1000
 
 // ReconcileDirectory adds the collections that have objects and no entry to the directory. An outdated directory
 // looks like an interrupted creation, so one with complete records gets a reserved name, which keeps it until an
-// operator decides. So does a dropped one whose record has the undrop mark. The others become dropped.
+// operator decides. So does a dropped one whose record has the undrop mark. The others become dropped, after a
+// copy to quarantinePrefix if the directory has lost the allocation of their ID.
 func (m *Mirror) ReconcileDirectory(ctx context.Context) error {
 	if err := m.ClaimDirectory(ctx); err != nil {
 		return err
@@ -36,6 +37,12 @@ func (m *Mirror) ReconcileDirectory(ctx context.Context) error {
 	for _, collectionID := range storedIDs {
 		if err := m.ClaimCollection(ctx, collectionID); err != nil {
 			return err
+		}
+		// The ID of an interrupted creation, or of a late upload after a purge, is at most LastCollectionId.
+		if collectionID > m.GetDirectory().GetLastCollectionId() && !m.hasCompleteRecords(collectionID) {
+			if err := m.catalog.quarantineCollection(ctx, collectionID); err != nil {
+				return err
+			}
 		}
 	}
 	_, err = m.UpdateDirectory(ctx, func(directory *seguepb.Directory) error { return m.addEntries(directory, storedIDs) })
