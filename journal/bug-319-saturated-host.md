@@ -3,7 +3,7 @@
 **Finder.** The developers' own benchmark runs.
 
 **State.** Open. A lock convoy in `bench` was removed. [Cheaper checksums](#the-cost-of-a-search) have reduced the outage of `headline`, but have not removed it:
-[all three runs of f6fd9ab](../docs/performance.md) failed searches. [Another file](bug-319-phases-and-attempts.md) has their phases, and four more failed attempts.
+[all three runs of f6fd9ab](#headline-on-f6fd9ab) failed searches, and [more fail](../docs/performance.md) since the partial fix of [BUG-794](bug-794-recall-of-loose-groups.md). [Another file](bug-319-phases-and-attempts.md) has their phases, and four more failed attempts.
 
 **Symptom.** One run each of bc8222b, on an otherwise idle 32-core AMD EPYC virtual machine, with `--dir` on tmpfs. Neither had a violation.
 
@@ -68,6 +68,32 @@ Three alternated runs by the method of [performance.md](../docs/performance.md),
 
 Bold figures miss their target. No run of a4df15f was valid. The host was contended in the first run of a3fa6a5. The median CPU time per answered search was 91% higher,
 including the work for refused searches. A request times out after 10 s, so the rest of a longer write stall passed in the load generator.
+
+## Headline on f6fd9ab
+
+Three alternated runs by the same method.
+
+| | Previous release (a3fa6a5) | f6fd9ab | Target |
+| --- | --- | --- | --- |
+| Answered searches per second | 9,003, 9,002, 8,996 | 8,640, 8,489, 9,009 | |
+| Failed searches | 0, 0, 0 | **76,170, 113,724, 2** | 0 |
+| Failed writes | 0, 0, 0 | 0, 0, 0 | |
+| Failed requests of the checker | 0, 0, 0 | 24, 51, 0 | |
+| Violations | 0, 0, 0 | 0, 0, 0 | 0 |
+| Search p99 before the upgrade, ms | 27, 19, 12 | 115, 81, 28 | |
+| Search p99 of the worst 10 s, ms | 98, 125, 28 | **infinite, infinite, 6,175** | 10, and flat |
+| p99 of an idle loopback echo in that window, ms | 20, 33, 5.2 | 311, 118, 515 | |
+| Strong search p99, ms | 45, 50, 21 | **3,213, 3,102, 807** | 20 |
+| Write p99, ms | 313, 292, 360 | **5,561, 7,243, 1,376** | 400 |
+| Longest write stall, s | 0.5, 0.5, 0.7 | 8.1, 10.1, 2.7 | |
+| Restart, s | 9.4, 9.0, 8.9 | 9.2, 9.2, 8.9 | |
+| Conversion, s | 160, 231, 130 | 172, 175, 178 | 300 |
+| Recall@10 of the lowest stage | 0.971, 0.973, 0.956 | 0.974, 0.972, 0.965 | 0.95 |
+| Server CPU µs per search | 1,747, 1,654, 1,388 | **2,368, 2,363, 2,008** | 600 |
+| Of that, query nodes | 1,315, 1,259, 1,028 | 1,912, 1,907, 1,583 | |
+| Proxies | 359, 326, 295 | 371, 360, 339 | |
+| Data nodes | 60, 58, 53 | 72, 78, 70 | |
+| `--seed` | 3080340053, 1177365135, 464586438 | The same | |
 
 ## The cost of a search
 
