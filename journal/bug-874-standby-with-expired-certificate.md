@@ -8,6 +8,8 @@
 
 **Fix.** Each probe of a standby also makes a TLS handshake. A standby that presents an expired certificate gets no handover. It can still win the election after the leader's crash.
 
+**Regression.** The planner of drains still counted that standby, so the leader granted and revoked its own permit 46 times per second, as another independent tester (a model) found. It no longer counts.
+
 **Test.** `standby_with_expired_certificate_takes_over` in `test/knownbugs`.
 
 **Cost.** With node TLS, one handshake per standby and probe. The leader's planned stop waits for the renewal.

@@ -400,7 +400,7 @@ func (s *scheduler) listPlacementNodesLocked(now time.Time) []placement.Node {
 			Live:           node.live,
 			Reconnecting:   s.isReconnecting(node, now),
 			Ready:          node.report.GetReady() || len(node.serving) > 0,
-			WarmingUp:      node.acceptsCalls() && !node.port.isAnswering() || node.lacksRouteForRole(),
+			WarmingUp:      node.acceptsCalls() && !node.port.isAnswering() || node.lacksRouteForRole() || node.port.hasExpiredCertificate,
 			Leader:         id == s.leaderID,
 			DrainRequested: node.isDrainRequested(),
 			Leaving:        node.isLeaving,

@@ -18,4 +18,10 @@ with NodeTlsDeployment() as deployment:
     deployment.restart_nodes([leader_id], timeout_seconds=15)
     time.sleep(20)
     is_serving = bool((deployment.get_status() or {}).get("serving"))
-    report_result("serving True", f"serving {is_serving}", not is_serving)
+    leader_log = (deployment.directory / f"{leader_id}.log").read_text()
+    grant_count = leader_log.count("granting drain permit")
+    report_result(
+        "serving True, at most 1 permit",
+        f"serving {is_serving}, {grant_count} permits",
+        not is_serving or grant_count > 1,
+    )
