@@ -10,4 +10,6 @@
 
 **Test.** `TestGoWriteIsRefusedIfAReloadWouldDiscardAValue`.
 
+**Regression.** The first version also refused dynamic keys that had all become fields, as another independent tester (a model) found: `TestGoWriteReloadsIfEachDynamicKeyHasBecomeAField`.
+
 **Cost.** Such a client must restart, also if its rows have both names.

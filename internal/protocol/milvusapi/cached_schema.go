@@ -8,7 +8,9 @@ import (
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/tidwall/gjson"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
@@ -54,9 +56,7 @@ func (s *Server) checkOmittedFields(ctx context.Context, collection *Collection,
 		return nil
 	}
 	// After a reload, the client would discard the values that ConvertRows refuses.
-	isRemoved := func(data *schemapb.FieldData) bool {
-		return findWrittenField(getSchema(collection), data) == nil && !isEmptyDynamicColumn(data)
-	}
+	isRemoved := func(data *schemapb.FieldData) bool { return hasUndeclaredValue(getSchema(collection), data) }
 	if schema.FindDynamicField(getSchema(collection)) == nil && slices.ContainsFunc(request.GetFieldsData(), isRemoved) {
 		return nil
 	}
@@ -67,6 +67,21 @@ func (s *Server) checkOmittedFields(ctx context.Context, collection *Collection,
 	refresh.recordRefusal(ctx)
 	return NewError(ErrSchemaMismatch, "the request omits the fields %q, which an earlier collection named %q lacked; "+
 		"describe the collection and repeat the call", omittedNames, name)
+}
+
+// hasUndeclaredValue reports whether data has a field or a dynamic key that is no field of collectionSchema.
+func hasUndeclaredValue(collectionSchema *seguepb.Schema, data *schemapb.FieldData) bool {
+	if !data.GetIsDynamic() {
+		return findWrittenField(collectionSchema, data) == nil
+	}
+	for _, object := range data.GetScalars().GetJsonData().GetData() {
+		for key := range gjson.ParseBytes(object).ForEach {
+			if schema.FindFieldByName(collectionSchema, key.Str) == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isEmptyDynamicColumn reports whether data is the column that a client with a dynamic field in its cached schema

@@ -60,3 +60,19 @@ func TestGoWriteIsRefusedIfAReloadWouldDiscardAValue(t *testing.T) {
 		require.ErrorIs(t, err, expected, "dynamic: %v", isDynamic)
 	}
 }
+
+func TestGoWriteReloadsIfEachDynamicKeyHasBecomeAField(t *testing.T) {
+	for object, expected := range map[string]error{`{"stock":1}`: ErrSchemaMismatch, `{"stock":1,"color":2}`: ErrInvalid} {
+		_, previous := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:2], EnableDynamicField: true})
+		server, backend := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:3]})
+		require.NoError(t, catalog.AddPredecessors(
+			backend.collection.Collection, testCollectionName, []*seguepb.CollectionRecord{previous.collection.Collection}))
+		dynamicData := makeScalars("", wrapJSON([][]byte{[]byte(object)}))
+		dynamicData.IsDynamic = true
+		_, err := server.Upsert(addHeaders(t, "client-request-unixmsec=1 identifier=1 user-agent=grpc-go"), &milvuspb.UpsertRequest{
+			CollectionName: testCollectionName, NumRows: 1,
+			FieldsData: []*schemapb.FieldData{makeScalars("id", wrapInt64s([]int64{1})), makeVectors(2, 1, 1), dynamicData},
+		})
+		require.ErrorIs(t, err, expected, object)
+	}
+}
