@@ -25,3 +25,6 @@ the call writes nothing and reports an unknown outcome, since that write may be 
 **Third fix.** An independent tester (a model) of the fix showed that a proxy without the leader never learned the mark. It acknowledged a replay without its rows, and its resend restored a deleted row.
 The mark had changed only the collection's record. A swap of the directory and a barrier now follow it: before a collection's remedy, after a log's, and in the background after a failure (`TestDirectorySwapAndBarrierFollowEachLossMark`).
 Proxies can still differ until that barrier, which a damaged log delays. Each mark costs one swap and one barrier, or up to 3 s beside a damaged log.
+
+**Retest.** An independent tester (a model) did not reproduce the disagreement before the barrier in 580 resends during 4 repairs. With log owners of fe14de3, a resend through a proxy without the leader
+restored deleted rows in 1 of 2 runs, probably because those owners answer no barrier. That belongs to BUG-123: the manual requires their restart before a repair.

@@ -13,3 +13,5 @@
 **Regression.** The first version also refused dynamic keys that had all become fields, as another independent tester (a model) found: `TestGoWriteReloadsIfEachDynamicKeyHasBecomeAField`.
 
 **Cost.** Such a client must restart, also if its rows have both names.
+
+**Not examined.** By the code, a write without the removed field's value can still cause a reload. The client then discards that value from later rows, as a new client does.
