@@ -43,6 +43,8 @@ func TestOnlyARecognizedResendIsDropped(t *testing.T) {
 		"other key":               {"idempotency-key=a", "idempotency-key=b", false, false, 2},
 		"trace ID":                {"client-request-id=a", "client-request-id=a", false, false, 2},
 		"request ID":              {"client-request-id=a", "client-request-id=a", true, true, 1},
+		"Java's request ID":       {"client_request_id=a", "client-request-id=a", true, true, 1},
+		"Java's trace ID":         {"client_request_id=a", "client_request_id=a", false, true, 2},
 		"Node's resend":           {nodeHeaders + "1", nodeHeaders + "1", false, false, 1},
 		"Node's later call":       {nodeHeaders + "1", nodeHeaders + "2", false, false, 2},
 		"Node, automatic IDs":     {nodeHeaders + "1", nodeHeaders + "1", false, true, 2},
