@@ -83,8 +83,12 @@ func TestEachTestThatTheTestGuideNamesExists(t *testing.T) {
 	}
 }
 
-func TestKnownIssuesAreThoseWithAnExpectedFailure(t *testing.T) {
-	listedIDs := listCaptures(`(?m)^\| (BUG-\d+) \|`, readFiles(t, "README.md")["README.md"])
+func TestKnownIssuesAndSDKDefectsAreThoseWithAnExpectedFailure(t *testing.T) {
+	const rowPattern = `(?m)^\| (BUG-\d+) \|`
+	pages := readFiles(t, ".md")
+	// An ID that both tables list occurs twice, and so fails the comparison.
+	listedIDs := append(listCaptures(rowPattern, pages["README.md"]), listCaptures(rowPattern, pages["docs/clients.md"])...)
+	slices.Sort(listedIDs)
 	tests := joinFiles(t, "_test.go") + joinFiles(t, ".py")
 	require.Equal(t, listedIDs, listCaptures(`(?m)(?:ExpectFailure\(\w+, |^    \()"(BUG-\d+)"`, tests))
 }

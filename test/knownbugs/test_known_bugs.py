@@ -1,4 +1,4 @@
-"""Shows the README's known issues on real processes, as expected failures.
+"""Shows the README's known issues and the SDK defects on real processes, as expected failures.
 
 Each script of cases/ takes BIN_DIRECTORY and BASE_PORT. It exits with status 1 if
 the fault occurs, with 0 if it does not, and with another status after a setup error.
@@ -25,6 +25,8 @@ CASES = [
     ("BUG-626", "node_changes_invalid_values"),
     ("BUG-626", "pymilvus_changes_invalid_values"),
     ("BUG-221", "node_query_iterator_repeats_offset"),
+    ("BUG-910", "node_query_iterator_with_or_repeats_rows"),
+    ("BUG-911", "node_query_iterator_follows_alias"),
     ("BUG-819", "node_field_hides_score"),
     ("BUG-860", "pymilvus_concatenated_results_lose_values"),
     ("BUG-861", "node_get_keeps_earlier_keys"),
