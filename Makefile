@@ -5,8 +5,12 @@ BINARIES := segue segue-gen1 seguectl segue-dev
 PLATFORM := $(shell go env GOOS)-$(shell go env GOARCH)
 ARCHIVE := segue-$(PLATFORM)
 VERIFY_FLAGS ?= --seed-count 2 --duration 30s
-# The releases.
-FROM ?= fe14de3114822d6cff8c0f9b09eea5534e6c4541 a3fa6a53a641f1c5e293a547cb5473943cdee32f
+# The release that runs beside this checkout, and those of which only the stored data is supported.
+FROM ?= d58eb8872aaae3a95abeead78889360776c828a7
+UNSUPPORTED_RELEASES := fe14de3114822d6cff8c0f9b09eea5534e6c4541 a3fa6a53a641f1c5e293a547cb5473943cdee32f
+RELEASES_DIRECTORY := .cache/releases
+# A branch name is resolved, so that the binaries of its earlier commit are not reused.
+list_release_binaries = $(foreach commit,$(1),$(RELEASES_DIRECTORY)/$(shell git rev-parse --short=7 $(commit))/bin)
 VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
 CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json
@@ -44,14 +48,11 @@ test-known-bugs: build $(CLIENTS) ## Show the README's known issues as expected 
 	go test -count=1 -v -run '^TestKnownBug' $$(git grep -l '^func TestKnownBug' '*.go' | xargs -n 1 dirname | sort -u | sed 's|^|./|')
 	.cache/pymilvus3/bin/pytest -q -r fExX -n 6 test/knownbugs
 
-test-cross-version: $(addprefix test-cross-version/,$(FROM)) ## Upgrade from and roll back to the servers of each release, or of FROM=<commit> (needs git).
-
-# The tests without "From" in their names are about what only the first release lacks.
-test-cross-version/%:
-	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && \
-	git archive -o "$$directory/source.tar" "$*" && tar -xf "$$directory/source.tar" -C "$$directory" && \
-	CGO_ENABLED=0 go -C "$$directory" build -trimpath -o bin/ ./cmd/segue ./cmd/segue-gen1 ./cmd/seguectl && \
-	SEGUE_PREVIOUS_BIN_DIRECTORY="$$directory/bin" go test -count=1 -v -timeout 30m -run $(if $(filter fe14de3%,$*),PreviousRelease,FromAPreviousRelease) ./test/cluster
+test-cross-version: ## Test with the servers of each release; FROM=<commit> replaces the latest one (needs git).
+	$(MAKE) $(call list_release_binaries,$(FROM) $(UNSUPPORTED_RELEASES))
+	SEGUE_PREVIOUS_BIN_DIRECTORY="$(abspath $(call list_release_binaries,$(FROM)))" \
+	SEGUE_UNSUPPORTED_BIN_DIRECTORIES="$$(printf '$(CURDIR)/%s:' $(call list_release_binaries,$(UNSUPPORTED_RELEASES)))" \
+	go test -count=1 -v -timeout 30m -run '(Previous|Unsupported|Every)Release' ./test/cluster
 
 fixtures: ## Create the bucket in test/fixtures for a generation that has none.
 	SEGUE_CREATE_FIXTURES=1 go test -count=1 -run TestCreateMissingFixtures ./test/cluster
@@ -82,6 +83,12 @@ dist: build ## Build a release archive in dist/.
 
 clean: ## Remove build outputs and installed tools.
 	rm -rf bin dist .cache $(VENV) test/clients/node/node_modules
+
+$(RELEASES_DIRECTORY)/%/bin:
+	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && \
+	git archive -o "$$directory/source.tar" "$*" && tar -xf "$$directory/source.tar" -C "$$directory" && \
+	CGO_ENABLED=0 go -C "$$directory" build -trimpath -o bin/ ./cmd/segue ./cmd/segue-gen1 ./cmd/seguectl && \
+	mkdir -p $(@D) && mv "$$directory/bin" $@
 
 $(TOOLS)/golangci-lint:
 	GOBIN=$(TOOLS) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0

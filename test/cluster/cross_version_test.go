@@ -33,11 +33,42 @@ type releaseTest struct {
 	everyTypeRows string
 }
 
-func startPreviousRelease(t *testing.T, generation uint32) *releaseTest {
+// getPreviousDirectory returns the binaries of the release that runs beside this checkout.
+func getPreviousDirectory(t *testing.T) string {
 	directory := os.Getenv("SEGUE_PREVIOUS_BIN_DIRECTORY")
 	if directory == "" {
 		t.Skip("`make test-cross-version` runs this test")
 	}
+	return directory
+}
+
+// listUnsupportedDirectories returns COMMIT/bin for each release of which only the stored data is supported.
+func listUnsupportedDirectories(t *testing.T) []string {
+	list := strings.TrimSuffix(os.Getenv("SEGUE_UNSUPPORTED_BIN_DIRECTORIES"), ":")
+	if list == "" {
+		t.Skip("`make test-cross-version` runs this test")
+	}
+	return filepath.SplitList(list)
+}
+
+func getReleaseCommit(directory string) string { return filepath.Base(filepath.Dir(directory)) }
+
+func listServers(directory string) map[uint32]string {
+	paths := map[uint32]string{}
+	for generation, name := range serverNames {
+		paths[generation] = filepath.Join(directory, name)
+	}
+	return paths
+}
+
+// selectRelease selects the binaries in directory for seguectl, and for the nodes that start from now on.
+func (c *testCluster) selectRelease(directory string) {
+	c.seguectlDirectory = directory
+	require.NoError(c.t, c.UpdateConfig(func(config *localcluster.Config) { config.Binaries = listServers(directory) }))
+}
+
+func startPreviousRelease(t *testing.T, generation uint32) *releaseTest {
+	directory := getPreviousDirectory(t)
 	t.Parallel()
 	r := &releaseTest{previousDirectory: directory, everyTypeRows: bulktest.FormatRows(0, 5000, 1, true)}
 	r.testCluster = startCluster(t, localcluster.Config{

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -475,7 +476,8 @@ func (c *testCluster) restoreClusterRecord() {
 
 func (c *testCluster) trySeguectl(arguments ...string) (string, error) {
 	arguments = append(arguments, "--dir", c.Directory())
-	output, err := exec.CommandContext(c.ctx, filepath.Join(binDirectory, "seguectl"), arguments...).CombinedOutput()
+	binary := filepath.Join(cmp.Or(c.seguectlDirectory, binDirectory), "seguectl")
+	output, err := exec.CommandContext(c.ctx, binary, arguments...).CombinedOutput()
 	return string(output), err
 }
 

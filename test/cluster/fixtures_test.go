@@ -71,7 +71,7 @@ func (c *testCluster) writeFixtureRows(name string, hasStringKeys bool, files ma
 	require.NoError(c.t, err)
 	putRows(100, 120, 2)
 	deleteRows(200, 220)
-	require.NoError(c.t, c.admin.CreateSnapshot(c.ctx, name+"_snapshot", name))
+	c.runSeguectl("snapshot", "create", name+"_snapshot", "--collection", name)
 	files[formatExpectedPath(name+"_snapshot")] = []byte(strings.Join(lines, ""))
 	// These writes stay in the log.
 	putRows(550, fixtureRowCount, 3)
@@ -188,15 +188,11 @@ func TestTheCurrentBinariesOpenEveryFixture(t *testing.T) {
 			require.Empty(t, report.Problems)
 			c.restartWithEmptyCaches()
 			checkRows := func(stage string) {
-				for name := range fixtureCollections {
-					require.NoError(t, c.admin.RestoreSnapshot(c.ctx, name+"_snapshot", name+stage))
-					for collectionName, expectedName := range map[string]string{name: name, name + stage: name + "_snapshot"} {
-						expected, err := fs.ReadFile(archive, formatExpectedPath(expectedName))
-						require.NoError(t, err)
-						c.requireRows(collectionName, string(expected))
-						c.checkNearestRows(collectionName, string(expected))
-					}
-				}
+				c.checkFixtureRows(stage, func(path string) []byte {
+					expected, err := fs.ReadFile(archive, path)
+					require.NoError(t, err)
+					return expected
+				})
 			}
 			checkRows("_restored")
 			if generation < localcluster.NewGeneration {
@@ -206,6 +202,18 @@ func TestTheCurrentBinariesOpenEveryFixture(t *testing.T) {
 				checkRows("_converted")
 			}
 		})
+	}
+}
+
+// checkFixtureRows compares each collection, and its snapshot after a restore to the name with suffix.
+func (c *testCluster) checkFixtureRows(suffix string, readExpected func(path string) []byte) {
+	for name := range fixtureCollections {
+		c.runSeguectl("snapshot", "restore", name+"_snapshot", "--to", name+suffix)
+		for collectionName, expectedName := range map[string]string{name: name, name + suffix: name + "_snapshot"} {
+			expected := string(readExpected(formatExpectedPath(expectedName)))
+			c.requireRows(collectionName, expected)
+			c.checkNearestRows(collectionName, expected)
+		}
 	}
 }
 

@@ -54,6 +54,8 @@ type testCluster struct {
 	ctx   context.Context
 	admin *admin.Client
 	store objstore.Store
+	// seguectlDirectory replaces binDirectory for seguectl, unless it is empty.
+	seguectlDirectory string
 }
 
 // createCluster starts no process.

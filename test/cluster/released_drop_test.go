@@ -3,7 +3,6 @@ package cluster
 import (
 	"errors"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -16,10 +15,7 @@ import (
 )
 
 func TestKnownBugDropIsFinalThroughAProxyAndALeaderOfAPreviousRelease(t *testing.T) {
-	directory := os.Getenv("SEGUE_PREVIOUS_BIN_DIRECTORY")
-	if directory == "" {
-		t.Skip("`make test-cross-version` runs this test")
-	}
+	directory := listUnsupportedDirectories(t)[0]
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Binaries: map[uint32]string{2: filepath.Join(directory, "segue")}})
 	require.NoError(t, c.UpdateConfig(func(config *localcluster.Config) {

@@ -1,15 +1,13 @@
 package cluster
 
 import (
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -37,38 +35,36 @@ func (c *testCluster) waitForCurrentShadows() {
 	}
 }
 
-func TestShadowsThatAPreviousReleaseOutdatesAreReplaced(t *testing.T) {
-	r := startPreviousRelease(t, 2)
-	restartAll := func(directory string) {
-		require.NoError(t, r.restartNodes(1, 2, directory))
-		require.NoError(t, r.restartNodes(2, 2, directory))
+// a3fa6a5 writes shadows, and fe14de3 updates and deletes none.
+func TestShadowsThatAnUnsupportedReleaseHasOutdatedAreReplaced(t *testing.T) {
+	directories := listUnsupportedDirectories(t)
+	t.Parallel()
+	config := makeDamageConfig(localcluster.NewGeneration)
+	config.Binaries = listServers(directories[1])
+	c := startCluster(t, config)
+	kept, dropped := c.createCollection("kept", 2), c.createCollection("dropped", 2)
+	for _, items := range []*collection{kept, dropped} {
+		items.writeRows(100)
+		items.flush()
 	}
-	restartAll(binDirectory)
-	dropped := r.createCollection("dropped", 2)
-	dropped.writeRows(100)
-	dropped.flush()
 	droppedPrefix := catalog.FormatCollectionPrefix(dropped.readRecord().GetId())
-	r.waitForCurrentShadows()
+	c.waitForCurrentShadows()
 
-	restartAll(r.previousDirectory)
-	request := &milvuspb.DropCollectionRequest{CollectionName: "dropped"}
-	dropped.requireSuccess(dropped.client.DropCollection(r.ctx, request))
-	r.addIndexedCollection("without_shadows")
-	r.checkStage("previous servers")
-	require.Eventually(t, func() bool {
-		objects, err := objstore.List(r.ctx, r.store, droppedPrefix, "", 0)
-		return err == nil && len(objects) == 0
-	}, time.Minute, 100*time.Millisecond)
-	require.False(t, r.hasCurrentShadows(catalog.DirectoryKey))
-	check := exec.Command(filepath.Join(r.previousDirectory, "seguectl"), "--dir", r.Directory(), "check")
-	output, err := check.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	require.NotContains(t, string(output), catalog.ShadowsPrefix)
+	c.restartOnRelease(directories[0])
+	dropped.drop()
+	added := c.createCollection("without_shadows", 2)
+	for _, items := range []*collection{kept, added} {
+		items.writeRows(100)
+		items.flush()
+	}
+	c.waitUntil("the dropped collection is deleted", func() bool { return len(c.listKeys(droppedPrefix)) == 0 })
+	require.False(t, c.hasCurrentShadows(catalog.DirectoryKey))
 
-	restartAll(binDirectory)
-	result, err := r.admin.Repair(r.ctx, true)
+	c.restartOnRelease(binDirectory)
+	result, err := c.admin.Repair(c.ctx, true)
 	require.NoError(t, err)
 	require.Empty(t, slices.Concat(result.GetRepaired(), result.GetRemaining()))
-	r.waitForCurrentShadows()
-	r.checkStage("current servers")
+	c.waitForCurrentShadows()
+	kept.checkRows()
+	added.checkRows()
 }

@@ -243,10 +243,7 @@ func TestValuesAndFiltersAgreeWithTheModelInEveryStorageState(t *testing.T) {
 }
 
 func TestQueryNodesOfAPreviousReleaseEvaluateFiltersByTheCurrentRules(t *testing.T) {
-	directory := os.Getenv("SEGUE_PREVIOUS_BIN_DIRECTORY")
-	if directory == "" {
-		t.Skip("`make test-cross-version` runs this test")
-	}
+	directory := getPreviousDirectory(t)
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
 	require.NoError(t, c.UpdateConfig(func(config *localcluster.Config) {
@@ -259,16 +256,10 @@ func TestQueryNodesOfAPreviousReleaseEvaluateFiltersByTheCurrentRules(t *testing
 	}
 	collections := c.createModelCollections()
 	for _, items := range collections {
-		// Larger constants can require a feature.
-		items.generator.MaxBits = 52
 		for range 3 {
 			items.writeRandomRows(1000)
 			items.checkState("previous query nodes")
 			items.flush()
 		}
 	}
-	_, err := collections[0].client.Delete(c.ctx, &milvuspb.DeleteRequest{
-		CollectionName: collections[0].name, Expr: "first != 18446744073709551615",
-	})
-	require.ErrorContains(t, err, "lacks the features exact_numbers")
 }
