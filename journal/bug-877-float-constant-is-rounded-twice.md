@@ -8,6 +8,11 @@
 
 **Failed attempt.** Rounding the constant's shortest text to float32 matched that row, but lost the row of a client that converts a float64, as Python does. The same text stands for two stored values, and the filter cannot know the writer. The change was reverted.
 
-**Test.** `TestKnownBugFloatConstantIsRoundedTwice`, an expected failure.
+**Fix.** If the direct rounding of a constant's text differs from its rounding through float64, the constant equals both values: in `==`, `in`, orderings,
+`array_contains*` and the equality of whole arrays. The proxy expands it while parsing, so query nodes need no change. Integers above 2^53 have the same fault.
 
-**Cost.** None.
+**Rejected.** Treating every float64 midpoint so needs no text, but `ratio == 16777217.0` would then match 16777218, which no writer stores for it.
+
+**Tests.** `TestFloatConstantEqualsTheValueOfEachWriter` and `TestExactMidpointEqualsOnlyItsEvenNeighbor`.
+
+**Cost.** One more conversion to text and back for each float constant of a `FLOAT` field. An array constant with more than 8 such elements is refused.

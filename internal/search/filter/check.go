@@ -2,6 +2,7 @@ package filter
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -59,14 +60,6 @@ func (o operand) describe() string {
 		return "an expression of type " + o.kind.String()
 	}
 	return "a constant of type " + o.kind.String()
-}
-
-// adaptConstant rounds a constant that is compared with a Float field as the stored values were rounded.
-func (o operand) adaptConstant(constant value) value {
-	if isFloat32(o.field) {
-		return constant.roundToFloat32()
-	}
-	return constant
 }
 
 func isFloat32(field *seguepb.Field) bool {
@@ -204,7 +197,7 @@ func (p *parser) buildEquality(operator token, left, right operand) operand {
 	case left.expression == nil:
 		result = makeConstant(right.offset, makeBoolean(equalValues(left.toValue(), right.toValue(), 0)))
 	case right.expression == nil:
-		result = p.buildNode(operatorIn, kindBoolean, encodeValues(left.adaptConstant(right.toValue())), left)
+		result = p.buildNode(operatorIn, kindBoolean, encodeValues(p.appendAlternatives(nil, left, right.toValue())...), left)
 	default:
 		result = p.buildNode(operatorEqual, kindBoolean, nil, left, right)
 	}
@@ -225,8 +218,11 @@ func (p *parser) buildOrdering(operator token, left, right operand) operand {
 		left, right = right, left
 	}
 	isInclusive := len(operator.text) == 2
-	left.constant = right.adaptConstant(left.getByteConstant())
-	right.constant = left.adaptConstant(right.getByteConstant())
+	leftLower, leftUpper := right.getBounds(left.getByteConstant())
+	rightLower, rightUpper := left.getBounds(right.getByteConstant())
+	if left.constant, right.constant = leftUpper, rightLower; isInclusive {
+		left.constant, right.constant = leftLower, rightUpper
+	}
 	switch {
 	case left.expression == nil && right.expression == nil:
 		order := compareValues(left.constant, right.constant)
@@ -242,14 +238,15 @@ func (p *parser) checkElements(operator string, subject operand, elementKind kin
 	if list.expression != nil || list.kind != kindArray {
 		p.fail(list.offset, "%q needs a list of constants, found %s", operator, list.describe())
 	}
+	values := make([]value, 0, len(list.elements))
 	for index, element := range list.elements {
 		if !areCompatible(elementKind, element.kind) {
 			p.fail(list.offset, "element %d has type %s, but %q on %s needs type %s", index, element.kind, operator, subject.describe(), elementKind)
 			return nil
 		}
-		list.elements[index] = subject.adaptConstant(element)
+		values = p.appendAlternatives(values, subject, element)
 	}
-	return encodeValues(list.elements...)
+	return encodeValues(values...)
 }
 
 func (p *parser) buildMembership(operator token, subject, list operand) operand {
@@ -283,7 +280,24 @@ func (p *parser) buildContainment(operator seguepb.FilterOperator, function stri
 	if subject.kind == kindArray {
 		elementKind = getKind(subject.field.GetElementType())
 	}
-	return p.buildNode(operator, kindBoolean, p.checkElements(function, subject, elementKind, argument), subject)
+	// Each constant with two values needs only one of them.
+	var ambiguous []value
+	if operator == operatorContainsAll {
+		argument.elements = slices.DeleteFunc(argument.elements, func(element value) bool {
+			lower, upper := subject.getBounds(element)
+			if lower != upper {
+				ambiguous = append(ambiguous, element)
+			}
+			return lower != upper
+		})
+	}
+	result := p.buildNode(operator, kindBoolean, p.checkElements(function, subject, elementKind, argument), subject)
+	for _, element := range ambiguous {
+		p.countTerm(argument.offset)
+		values := encodeValues(p.appendAlternatives(nil, subject, element)...)
+		result = p.buildLogical(operatorAnd, result, p.buildNode(operatorContainsAny, kindBoolean, values, subject))
+	}
+	return result
 }
 
 // backslashEscaper doubles each backslash of a like pattern that escapes nothing, since matchPattern would drop it.

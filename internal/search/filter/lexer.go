@@ -99,9 +99,9 @@ func (p *parser) convertNumber(number token, negative bool) value {
 			p.fail(number.offset, "%.40q is not a valid 64-bit floating-point number", text)
 		}
 		if negative {
-			float = -float
+			float, text = -float, "-"+text
 		}
-		return makeFloat(float)
+		return makeFloatLiteral(float, text)
 	}
 	magnitude, err := strconv.ParseUint(text, 0, 64)
 	if err != nil || negative && magnitude > 1<<63 {

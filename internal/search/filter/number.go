@@ -82,20 +82,12 @@ func (v value) normalize() value {
 	}
 	switch float := v.toFloat(); {
 	case float < -(1<<63) || float >= 1<<64 || float != math.Trunc(float):
-		return v
+		return makeFloat(float)
 	case float < 0:
 		return makeInteger(int64(float))
 	default:
 		return makeUnsigned(uint64(float))
 	}
-}
-
-// roundToFloat32 rounds a number to the precision of a Float field.
-func (v value) roundToFloat32() value {
-	if v.kind == kindNumber && math.Abs(v.toFloat()) < math.MaxFloat32*(1+0x1p-25) {
-		return makeFloat(float64(float32(v.toFloat())))
-	}
-	return v
 }
 
 // compareNumbers compares the exact values.

@@ -62,7 +62,7 @@ type value struct {
 	kind kind
 	form numberForm
 	bits int64
-	// text is a string, or the JSON text of an array or object.
+	// text is a string, or the JSON text of an array or object. See also makeFloatLiteral.
 	text string
 }
 
@@ -208,7 +208,7 @@ func makeArray(elements []value) value {
 			text = strconv.AppendBool(text, element.bits != 0)
 		case element.kind == kindString:
 			text = jsonvalue.AppendString(text, element.text)
-		case element.kind == kindArray:
+		case element.text != "":
 			text = append(text, element.text...)
 		case element.form == formUnsigned:
 			text = strconv.AppendUint(text, uint64(element.bits), 10)
