@@ -65,3 +65,26 @@ request if one holds other values. The resend of a logged request still succeeds
 **Tests.** `TestImportKeepsRowsThatAreWrittenAfterItsRead` fails if the proxy ignores the header. `TestImportKeepsACollidingRowThatFollowsItsRead` replaces the expected failure.
 
 **Cost.** One more strong read for each such request. Six imports of 24 to 307 MB took 54 s instead of 52 s, in one run on a shared host. Two files with the same first row can both be refused, each after some rows.
+
+## Hashed keys are deleted
+
+**Symptom.** A failed import said that a rerun duplicates nothing. After one earlier line was removed, the rerun left 694,811 rows for a file of
+399,999 and exited with 0: the hash includes the row number, so every later key changed.
+
+**Cause.** All of the above tried to derive from the data whether rows are new. That is the operator's knowledge: a repeated import and a second file
+with equal rows are the same input.
+
+| Option | Result |
+| --- | --- |
+| A wider hash, or one without the row number | Equal rows of one file merge, and a corrected row is still a new row. |
+| Always require `--first-key` | Correct, but it breaks the first import into a new collection, which has no ambiguity. |
+| Number from 0 if the first stored row equals the file's, as `npy` did | A second file that begins with the first one's rows is taken for a repetition. |
+| **Number from 0 only in an empty collection; otherwise require `--first-key`** | Chosen |
+
+A numbered row replaces no row with other values unless `--replace` is given; `--first-key` alone used to overwrite. The import still reads each
+chunk's keys before it sends the chunk, although the proxy checks them too: with 16 concurrent requests, later chunks would be written after the refused one.
+A row with its own key that would replace a numbered row of the same import is refused as well.
+
+**Tests.** `numbering_test.go`. They replace the tests of hashed keys. `TestAnInterruptedImportWithoutKeysCanBeRepeated` now repeats with `--first-key 0`.
+
+**Cost.** A repetition needs a flag. `--first-key` without `--replace` now reads each key twice, as `npy` imports did. About 250 lines are deleted.

@@ -12,5 +12,17 @@
 
 **Cost.** None.
 
-**Remaining.** No system call renames two files. A crash between the two consecutive renames, or a failure of the second, leaves the new
-schema with the earlier rows. A Parquet export is one file. `TestKnownBugFailureBetweenTwoRenamesMixesTwoExports` shows it.
+## The two renames
+
+No system call renames two files. A crash between the renames left the new schema with the earlier rows.
+
+| Option | Defect |
+| --- | --- |
+| Swap the renames | The other mixed pair |
+| The schema file has a hash of the rows | Users edit the rows on purpose. |
+| The schema file names the rows' `.partial` file, and import refuses while that exists | A cleanup of `.partial` files, or a copy of the pair, hides the mismatch. |
+| **Rename a notice over the schema file, then the rows, then the schema** | Chosen. The pair itself says that it is incomplete. |
+
+The directory is synced after each rename, so that a power loss keeps their order. An older `seguectl` finds no schema in the notice, and cannot create a collection from it.
+
+**Test.** `TestImportRefusesTheFilesOfAnExportThatFailedBetweenItsRenames`. **Cost.** One small file and two directory syncs per JSON Lines export.

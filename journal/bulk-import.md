@@ -9,7 +9,7 @@ An insert into an auto-ID collection cannot be repeated, so the client derives k
 | A checkpoint file | A request with an unknown outcome is still duplicated |
 | Hash of the whole file, plus the row number | Correcting one bad row changes every key, so the rerun duplicates all earlier rows |
 | Hash of the path or first row, plus the row number | Another file with that path or first row silently replaces rows |
-| Hash of base name, row number and row (chosen) | Birthday collisions in 62 bits |
+| Hash of base name, row number and row (chosen, and later [deleted](bug-113-hashed-import-keys.md#hashed-keys-are-deleted)) | Birthday collisions in 62 bits |
 
 The client validates each request in file order before it sends it, so deleting a bad line renumbers only rows that were never sent.
 

@@ -27,8 +27,9 @@ func newImportCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE... --collection NAME",
 		Short: "Upsert the rows of Parquet, JSON Lines, NumPy or fvecs files",
-		Long:  "Upsert the rows of Parquet, JSON Lines, NumPy or fvecs files. After an interruption, run the same command again.",
-		Args:  cobra.MinimumNArgs(1),
+		Long: "Upsert the rows of Parquet, JSON Lines, NumPy or fvecs files. After an interruption, run the same\n" +
+			"command again; for files without keys, name the first key, which is 0 by default.",
+		Args: cobra.MinimumNArgs(1),
 		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, paths []string) error {
 			if command.Flags().Changed("first-key") {
 				options.FirstKey = &firstKey
@@ -44,7 +45,7 @@ func newImportCommand(connection *connectionFlags) *cobra.Command {
 			rowCount, err := bulk.Import(ctx, milvuspb.NewMilvusServiceClient(client.GetConnection()), options)
 			display.clearBar()
 			if err != nil && rowCount > 0 {
-				return fmt.Errorf("%w\n%d rows were imported; running the command again does not duplicate them", err, rowCount)
+				return fmt.Errorf("%w\n%d rows were imported; an import with the same keys does not duplicate them", err, rowCount)
 			}
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "imported %d rows into %s %s\n", rowCount, options.Collection, display.formatDuration(rowCount))
@@ -60,7 +61,8 @@ func newImportCommand(connection *connectionFlags) *cobra.Command {
 	flags.StringSliceVar(&options.VectorFields, "vector-field", nil, "the vector columns; for npy and fvecs, the field that receives the vectors")
 	flags.StringVar(&options.Metric, "metric", "", "L2, IP or COSINE (default: the stored or existing metric, or COSINE)")
 	flags.Int32Var(&options.ShardCount, "shards", 0, "the initial number of shards (default: the stored number, or 4)")
-	flags.Int64Var(&firstKey, "first-key", 0, "number the rows of files without keys from this key")
+	flags.Int64Var(&firstKey, "first-key", 0, "number the rows of files without keys from this key; needed unless the collection is empty")
+	flags.BoolVar(&options.Replace, "replace", false, "let the rows that --first-key numbers replace stored rows with other values")
 	flags.StringToStringVar(&options.Renames, "rename", nil, "COLUMN=FIELD pairs")
 	flags.StringSliceVar(&options.Ignored, "ignore", nil, "columns to omit")
 	flags.IntVar(&options.Parallelism, "parallelism", bulk.DefaultParallelism, "concurrent requests")

@@ -55,10 +55,11 @@ func TestImportKeepsRowsThatAreWrittenAfterItsRead(t *testing.T) {
 	_, err := bulk.Import(c.ctx, interleaving, makeOptions("concurrent", 1, 2, 3, 4))
 	require.ErrorContains(t, err, "--first-key")
 	c.requireRows("concurrent", `{"id":0,"vector":[5.0,6.0]}`+"\n"+`{"id":1,"vector":[7.0,8.0]}`+"\n")
+	other.FirstKey = new(int64(0))
 	importRows(other)
 
 	update := makeOptions("resent", 5, 6)
-	update.FirstKey = new(int64(0))
+	update.FirstKey, update.Replace = new(int64(0)), true
 	interleaving = &interleavingService{MilvusServiceClient: service, isResent: true, writeOtherRows: func() { importRows(update) }}
 	_, err = bulk.Import(c.ctx, interleaving, makeOptions("resent", 1, 2, 3, 4))
 	require.NoError(t, err)

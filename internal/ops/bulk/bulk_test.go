@@ -82,7 +82,7 @@ func TestAnInterruptedImportWithoutKeysCanBeRepeated(t *testing.T) {
 		require.ErrorContains(t, err, "interrupted")
 		require.NotEmpty(t, service.rowsByKey)
 		require.Less(t, len(service.rowsByKey), 3000)
-		require.NoError(t, service.importFile(t, path))
+		require.NoError(t, service.importWithOptions(t, ImportOptions{FirstKey: new(int64(0))}, path))
 		require.Len(t, service.rowsByKey, 3000)
 	}
 }
@@ -159,8 +159,11 @@ func listParquetFiles(t testing.TB) []string {
 
 func TestParquetFromOtherPrograms(t *testing.T) {
 	for _, path := range listParquetFiles(t) {
-		service := &memoryService{}
-		require.NoError(t, service.importFile(t, path))
+		service, options := &memoryService{}, ImportOptions{}
+		if path == unnamedIndexPath {
+			options.Ignored = []string{"__index_level_0__"}
+		}
+		require.NoError(t, service.importWithOptions(t, options, path))
 		require.Equal(t, `{"id":0,"vector":[1.0,2.0],"label":"a"}
 {"id":1,"vector":[0.5,-4.0]}
 {"id":2,"vector":[5.9604645e-08,6.0],"label":"é"}
@@ -245,14 +248,12 @@ func TestASecondFileWithTheSameFirstRowsDoesNotReplaceTheFirst(t *testing.T) {
 		service := &memoryService{}
 		importVectors := func(lastValue float32) (string, error) {
 			text := string(vectorfile.AppendFvecs(nil, append(make([]float32, equalCount), lastValue), 1))
-			options := ImportOptions{Collection: "items", Paths: []string{writeInput(t, "a.fvecs", text)}, Create: true, chunkBytes: 2000}
-			_, err := Import(t.Context(), service, options)
-			return text, err
+			return text, service.importWithOptions(t, ImportOptions{FirstKey: new(int64(0))}, writeInput(t, "a.fvecs", text))
 		}
 		expected, err := importVectors(1)
 		require.NoError(t, err)
 		_, err = importVectors(2)
-		require.ErrorContains(t, err, "--first-key")
+		require.ErrorContains(t, err, "holds other values")
 		require.Equal(t, expected, bulktest.ReadFile(t, service.exportFile(t, "rows.fvecs")))
 	}
 }

@@ -49,11 +49,14 @@ type indexDefinition struct {
 }
 
 func decodeDefinition(text []byte) (*definition, error) {
-	var decoded definition
+	var decoded struct {
+		definition
+		interruptionNotice
+	}
 	if err := json.Unmarshal(text, &decoded); err != nil {
 		return nil, fmt.Errorf("decode the stored schema: %w", err)
 	}
-	return &decoded, nil
+	return &decoded.definition, decoded.getError()
 }
 
 func (d *definition) decodeMilvusSchema() (*schemapb.CollectionSchema, error) {

@@ -124,7 +124,7 @@ func (s *memoryService) Query(_ context.Context, request *milvuspb.QueryRequest,
 			order := cmp.Or(cmp.Compare(key.GetInt64Val(), bound.GetInt64Val()), cmp.Compare(key.GetStringVal(), bound.GetStringVal()))
 			isListed := slices.Contains(bound.GetArrayVal().GetLongData().GetData(), key.GetInt64Val()) ||
 				slices.Contains(bound.GetArrayVal().GetStringData().GetData(), key.GetStringVal())
-			results := map[string]bool{"above": order > 0, "at_least": order >= 0, "at_most": order <= 0, "listed": isListed}
+			results := map[string]bool{"above": order > 0, "at_most": order <= 0, "listed": isListed}
 			matches = matches && results[name]
 		}
 		if matches {

@@ -48,6 +48,8 @@ type ImportOptions struct {
 	VectorFields []string
 	// FirstKey numbers the rows of the files without keys.
 	FirstKey *int64
+	// Replace lets a numbered row replace a stored row that has other values.
+	Replace bool
 	// Renames maps a column name to a field name. Ignored lists column names.
 	Renames map[string]string
 	Ignored []string
@@ -70,6 +72,8 @@ func (o *ImportOptions) validate() error {
 		return fmt.Errorf("--parallelism is %d, outside [1, %d]", o.Parallelism, maxParallelism)
 	case !slices.Contains([]string{"", "L2", "IP", "COSINE"}, strings.ToUpper(o.Metric)):
 		return fmt.Errorf("--metric is %q, expected L2, IP or COSINE", o.Metric)
+	case o.Replace && o.FirstKey == nil:
+		return errors.New("--replace needs --first-key; a row that has its own key always replaces the stored one")
 	case o.ShardCount < 0:
 		return fmt.Errorf("--shards is %d, expected a positive number", o.ShardCount)
 	}
@@ -102,11 +106,10 @@ type importer struct {
 	pending       []pendingWrite
 	// numberedRowCount is the number of rows that have received sequential keys.
 	numberedRowCount int64
-	collisions       collisionReport
 }
 
 // Import upserts the rows of the files, and returns how many the cluster acknowledged. It sends no row
-// that follows an invalid one. Repeating an import, complete or not, gives the result of one import.
+// that follows an invalid one. Repeating an import with the same keys, complete or not, gives the result of one import.
 func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options ImportOptions) (rowCount int64, err error) {
 	options.Parallelism, options.chunkBytes = cmp.Or(options.Parallelism, DefaultParallelism), cmp.Or(options.chunkBytes, defaultChunkBytes)
 	if err := options.validate(); err != nil {
@@ -124,9 +127,6 @@ func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options I
 	if err := i.prepareCollection(ctx); err != nil {
 		return 0, err
 	}
-	if err := i.checkFilesNotMoved(ctx); err != nil {
-		return 0, err
-	}
 	i.writers, ctx = errgroup.WithContext(ctx)
 	i.writers.SetLimit(options.Parallelism)
 	err = i.visitInputs(options.Paths, func(file *input) error { return i.importFile(ctx, file) })
@@ -134,7 +134,7 @@ func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options I
 	if names := options.listAbsentNames(); err == nil && len(names) > 0 {
 		i.client.reportNotice("--rename or --ignore names %q, and no row had such a key", names)
 	}
-	return i.client.progress.RowCount, cmp.Or(err, i.collisions.getError())
+	return i.client.progress.RowCount, err
 }
 
 func (i *importer) visitInputs(paths []string, visit func(*input) error) error {
@@ -160,9 +160,7 @@ type decodedChunk struct {
 	rows       column.Batch
 	rowNumbers []int64
 	fraction   float64
-	// hashedPath is the path of the file if its keys are hashed, or "".
-	hashedPath string
-	// keepsStoredRows is set if the import has chosen the keys, so that no row may replace one with other values.
+	// keepsStoredRows is set if no row may replace one with other values.
 	keepsStoredRows bool
 }
 
@@ -171,37 +169,26 @@ func (i *importer) hasKeys(file *input) bool {
 }
 
 func (i *importer) importFile(ctx context.Context, file *input) error {
-	hasher, err := i.newKeyHasher(file)
-	if err != nil {
-		return err
-	}
-	key, hasKeys, hashesKeys := i.collection.key, i.hasKeys(file), hasher != nil
-	if !hasKeys && !hashesKeys && !file.hasOnlyVectors && i.options.FirstKey == nil {
-		return fmt.Errorf("the first row has no column %q, the primary key; name it with --rename, or number the rows with --first-key", key.GetName())
-	}
+	hasKeys := i.hasKeys(file)
 	nextTask := func(context.Context) (func() (decodedChunk, error), error) {
 		next, err := file.readChunk(i.options.chunkBytes)
 		return func() (decodedChunk, error) {
 			builder := newRowBuilder(i.collection.schema, !hasKeys)
 			builder.partitions = file.partitions
 			err := next.decodeRows(builder)
-			var hashedPath string
-			if err == nil && hashesKeys {
-				hashedPath = file.file.Name()
-				for row, rowNumber := range builder.rowNumbers {
-					appendKey(builder.rows.Keys(), hasher.hashRow(builder.rows, row, rowNumber))
-				}
-			}
 			fraction := next.fraction * float64(file.size) / float64(i.totalBytes)
-			return decodedChunk{builder.rows, builder.rowNumbers, fraction, hashedPath, !hasKeys && i.options.FirstKey == nil}, err
+			return decodedChunk{builder.rows, builder.rowNumbers, fraction, !hasKeys && !i.options.Replace}, err
 		}, err
 	}
 	return runOrdered(ctx, getCoderCount(), nextTask, func(decoded decodedChunk) error {
 		if err := i.checkUnchanged(file); err != nil {
 			return err
 		}
-		if !hasKeys && !hashesKeys {
+		if !hasKeys {
 			return i.sendNumberedRows(ctx, decoded)
+		}
+		if err := i.checkKeysNotNumbered(decoded); err != nil {
+			return err
 		}
 		return i.sendRows(ctx, decoded)
 	})
@@ -209,43 +196,13 @@ func (i *importer) importFile(ctx context.Context, file *input) error {
 
 func getCoderCount() int { return min(runtime.GOMAXPROCS(0)+1, maxCoderCount) }
 
-func (i *importer) sendNumberedRows(ctx context.Context, decoded decodedChunk) error {
-	firstKey, isGuarded := i.numberedRowCount, i.numberedRowCount == 0 && i.options.FirstKey == nil
-	if i.options.FirstKey != nil {
-		firstKey += *i.options.FirstKey
-	}
-	i.numberedRowCount += int64(len(decoded.rowNumbers))
-	if err := appendSequentialKeys(decoded.rows.Keys(), firstKey, len(decoded.rowNumbers)); err != nil {
-		return err
-	}
-	if i.options.FirstKey == nil {
-		if err := i.checkKeysUnused(ctx, decoded.rows); err != nil {
-			return err
-		}
-	}
-	if !isGuarded {
-		return i.sendRows(ctx, decoded)
-	}
-	if err := i.checkFirstKeyUnused(ctx, decoded.rows); err != nil {
-		return err
-	}
-	// A request is not atomic across shards, so the row that the check reads is written before any other.
-	if err := i.sendRows(ctx, decoded.selectRows(0, 1)); err != nil {
-		return err
-	}
-	if err := waitForWrite(ctx, i.pending[len(i.pending)-1]); err != nil {
-		return err
-	}
-	return i.sendRows(ctx, decoded.selectRows(1, len(decoded.rowNumbers)))
-}
-
 func (c decodedChunk) selectRows(start, end int) decodedChunk {
 	selected := make([]uint32, end-start)
 	for index := range selected {
 		selected[index] = uint32(start + index)
 	}
 	fraction := c.fraction * float64(end-start) / float64(len(c.rowNumbers))
-	return decodedChunk{c.rows.Select(selected), c.rowNumbers[start:end], fraction, c.hashedPath, c.keepsStoredRows}
+	return decodedChunk{c.rows.Select(selected), c.rowNumbers[start:end], fraction, c.keepsStoredRows}
 }
 
 func getBatchBytes(rows column.Batch) (byteCount int) {
@@ -281,10 +238,8 @@ func (i *importer) sendRows(ctx context.Context, decoded decodedChunk) error {
 	})
 	earlierWrites, write := slices.Clone(i.pending), pendingWrite{hashKeys(decoded.rows.Keys()), make(chan struct{})}
 	i.pending = append(i.pending, write)
-	if decoded.hashedPath == "" {
-		// Only the request needs memory from here on.
-		decoded.rows = nil
-	}
+	// Only the request needs memory from here on.
+	decoded.rows = nil
 	i.writers.Go(func() error {
 		for _, earlier := range earlierWrites {
 			if hasCommonHash(earlier.keyHashes, write.keyHashes) {
@@ -293,46 +248,32 @@ func (i *importer) sendRows(ctx context.Context, decoded decodedChunk) error {
 				}
 			}
 		}
-		writtenCount, err := i.upsertRows(ctx, decoded, request)
-		if err != nil {
+		if err := i.upsertRows(ctx, request, decoded.keepsStoredRows); err != nil {
 			return err
 		}
 		close(write.acknowledged)
-		i.client.addProgress(writtenCount, decoded.fraction)
+		i.client.addProgress(rowCount, decoded.fraction)
 		return nil
 	})
 	return nil
 }
 
-// upsertRows sends request, which has the rows of decoded, and returns the number of written rows.
-func (i *importer) upsertRows(ctx context.Context, decoded decodedChunk, request *milvuspb.UpsertRequest) (int, error) {
-	if decoded.hashedPath != "" {
-		remaining, err := i.omitCollidingRows(ctx, decoded)
-		if err != nil || len(remaining.rowNumbers) == 0 {
-			return 0, err
-		}
-		if len(remaining.rowNumbers) < len(decoded.rowNumbers) {
-			if request, err = i.encodeRequest(remaining); err != nil {
-				return 0, err
-			}
-		}
-	}
+func (i *importer) upsertRows(ctx context.Context, request *milvuspb.UpsertRequest, keepsStoredRows bool) error {
 	// Without a key, a resend would undo the writes that have followed an applied attempt.
 	ctx = metadata.AppendToOutgoingContext(ctx, "idempotency-key", rand.Text())
-	if decoded.keepsStoredRows {
+	if keepsStoredRows {
 		// Another client can write a key after this import has read it.
 		ctx = metadata.AppendToOutgoingContext(ctx, milvusapi.KeepStoredRowsHeader, "true")
 	}
 	_, err := callWithRetry(ctx, i.client, i.client.service.Upsert, request)
 	switch {
-	case isAlreadyExists(err) && decoded.hashedPath != "":
-		return 0, fmt.Errorf("%s: another client has written one of the hashed keys; repeat the import", decoded.hashedPath)
 	case isAlreadyExists(err):
-		return 0, fmt.Errorf("another client has written one of the keys: %w", i.newNumberingError())
+		return fmt.Errorf("another write has stored other values under a key that this import has assigned; %s",
+			numberingRemedy)
 	case err != nil:
-		return 0, fmt.Errorf("write to collection %q: %w", i.options.Collection, err)
+		return fmt.Errorf("write to collection %q: %w", i.options.Collection, err)
 	}
-	return int(request.GetNumRows()), nil
+	return nil
 }
 
 func waitForWrite(ctx context.Context, write pendingWrite) error {

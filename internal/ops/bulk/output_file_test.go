@@ -1,31 +1,47 @@
 package bulk
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/dev/bulktest"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
-func TestKnownBugFailureBetweenTwoRenamesMixesTwoExports(t *testing.T) {
-	rowsPath := filepath.Join(t.TempDir(), "rows.jsonl")
-	schemaPath := rowsPath + definitionSuffix
-	for _, path := range []string{rowsPath, schemaPath} {
-		require.NoError(t, os.WriteFile(path, []byte("earlier"), 0o600))
+func TestImportRefusesTheFilesOfAnExportThatFailedBetweenItsRenames(t *testing.T) {
+	earlier, later := &memoryService{}, &memoryService{}
+	require.NoError(t, earlier.importFile(t, writeInput(t, "rows.jsonl", `{"id":1,"vector":[1,2]}`)))
+	laterInput := writeInput(t, "rows.jsonl", `{"id":2,"vector":[3,4]}`)
+	require.NoError(t, later.importWithOptions(t, ImportOptions{Metric: "L2"}, laterInput))
+	laterPath := later.exportFile(t, "rows.jsonl")
+	for failedIndex := range 2 {
+		path := earlier.exportFile(t, "rows.jsonl")
+		var files []outputFile
+		var temporaryPaths []string
+		for index, suffix := range []string{"", definitionSuffix} {
+			files = append(files, outputFile{path + suffix, func(file *os.File) error {
+				_, err := file.WriteString(bulktest.ReadFile(t, laterPath+suffix))
+				if temporaryPaths = append(temporaryPaths, file.Name()); index == failedIndex {
+					return os.Rename(file.Name(), file.Name()+".hidden")
+				}
+				return err
+			}})
+		}
+		require.ErrorIs(t, replaceFiles(files), os.ErrNotExist)
+		require.NoError(t, os.Rename(temporaryPaths[failedIndex]+".hidden", temporaryPaths[failedIndex]))
+		suffix, copied := strings.TrimPrefix(temporaryPaths[0], path), &memoryService{}
+		require.ErrorContains(t, copied.importFile(t, path), "removing the suffix "+suffix)
+
+		remainingPaths, err := filepath.Glob(path + "*" + suffix)
+		require.NoError(t, err)
+		for _, remaining := range remainingPaths {
+			require.NoError(t, os.Rename(remaining, strings.TrimSuffix(remaining, suffix)))
+		}
+		require.NoError(t, copied.importFile(t, path))
+		require.Equal(t, later.exportText(t), copied.exportText(t))
+		require.Equal(t, later.indexes, copied.indexes)
 	}
-	err := replaceFiles([]outputFile{
-		{rowsPath, func(file *os.File) error { return os.Remove(file.Name()) }},
-		{schemaPath, func(file *os.File) error { _, err := file.WriteString("later"); return err }},
-	})
-	require.ErrorIs(t, err, os.ErrNotExist)
-	var mismatch error
-	if rows, schema := bulktest.ReadFile(t, rowsPath), bulktest.ReadFile(t, schemaPath); rows != schema {
-		mismatch = fmt.Errorf("the rows are of the %s export, and the schema of the %s one", rows, schema)
-	}
-	knownbug.ExpectFailure(t, "BUG-685", mismatch)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // keyRange selects rows by key. A nil bound is absent.
-type keyRange struct{ above, atLeast, atMost, listed *schemapb.TemplateValue }
+type keyRange struct{ above, atMost, listed *schemapb.TemplateValue }
 
 func getKey(keys *column.Column, row int) *schemapb.TemplateValue {
 	if keys.Width > 0 {
@@ -24,17 +24,17 @@ func getKey(keys *column.Column, row int) *schemapb.TemplateValue {
 	return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_StringVal{StringVal: string(keys.Bytes(row))}}
 }
 
-func getKeyList(keys *column.Column, rows []uint32) *schemapb.TemplateValue {
+func getKeyList(keys *column.Column, start, end int) *schemapb.TemplateValue {
 	integers, texts := &schemapb.LongArray{}, &schemapb.StringArray{}
 	list := &schemapb.TemplateArrayValue{Data: &schemapb.TemplateArrayValue_LongData{LongData: integers}}
 	if keys.Width == 0 {
 		list.Data = &schemapb.TemplateArrayValue_StringData{StringData: texts}
 	}
-	for _, row := range rows {
+	for row := start; row < end; row++ {
 		if keys.Width > 0 {
-			integers.Data = append(integers.Data, keys.Int64(int(row)))
+			integers.Data = append(integers.Data, keys.Int64(row))
 		} else {
-			texts.Data = append(texts.Data, string(keys.Bytes(int(row))))
+			texts.Data = append(texts.Data, string(keys.Bytes(row)))
 		}
 	}
 	return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_ArrayVal{ArrayVal: list}}
@@ -57,7 +57,6 @@ func (c *client) queryRange(ctx context.Context, source *collection, keys keyRan
 		}
 	}
 	addCondition(">", "above", keys.above)
-	addCondition(">=", "at_least", keys.atLeast)
 	addCondition("<=", "at_most", keys.atMost)
 	addCondition("in", "listed", keys.listed)
 	request.Expr = strings.Join(conditions, " and ")

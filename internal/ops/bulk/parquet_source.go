@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
@@ -16,7 +15,6 @@ import (
 	"github.com/apache/arrow-go/v18/parquet/pqarrow"
 	parquetschema "github.com/apache/arrow-go/v18/parquet/schema"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
-	"github.com/tidwall/gjson"
 
 	"github.com/segue-db/segue/internal/model/jsonvalue"
 )
@@ -59,14 +57,6 @@ func recoverDecoderPanic(err *error) {
 	}
 }
 
-// rangeIndex is a named pandas index that is stored only in the metadata.
-type rangeIndex struct {
-	name        string
-	start, step int64
-	// length differs from the row count if the rows were filtered or divided into files.
-	length int64
-}
-
 // parquetSource reads Parquet.
 type parquetSource struct {
 	reader     *pqarrow.FileReader
@@ -101,7 +91,9 @@ func newParquetSource(input inputFile, options *ImportOptions) (_ *parquetSource
 			// Without it, the large, fixed-size, view and dictionary types are read as plain lists and strings.
 			pair.Key, encodedArrowSchema = "ignored", pair.GetValue()
 		case "pandas":
-			s.addRangeIndexes(pair.GetValue(), options)
+			if s.rangeIndexes, err = listRangeIndexes(pair.GetValue(), s.rowCount, options); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if s.reader, err = pqarrow.NewFileReader(reader, pqarrow.ArrowReadProperties{}, allocator); err != nil {
@@ -116,23 +108,6 @@ func newParquetSource(input inputFile, options *ImportOptions) (_ *parquetSource
 	return s, s.estimateRowBytes()
 }
 
-func (s *parquetSource) addRangeIndexes(pandasMetadata string, options *ImportOptions) {
-	for _, index := range gjson.Get(pandasMetadata, "index_columns").Array() {
-		start, stop, step := index.Get("start").Int(), index.Get("stop").Int(), index.Get("step").Int()
-		if name, isUsed := options.mapName(index.Get("name").Str); isUsed && name != "" && step != 0 {
-			length := (stop - start + step - step/max(step, -step)) / step
-			s.rangeIndexes = append(s.rangeIndexes, rangeIndex{name, start, step, length})
-		}
-	}
-}
-
-// mapColumnName is ImportOptions.mapName, and also omits an unnamed pandas index, which no export has.
-func (s *parquetSource) mapColumnName(name string, options *ImportOptions) (string, bool) {
-	name, isUsed := options.mapName(name)
-	isIndex := s.definition == nil && strings.HasPrefix(name, "__index_level_") && name != options.KeyField
-	return name, isUsed && !isIndex
-}
-
 func (s *parquetSource) openColumns(options *ImportOptions) error {
 	leaves, rowGroups := map[int]bool{}, make([]int, s.reader.ParquetReader().NumRowGroups())
 	for leaf := range s.reader.ParquetReader().MetaData().Schema.NumColumns() {
@@ -142,9 +117,13 @@ func (s *parquetSource) openColumns(options *ImportOptions) error {
 		rowGroups[index] = index
 	}
 	for index, field := range s.reader.Manifest.Fields {
-		name, isUsed := s.mapColumnName(field.Field.Name, options)
+		name, isUsed := options.mapName(field.Field.Name)
 		if !isUsed {
 			continue
+		}
+		// An export has no pandas index, but can have a field with such a name.
+		if s.definition == nil && options.isUnmappedIndex(field.Field.Name) {
+			return newUnnamedIndexError(field.Field.Name)
 		}
 		if err := checkColumnType(field.Field.Name, field.Field.Type); err != nil {
 			return err

@@ -57,7 +57,7 @@ func (s *parquetSource) checkArrowSchema(encoded string, options *ImportOptions)
 	table.Union(&table, flatbuffers.UOffsetT(table.Offset(messageHeaderSlot)))
 	for _, columnField := range listTables(table, schemaFieldsSlot) {
 		name := getTableString(columnField, fieldNameSlot)
-		if _, isUsed := s.mapColumnName(name, options); !isUsed {
+		if _, isUsed := options.mapName(name); !isUsed {
 			continue
 		}
 		if typeName := findTimeSpanType(columnField); typeName != "" {

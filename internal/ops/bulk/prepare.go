@@ -171,11 +171,16 @@ func (i *importer) checkFlags(target *definition) error {
 		}
 	}
 	lacksKeys := func(file layout) bool { return !file.hasColumn(keyName) }
-	isNumberedFromZero := func(file layout) bool {
-		return file.hasOnlyVectors && options.FirstKey == nil && !schema.FindPrimaryKey(collectionSchema).GetAutoId()
+	isNumberedFromZero := func(file layout) bool { return options.FirstKey == nil && file.hasRows && lacksKeys(file) }
+	hasKeys := func(file layout) bool { return file.hasRows && !lacksKeys(file) }
+	// The application chooses the keys of such a collection, so a file without them probably has them under another name.
+	omitsExpectedKeys := func(file layout) bool {
+		return isNumberedFromZero(file) && !file.hasOnlyVectors && !schema.FindPrimaryKey(collectionSchema).GetAutoId()
 	}
-	hasKeys := func(file layout) bool { return !file.hasOnlyVectors && file.hasColumn(keyName) }
 	switch {
+	case slices.ContainsFunc(i.layouts, omitsExpectedKeys):
+		return fmt.Errorf("%s has no column %q, the primary key; name it with --rename, or number the rows with --first-key",
+			options.Paths[slices.IndexFunc(i.layouts, omitsExpectedKeys)], keyName)
 	case slices.ContainsFunc(i.layouts, isNumberedFromZero) && slices.ContainsFunc(i.layouts, hasKeys):
 		return errors.New("numbering the rows of a file from 0 could repeat the keys of another file; pass --first-key")
 	case options.KeyField != "" && options.KeyField != keyName:
