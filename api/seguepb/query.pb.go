@@ -491,7 +491,9 @@ type Search struct {
 	// The node may return only ivf.GetShareCount(limit, hash_fraction) hits per vector. If the merge uses up a node's
 	// share, or the best hits are on too few nodes, the caller repeats the search without it and with hash_fraction 1.
 	// A node that predates it returns limit hits.
-	ReturnsShare  bool `protobuf:"varint,13,opt,name=returns_share,json=returnsShare,proto3" json:"returns_share,omitempty"`
+	ReturnsShare bool `protobuf:"varint,13,opt,name=returns_share,json=returnsShare,proto3" json:"returns_share,omitempty"`
+	// An ivf.Effort; 0 is the default. Any other value needs the feature search_effort.
+	Effort        uint32 `protobuf:"varint,14,opt,name=effort,proto3" json:"effort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *Search) GetReturnsShare() bool {
 		return x.ReturnsShare
 	}
 	return false
+}
+
+func (x *Search) GetEffort() uint32 {
+	if x != nil {
+		return x.Effort
+	}
+	return 0
 }
 
 type ReadResponse struct {
@@ -887,7 +896,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x12output_fingerprint\x18\x03 \x01(\rR\x11outputFingerprint\x12\x1f\n" +
 	"\fis_id_in_use\x18\x04 \x01(\bR\tisIdInUse\x12\x1d\n" +
 	"\n" +
-	"is_rebuilt\x18\x05 \x01(\bR\tisRebuilt\"\xe9\x03\n" +
+	"is_rebuilt\x18\x05 \x01(\bR\tisRebuilt\"\x81\x04\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +
@@ -904,7 +913,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	" \x01(\x02R\fhashFraction\x12/\n" +
 	"\x14is_probe_count_fixed\x18\v \x01(\bR\x11isProbeCountFixed\x12&\n" +
 	"\x0fmin_probe_count\x18\f \x01(\rR\rminProbeCount\x12#\n" +
-	"\rreturns_share\x18\r \x01(\bR\freturnsShareB\x0f\n" +
+	"\rreturns_share\x18\r \x01(\bR\freturnsShare\x12\x16\n" +
+	"\x06effort\x18\x0e \x01(\rR\x06effortB\x0f\n" +
 	"\r_min_distanceB\x0f\n" +
 	"\r_max_distance\"\xec\x03\n" +
 	"\fReadResponse\x12\x1d\n" +

@@ -27,6 +27,8 @@ const (
 	IterationRestore
 	// Float64Ranking is the order of hits by float64 distances. A node uses it only for a search that requires it.
 	Float64Ranking
+	// SearchEffort is the field Search.effort.
+	SearchEffort
 )
 
 // definitions has a row for each feature that this binary supports.
@@ -44,6 +46,7 @@ var definitions = []struct {
 	{ReadCancellation, "read_cancellation", 0},
 	{IterationRestore, "iteration_restore", 0},
 	{Float64Ranking, "float64_ranking", 0},
+	{SearchEffort, "search_effort", 0},
 }
 
 // GetSupported returns the features of this binary.

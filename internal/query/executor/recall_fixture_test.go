@@ -281,7 +281,9 @@ func (c *collection) searchShards(
 	if adjust != nil {
 		adjust(search)
 	}
-	options := ivf.RankOptions{K: resultCount, ProbeCount: int(search.ProbeCount), Filtered: expression != nil}
+	options := ivf.RankOptions{
+		K: resultCount, ProbeCount: int(search.ProbeCount), Effort: ivf.Effort(search.Effort), Filtered: expression != nil,
+	}
 	search.Probes = [][]byte{c.codebook.Rank(nil, query, options)}
 	for _, replica := range c.replicas {
 		view, _ := replica.AcquireView()

@@ -307,3 +307,21 @@ func TestOnlyAFixedProbeCountLowersRecall(t *testing.T) {
 	assert.Less(t, fixed.recall, 0.9)
 	assert.Less(t, fixed.readBytes, calibrated.readBytes/2)
 }
+
+func TestAHigherEffortReadsMoreAndFindsMore(t *testing.T) {
+	t.Parallel()
+	config, queries := newOrdinaryConfig(t, metricL2, 50, 1)
+	c := newCollection(t, config)
+	measureEffort := func(effort ivf.Effort) measurement {
+		return c.measureSearches(queries, searchCase{adjust: func(search *seguepb.Search) { search.Effort = uint32(effort) }})
+	}
+	assert.Equal(t, measureEffort(ivf.DefaultEffort), measureEffort(0))
+	var previous measurement
+	for _, effort := range []ivf.Effort{ivf.MinEffort, ivf.DefaultEffort, ivf.MaxEffort, ivf.ReferenceEffort} {
+		result := measureEffort(effort)
+		assert.GreaterOrEqual(t, result.recall, previous.recall, "effort %d", effort)
+		assert.Greater(t, result.readBytes, previous.readBytes, "effort %d", effort)
+		previous = result
+	}
+	assert.Greater(t, previous.recall, 0.998)
+}

@@ -40,6 +40,8 @@ func (e *executor) validateSearch() (int, error) {
 		return 0, newInvalidError("limit %d is outside [1, %d]", limit, MaxSearchLimit)
 	case len(search.GetProbes()) != 0 && len(search.GetProbes()) != vectorCount:
 		return 0, newInvalidError("%d probe lists for %d query vectors", len(search.GetProbes()), vectorCount)
+	case search.GetEffort() > uint32(ivf.ReferenceEffort):
+		return 0, newInvalidError("effort %d is outside [0, %d]", search.GetEffort(), ivf.ReferenceEffort)
 	case !(fraction >= 0 && fraction <= 1):
 		return 0, newInvalidError("hash_fraction %v is outside [0, 1]", fraction)
 	case math.IsNaN(float64(search.GetMinDistance())) || math.IsNaN(float64(search.GetMaxDistance())):
@@ -84,7 +86,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	e.query = ivf.Query{
 		Metric: search.GetMetric(), K: int(e.request.GetLimit()), Exact: search.GetExact(),
 		MinDistance: search.MinDistance, MaxDistance: search.MaxDistance, HashFraction: search.GetHashFraction(), CompareTies: e.compareHits,
-		ReturnsShare: search.GetReturnsShare(), Checkpoint: &e.checkpoint,
+		ReturnsShare: search.GetReturnsShare(), Effort: ivf.Effort(search.GetEffort()), Checkpoint: &e.checkpoint,
 		UsesFloat32: !feature.Set(e.request.GetRequiredFeatures()).Contains(feature.Float64Ranking),
 		// An iterator returns rows of equal score by key, also across pages.
 		OmitsResiduals: e.request.GetIteration() != nil,

@@ -308,6 +308,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		"element 2 of query vector": func(r *seguepb.ReadRequest) { column.Cast[float32](r.Search.Vectors)[2] = float32(math.NaN()) },
 		"metric":                    func(r *seguepb.ReadRequest) { r.Search.Metric = 0 },
 		"limit 0":                   func(r *seguepb.ReadRequest) { r.Limit = 0 },
+		"effort 14":                 func(r *seguepb.ReadRequest) { r.Search.Effort = 14 },
 		"2 probe lists":             func(r *seguepb.ReadRequest) { r.Search.Probes = make([][]byte, 2) },
 		"hash_fraction":             func(r *seguepb.ReadRequest) { r.Search.HashFraction = 2 },
 		"count and search":          func(r *seguepb.ReadRequest) { r.Count = true },

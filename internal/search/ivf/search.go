@@ -125,6 +125,9 @@ func (s *Searcher) searchSources(query *Query, sources []Source) {
 	if !(query.HashFraction > 0 && query.HashFraction < 1) {
 		s.query.HashFraction = 1
 	}
+	if query.ProbeCount > 0 {
+		s.query.Effort = BaseEffort
+	}
 	s.listedRows, s.listedLists = s.listedRows[:0], s.listedLists[:0]
 	s.candidates, s.keptCount, s.rejectedCount = s.candidates[:0], 0, 0
 	pruneCount := s.hitCount

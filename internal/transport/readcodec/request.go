@@ -100,6 +100,8 @@ func mergeSearch(encoded []byte, search *seguepb.Search) error {
 			search.HashFraction = math.Float32frombits(uint32(r.value))
 		case 12<<3 | varintType:
 			search.MinProbeCount = uint32(r.value)
+		case 14<<3 | varintType:
+			search.Effort = uint32(r.value)
 		default:
 			r.mergeField(search)
 		}
