@@ -59,19 +59,32 @@ A missing or corrupt record passes: it is purged, or its repair needs running no
 
 **Cost.** One write to etcd of about 7 bytes per collection after a record changes, at most four per second. One GET per collection in a start at a new endpoint.
 
+## Every endpoint is checked, and a new one needs an operator
+
+Two exemptions had kept correct starts free of an operator, and each admitted a copy. The progress check was skipped at a known endpoint, for a restore in place. So a copy of any age passed there.
+An unknown endpoint passed if the modification time of the name's object was equal, for a store's new address. So a replica passed that lacked the last second of writes.
+An earlier attempt to refuse every unknown endpoint had been reverted, because it also stops a cluster whose store has only moved. The two executions look equal, so that refusal is now accepted.
+
+**Fix.** Both exemptions are deleted, with the leader's list of endpoints and the modification times. The acceptance is the existing procedure for a move: delete `bucket-names/`, and for older content start an empty etcd.
+A command or a flag was not added. A flag stays in a configuration and then accepts every later copy, and a command would only delete that prefix.
+
+Removing the early return alone would have refused a start after the loss of a log's last chunk or the rollback of one record, whose repair needs running nodes. A lack therefore passes if the bucket
+itself reveals it, by a stored end or a shadow that is recent enough. The nodes then refuse that log or collection as damaged.
+
+**Tests.** `TestReplicaOfTheBucketIsRefusedUnlessItHasEveryRecordedChange` now runs at a recorded endpoint. `TestReplicaAtAnotherEndpointIsRefusedUntilAnOperatorAcceptsIt` replaces the expected failure, and
+`TestBucketThatIsRestoredInPlaceIsAcceptedOnlyOnAnEmptyEtcd` the test of the first exemption. `TestDamageThatTheBucketRevealsDoesNotRefuseAStart` covers repairs.
+
+**Cost.** Counted from the code, in a start without a witness: two GETs per log, and one per record. An operator's step after a restore in place, and after a change of the endpoint during a stop.
+
 ## What remains
 
-While no other node runs, three kinds of copy pass. Each gives a node the same responses as a correct start, so no check can separate them.
+While no other node runs, these copies give a node the same responses as a correct start, so no check can separate them.
 
 | Copy | The correct start that it equals |
 | --- | --- |
-| Taken before a node of this release had started, and used with an empty etcd | The first start of this release |
-| At the same endpoint | A restore in place |
-| With the same name and modification times, and with every change that etcd has recorded | A new address of the store, after a crash at the time of the copy |
+| Without `bucket-names/` | A deliberate move |
+| With the same name and endpoint, on an empty etcd | A start after the loss of etcd |
+| With the same name and endpoint, and with every change that etcd has recorded | A start after a crash at the time of the copy |
 
 The last kind can lack the writes of about the last second, or of an outage of etcd or of the coordinators. etcd cannot cover each write, since writes must continue without it.
-The check also reads only the last chunk of each log, and no manifest. A replica with a gap before that chunk starts, and the audits treat the gap as damage.
-
-**A failed attempt.** Refusing every unknown endpoint refused the last kind, and also a cluster whose store had only changed its address:
-`TestBucketIsAcceptedAfterARestoreInPlaceAndThroughAnotherEndpoint` failed. A standalone node never has a witness, so each such change would stop it.
-`TestKnownBugReplicaThatLacksOnlyUnrecordedWritesIsAccepted` shows the last kind.
+The check also reads only the end of each log, and no manifest. A replica with an earlier gap starts, and the audits treat the gap as damage.

@@ -142,7 +142,7 @@ type NodeRegistration struct {
 	CoreCount   uint32 `protobuf:"varint,10,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
 	// A feature.Set.
 	Features uint64 `protobuf:"varint,15,opt,name=features,proto3" json:"features,omitempty"`
-	// The first 8 bytes of the SHA-256 of --s3-endpoint, or 0 for an earlier release.
+	// Only the release d58eb88 sets and reads it.
 	BucketEndpointHash uint64 `protobuf:"fixed64,16,opt,name=bucket_endpoint_hash,json=bucketEndpointHash,proto3" json:"bucket_endpoint_hash,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1885,7 +1885,7 @@ func (x *Assignment) GetCoordinatorIds() []string {
 // outdated copy of the bucket.
 type BucketProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// NodeRegistration.bucket_endpoint_hash of the nodes since the cluster last moved to another endpoint.
+	// Only the release d58eb88 sets and reads it.
 	EndpointHashes    []uint64 `protobuf:"fixed64,1,rep,packed,name=endpoint_hashes,json=endpointHashes,proto3" json:"endpoint_hashes,omitempty"`
 	ClusterRevision   uint64   `protobuf:"varint,2,opt,name=cluster_revision,json=clusterRevision,proto3" json:"cluster_revision,omitempty"`
 	DirectoryRevision uint64   `protobuf:"varint,3,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`

@@ -3,71 +3,50 @@ package node
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
-// recordBucketName stores the bucket's name and location in the bucket. Unless hasWitness is set, it returns
-// ErrBucketCopy if the bucket has only other names, or only other locations.
-func (p *process) recordBucketName(ctx context.Context, hasWitness, isEtcdEmpty bool) error {
+// recordBucketName stores the bucket's name and endpoint in the bucket. Unless hasWitness is set, it returns
+// ErrBucketCopy if the bucket has only other names, or only other endpoints. A replica at another endpoint cannot be
+// told from a new address of the same store, so an operator must accept both.
+func (p *process) recordBucketName(ctx context.Context, hasWitness bool) error {
 	objects, err := objstore.List(ctx, p.store, catalog.BucketNamesPrefix, "", 0)
 	if err != nil {
 		return err
 	}
-	key := catalog.BucketNamesPrefix + p.config.S3.Bucket
-	if index := slices.IndexFunc(objects, func(object objstore.ObjectInfo) bool { return object.Key == key }); index >= 0 {
-		return p.recordBucketLocation(ctx, objects[index], objects, hasWitness, isEtcdEmpty)
+	findKey := func(isMatch func(key string) bool) string {
+		for _, object := range objects {
+			if isMatch(object.Key) {
+				return object.Key
+			}
+		}
+		return ""
 	}
-	if len(objects) > 0 && !hasWitness {
-		return newBucketCopyError(fmt.Sprintf("--s3-bucket is %q", p.config.S3.Bucket), objects[0].Key)
-	}
-	if err := p.createBucketMarker(ctx, key); err != nil {
-		return err
-	}
-	// Only a listing has the new object's modification time.
-	if objects, err = objstore.List(ctx, p.store, key, "", 1); err != nil {
-		return err
-	} else if len(objects) == 0 {
-		return fmt.Errorf("the listing lacks the new object %q", key)
-	}
-	return p.recordBucketLocation(ctx, objects[0], nil, hasWitness, isEtcdEmpty)
-}
-
-// recordBucketLocation stores the endpoint together with the modification time of nameObject. Another endpoint of the
-// same store changes only the former, and a restore in place only the latter. A copy at another endpoint changes both.
-// Replication keeps modification times, so they identify the bucket only if etcd has already been used with its name.
-func (p *process) recordBucketLocation(
-	ctx context.Context, nameObject objstore.ObjectInfo, objects []objstore.ObjectInfo, hasWitness, isEtcdEmpty bool,
-) error {
-	endpointPrefix := fmt.Sprintf("%s=%016x=", nameObject.Key, hashEndpoint(p.config.S3.Endpoint))
-	timeSuffix := fmt.Sprintf("=%d", nameObject.ModifiedUnixSeconds)
-	var locationKeys []string
-	for _, object := range objects {
-		if strings.HasPrefix(object.Key, nameObject.Key+"=") {
-			locationKeys = append(locationKeys, object.Key)
+	nameKey := catalog.BucketNamesPrefix + p.config.S3.Bucket
+	if findKey(func(key string) bool { return key == nameKey }) == "" {
+		if len(objects) > 0 && !hasWitness {
+			return newBucketCopyError(fmt.Sprintf("--s3-bucket is %q", p.config.S3.Bucket), objects[0].Key)
+		}
+		if err := p.createBucketMarker(ctx, nameKey); err != nil {
+			return err
 		}
 	}
-	isRelated := func(key string) bool {
-		return strings.HasPrefix(key, endpointPrefix) || !isEtcdEmpty && strings.HasSuffix(key, timeSuffix)
+	// The release d58eb88 appends a time to this key.
+	digest := sha256.Sum256([]byte(p.config.S3.Endpoint))
+	endpointKey := fmt.Sprintf("%s=%x=", nameKey, digest[:8])
+	if findKey(func(key string) bool { return strings.HasPrefix(key, endpointKey) }) != "" {
+		return nil
 	}
-	if len(locationKeys) > 0 && !hasWitness && !slices.ContainsFunc(locationKeys, isRelated) {
-		return newBucketCopyError("no node has used this --s3-endpoint", locationKeys[0])
+	otherKey := findKey(func(key string) bool { return strings.HasPrefix(key, nameKey+"=") })
+	if otherKey != "" && !hasWitness {
+		return newBucketCopyError("no node has used this --s3-endpoint", otherKey)
 	}
-	if key := endpointPrefix + timeSuffix[1:]; !slices.Contains(locationKeys, key) {
-		return p.createBucketMarker(ctx, key)
-	}
-	return nil
-}
-
-func hashEndpoint(endpoint string) uint64 {
-	digest := sha256.Sum256([]byte(endpoint))
-	return binary.BigEndian.Uint64(digest[:])
+	return p.createBucketMarker(ctx, endpointKey)
 }
 
 // createBucketMarker stores an object whose content is its key below catalog.BucketNamesPrefix.
@@ -80,6 +59,6 @@ func (p *process) createBucketMarker(ctx context.Context, key string) error {
 }
 
 func newBucketCopyError(difference, key string) error {
-	return fmt.Errorf("%w: %s, and it has the object %q; to move or restore the cluster to this bucket, "+
-		"delete every object under %q from it", ErrBucketCopy, difference, key, catalog.BucketNamesPrefix)
+	return fmt.Errorf("%w: %s, and it has the object %q; to move or restore the cluster to this bucket or "+
+		"endpoint, delete every object under %q from it", ErrBucketCopy, difference, key, catalog.BucketNamesPrefix)
 }

@@ -2,8 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -18,32 +18,39 @@ const BucketProgressValue = "bucket-progress"
 // CollectionProgressValue names the seguepb.BucketProgress that has only the revisions of the collection records.
 const CollectionProgressValue = "collection-progress"
 
-// checkBucketProgress returns ErrBucketCopy if the bucket lacks a change that a leader has recorded in etcd. It
-// accepts any bucket at an endpoint of that leader's nodes, where a backup may have been restored in place.
+// checkBucketProgress returns ErrBucketCopy if the bucket lacks a change that a leader has recorded in etcd.
 func (p *process) checkBucketProgress(ctx context.Context) error {
+	err := p.findMissingChange(ctx)
+	if errors.Is(err, catalog.ErrOutdatedBucket) {
+		return fmt.Errorf("%w: %w, which this etcd's nodes have written; check --s3-endpoint. To continue without the "+
+			"later writes, as after a restore from a backup, delete every object under %q from it, and start an empty etcd",
+			ErrBucketCopy, err, catalog.BucketNamesPrefix)
+	}
+	return err
+}
+
+func (p *process) findMissingChange(ctx context.Context) error {
+	const readConcurrency = 64
 	progress, err := p.readProgress(ctx, BucketProgressValue)
 	if progress == nil {
 		return err
 	}
-	if slices.Contains(progress.GetEndpointHashes(), hashEndpoint(p.config.S3.Endpoint)) {
-		return nil
-	}
-	if err := p.checkDirectoryRevision(ctx, progress.GetDirectoryRevision()); err != nil {
+	collectionProgress, err := p.readProgress(ctx, CollectionProgressValue)
+	if err != nil {
 		return err
 	}
+	bucket := p.env.Catalog
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readConcurrency)
+	group.Go(func() error { return bucket.CheckClusterRevision(ctx, progress.GetClusterRevision()) })
+	group.Go(func() error { return bucket.CheckDirectoryRevision(ctx, progress.GetDirectoryRevision()) })
 	for log, endSequence := range progress.GetLogEndSequences() {
-		if err := p.checkLogEnd(ctx, uint32(log), endSequence); err != nil {
-			return err
-		}
+		group.Go(func() error { return p.checkLogEnd(ctx, uint32(log), endSequence) })
 	}
-	if err := p.checkCollectionRevisions(ctx); err != nil {
-		return err
+	for collectionID, revision := range collectionProgress.GetCollectionRevisions() {
+		group.Go(func() error { return bucket.CheckCollectionRevision(ctx, collectionID, revision) })
 	}
-	cluster, err := p.env.Catalog.ReadCluster(ctx)
-	if err == nil && cluster.GetHeader().GetRevision() < progress.GetClusterRevision() {
-		return newOutdatedCopyError(fmt.Sprintf("revision %d of the cluster record", progress.GetClusterRevision()))
-	}
-	return err
+	return group.Wait()
 }
 
 // readProgress returns nil if etcd has no value with name.
@@ -59,46 +66,12 @@ func (p *process) readProgress(ctx context.Context, name string) (*seguepb.Bucke
 	return progress, nil
 }
 
-// checkCollectionRevisions accepts a missing or corrupt record, which is purged or needs a repair by running nodes.
-func (p *process) checkCollectionRevisions(ctx context.Context) error {
-	const readConcurrency = 64
-	progress, err := p.readProgress(ctx, CollectionProgressValue)
-	if err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readConcurrency)
-	for collectionID, revision := range progress.GetCollectionRevisions() {
-		group.Go(func() error {
-			record, err := p.env.Catalog.ReadCollection(ctx, collectionID)
-			if catalog.IsUnreadable(err) {
-				return nil
-			}
-			if err == nil && record.GetHeader().GetRevision() < revision {
-				return newOutdatedCopyError(fmt.Sprintf("revision %d of the record of collection %d", revision, collectionID))
-			}
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-// checkDirectoryRevision accepts a missing or corrupt directory, whose repair needs running nodes.
-func (p *process) checkDirectoryRevision(ctx context.Context, revision uint64) error {
-	directory, err := p.env.Catalog.ReadDirectory(ctx)
-	if catalog.IsUnreadable(err) {
-		return nil
-	}
-	if err == nil && directory.GetHeader().GetRevision() < revision {
-		return newOutdatedCopyError(fmt.Sprintf("revision %d of the directory", revision))
-	}
-	return err
-}
-
-// checkLogEnd returns ErrBucketCopy if the log's chunks and its trim point end below endSequence.
+// checkLogEnd returns catalog.ErrOutdatedBucket if the log's stored end, its chunks and its trim point are all below
+// endSequence. The stored end alone shows the next owner that chunks are lost, and their repair needs running nodes.
 func (p *process) checkLogEnd(ctx context.Context, log uint32, endSequence uint64) error {
-	if endSequence <= 1 {
-		return nil
+	storedEnd, err := p.env.Catalog.ReadLogEnd(ctx, log)
+	if err != nil || max(storedEnd, 1) >= endSequence {
+		return err
 	}
 	lastSequence := endSequence - 1
 	chunks, err := p.env.Catalog.ListChunks(ctx, log, lastSequence, 1)
@@ -110,13 +83,7 @@ func (p *process) checkLogEnd(ctx context.Context, log uint32, endSequence uint6
 		return nil
 	}
 	if err == nil && trimPoint < endSequence {
-		return newOutdatedCopyError(fmt.Sprintf("chunk %d of log %d", lastSequence, log))
+		return fmt.Errorf("%w chunk %d of log %d", catalog.ErrOutdatedBucket, lastSequence, log)
 	}
 	return err
-}
-
-func newOutdatedCopyError(missingChange string) error {
-	return fmt.Errorf("%w: it lacks %s, which this etcd's nodes have written at another --s3-endpoint; to continue "+
-		"without the later writes, delete every object under %q from it, and start an empty etcd",
-		ErrBucketCopy, missingChange, catalog.BucketNamesPrefix)
 }

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"errors"
-	"strings"
+	"crypto/sha256"
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,18 +10,15 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
-// newReplicaFixture returns a node whose etcd knows the bucket's name, and whose bucket has the markers of another
-// endpoint. Log 0 ends with chunk 4, log 1 is trimmed up to its end of 9, and the directory has revision 1.
+// newReplicaFixture returns a node whose etcd and bucket know its bucket's name and endpoint. Log 0 ends with chunk 4,
+// log 1 is trimmed up to its end of 9, and the directory has revision 1.
 func newReplicaFixture(t *testing.T) *fixture {
 	f := newFixture(t)
-	original := &markerStore{t: t, config: f.config.S3}
-	original.config.Endpoint = strings.Replace(original.config.Endpoint, "127.0.0.1", "localhost", 1)
-	require.NoError(t, original.recordBucketName(false))
+	require.NoError(t, recordBucketName(t, f.config.S3, false))
 	_, err := f.bucket.UpdateCluster(t.Context(), func(cluster *seguepb.ClusterRecord) error {
 		cluster.ClusterId, cluster.Gate, cluster.LogCount, cluster.ConvertedGeneration = "test", gate.New(1), 3, 1
 		return nil
@@ -29,7 +26,8 @@ func newReplicaFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	_, err = catalog.LoadMirror(t.Context(), f.bucket, 1)
 	require.NoError(t, err)
-	require.NoError(t, objstore.Create(t.Context(), original.connect(), catalog.FormatChunkKey(0, 4), []byte("chunk"), nil))
+	store := connectStore(t, f.config.S3)
+	require.NoError(t, objstore.Create(t.Context(), store, catalog.FormatChunkKey(0, 4), []byte("chunk"), nil))
 	_, err = f.bucket.RaiseTrimPoint(t.Context(), 1, 9)
 	require.NoError(t, err)
 	require.NoError(t, f.registry.PutValue(t.Context(), bucketNameValue, []byte(f.config.S3.Bucket)))
@@ -51,10 +49,12 @@ func TestReplicaOfTheBucketIsRefusedUnlessItHasEveryRecordedChange(t *testing.T)
 		"revision 2 of the directory":      {DirectoryRevision: 2},
 		"revision 7 of the cluster record": {ClusterRevision: 7},
 	} {
+		// A leader of d58eb88 lists the endpoints of its nodes.
+		digest := sha256.Sum256([]byte(f.config.S3.Endpoint))
+		progress.EndpointHashes = []uint64{binary.BigEndian.Uint64(digest[:])}
 		f.storeBucketProgress(progress)
 		f.addNode(f.config.ID).requireRefusal(ErrBucketCopy, "it lacks "+missingChange)
 	}
-	require.Len(t, (&markerStore{t: t, config: f.config.S3}).readMarkers(), 2, "the name and the original's location")
 
 	f.storeBucketProgress(&seguepb.BucketProgress{ClusterRevision: 1, DirectoryRevision: 1, LogEndSequences: []uint64{5, 9, 0}})
 	f.startNode()
@@ -82,27 +82,45 @@ func TestReplicaWithAnOutdatedCollectionRecordIsRefused(t *testing.T) {
 	f.waitForStart()
 }
 
-func TestBucketThatIsRestoredInPlaceIsAcceptedWithTheSameEtcd(t *testing.T) {
+func TestBucketThatIsRestoredInPlaceIsAcceptedOnlyOnAnEmptyEtcd(t *testing.T) {
 	f := newReplicaFixture(t)
-	f.storeBucketProgress(&seguepb.BucketProgress{
-		EndpointHashes:  []uint64{1, hashEndpoint(f.config.S3.Endpoint)},
-		ClusterRevision: 7, DirectoryRevision: 2, LogEndSequences: []uint64{50, 90, 7},
-	})
+	f.storeBucketProgress(&seguepb.BucketProgress{LogEndSequences: []uint64{50}})
+	f.addNode(f.config.ID).requireRefusal(ErrBucketCopy, "start an empty etcd")
+	f.etcd.RestartEmpty(t)
+	f.startNode()
+	f.waitForStart()
+}
+
+func TestDamageThatTheBucketRevealsDoesNotRefuseAStart(t *testing.T) {
+	f := newReplicaFixture(t)
+	ctx, store := t.Context(), connectStore(t, f.config.S3)
+	require.NoError(t, f.bucket.NewLogEndWriter(0).RaiseEnd(ctx, 7))
+	earlierDirectory, _, err := store.Get(ctx, catalog.DirectoryKey)
+	require.NoError(t, err)
+	_, err = catalog.LoadMirror(ctx, f.bucket, 2)
+	require.NoError(t, err)
+	directory, _, err := store.Get(ctx, catalog.DirectoryKey)
+	require.NoError(t, err)
+	for key, data := range map[string][]byte{
+		catalog.DirectoryKey: earlierDirectory, catalog.ShadowsPrefix + catalog.DirectoryKey: directory,
+	} {
+		require.NoError(t, store.Delete(ctx, key))
+		require.NoError(t, objstore.Create(ctx, store, key, data, nil))
+	}
+	f.storeBucketProgress(&seguepb.BucketProgress{DirectoryRevision: 2, LogEndSequences: []uint64{7}})
 	f.startNode()
 	f.waitForStart()
 }
 
 // The original bucket has chunk 5 of log 0, and the cluster has stopped before its leader recorded that.
-func TestKnownBugReplicaThatLacksOnlyUnrecordedWritesIsAccepted(t *testing.T) {
+func TestReplicaAtAnotherEndpointIsRefusedUntilAnOperatorAcceptsIt(t *testing.T) {
 	f := newReplicaFixture(t)
 	f.storeBucketProgress(&seguepb.BucketProgress{LogEndSequences: []uint64{5, 9}})
-	f.startNode()
-	var violation error
-	select {
-	case <-f.started:
-		violation = errors.New("a node without a witness has accepted a replica of its bucket at another endpoint")
-	case err := <-f.result:
-		require.ErrorIs(t, err, ErrBucketCopy)
+	f.config.S3 = renameEndpoint(f.config.S3)
+	f.addNode(f.config.ID).requireRefusal(ErrBucketCopy, "no node has used this --s3-endpoint")
+	for _, key := range listBucketMarkers(t, f.config.S3) {
+		require.NoError(t, connectStore(t, f.config.S3).Delete(t.Context(), key))
 	}
-	knownbug.ExpectFailure(t, "BUG-115", violation)
+	f.startNode()
+	f.waitForStart()
 }

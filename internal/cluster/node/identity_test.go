@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -204,19 +203,6 @@ func TestACopyOfTheBucketIsRefusedOnAnEmptyEtcdUntilItsNameIsDeleted(t *testing.
 	f.waitForStart()
 	_, _, err = store.Get(t.Context(), "bucket-names/segue")
 	require.NoError(t, err)
-}
-
-func TestUnknownEndpointWithEqualModificationTimesNeedsTheClustersEtcd(t *testing.T) {
-	f := newFixture(t)
-	// A replica with the same modification times has the same markers as this store.
-	original := &markerStore{t: t, config: f.config.S3}
-	original.config.Endpoint = strings.Replace(original.config.Endpoint, "127.0.0.1", "localhost", 1)
-	require.NoError(t, original.recordBucketName(false))
-	f.requireRefusal(ErrBucketCopy, "no node has used this --s3-endpoint")
-
-	require.NoError(t, f.registry.PutValue(t.Context(), bucketNameValue, []byte(f.config.S3.Bucket)))
-	f.startNode()
-	f.waitForStart()
 }
 
 func TestStartingWitnessDoesNotAdmitACopyOfTheBucket(t *testing.T) {

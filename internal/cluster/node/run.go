@@ -163,7 +163,6 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 			Address: config.AdvertiseAddress, Capabilities: config.Capabilities,
 			ReadVersions: config.Codecs.GetRanges(), WriteVersions: config.Codecs.GetRanges(),
 			CoreCount: uint32(runtime.GOMAXPROCS(0)), Features: uint64(feature.GetSupported()),
-			BucketEndpointHash: hashEndpoint(config.S3.Endpoint),
 		},
 		Logger: logger, Metrics: metrics, HTTP: http.NewServeMux(), Store: p.store, Catalog: catalog.New(p.store),
 		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1),

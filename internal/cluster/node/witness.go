@@ -42,16 +42,12 @@ func (p *process) checkBucket(ctx context.Context, others []*seguepb.NodeRegistr
 	if err != nil {
 		return err
 	}
-	knownName, err := p.env.Membership.GetValue(ctx, bucketNameValue)
-	if err != nil {
-		return err
-	}
 	hasCheckedWitness := slices.ContainsFunc(witnesses, (*seguepb.NodeRegistration).GetGateChecked)
 	if !hasCheckedWitness {
 		err = p.checkBucketProgress(ctx)
 	}
 	if err == nil {
-		err = p.recordBucketName(ctx, hasCheckedWitness, knownName == nil)
+		err = p.recordBucketName(ctx, hasCheckedWitness)
 	}
 	if errors.Is(err, ErrBucketCopy) && len(witnesses) > 0 {
 		// The caller retries until the starting witness has passed its own check, or has exited.

@@ -66,10 +66,8 @@ func (e *Etcd) RestartEmpty(t *testing.T) {
 }
 
 // StartStore returns the location of an empty bucket. A process can run one store at a time.
-func StartStore(t testing.TB) objstore.S3Config { return StartStoreInDirectory(t, t.TempDir()) }
-
-// StartStoreInDirectory is StartStore for a test that needs the store's files.
-func StartStoreInDirectory(t testing.TB, directory string) objstore.S3Config {
+func StartStore(t testing.TB) objstore.S3Config {
+	directory := t.TempDir()
 	config := emulator.StoreConfig{Directory: directory, Bucket: "segue", AccessKey: "segue", SecretKey: "store-secret-0123456789"}
 	config.ListenAddress, _ = reserveAddresses(t)
 	endpoint := "http://" + config.ListenAddress

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -23,7 +22,7 @@ func (t *term) recordBucketProgress() {
 	}
 }
 
-// storeBucketProgress also replaces higher values, because a restore in place lowers each of them.
+// storeBucketProgress also replaces higher values, because a repair can lower them.
 func (t *term) storeBucketProgress() error {
 	stored := &seguepb.BucketProgress{}
 	data, err := t.registry.GetValue(t.ctx, node.BucketProgressValue)
@@ -40,16 +39,9 @@ func (t *term) storeBucketProgress() error {
 	if err := t.storeCollectionRevisions(); err != nil {
 		return err
 	}
-	progress, ownHash := t.scheduler.getBucketProgress(), t.registration.GetBucketEndpointHash()
+	progress := t.scheduler.getBucketProgress()
 	progress.ClusterRevision = t.keeper.GetCluster().GetHeader().GetRevision()
 	progress.DirectoryRevision = t.mirror.GetDirectory().GetHeader().GetRevision()
-	progress.EndpointHashes = append(progress.EndpointHashes, ownHash)
-	// After a move to another endpoint, the earlier ones may lead to the previous store.
-	if slices.Contains(stored.GetEndpointHashes(), ownHash) {
-		progress.EndpointHashes = append(progress.EndpointHashes, stored.GetEndpointHashes()...)
-	}
-	slices.Sort(progress.EndpointHashes)
-	progress.EndpointHashes = slices.Compact(progress.EndpointHashes)
 	if proto.Equal(progress, stored) {
 		return nil
 	}
@@ -81,18 +73,13 @@ func (t *term) storeCollectionRevisions() error {
 	return err
 }
 
-// getBucketProgress returns the reported ends of the logs, and the endpoints of the live nodes.
+// getBucketProgress returns the reported ends of the logs.
 func (s *scheduler) getBucketProgress() *seguepb.BucketProgress {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	progress := &seguepb.BucketProgress{}
 	for log := range s.logs {
 		progress.LogEndSequences = append(progress.LogEndSequences, s.logs[log].reportedEnd)
-	}
-	for _, member := range s.nodes {
-		if hash := member.registration.GetBucketEndpointHash(); member.live && hash != 0 {
-			progress.EndpointHashes = append(progress.EndpointHashes, hash)
-		}
 	}
 	return progress
 }

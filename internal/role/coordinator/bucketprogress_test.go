@@ -12,32 +12,24 @@ import (
 )
 
 func TestLeaderStoresTheBucketProgressInEtcd(t *testing.T) {
-	// Each simulated node has the endpoint hash 0.
-	for name, test := range map[string]struct{ storedHashes, expectedHashes []uint64 }{
-		"after a restore in place":         {[]uint64{0, 5}, []uint64{0, 5}},
-		"after a move to another endpoint": {[]uint64{5}, []uint64{0}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runSimulation(t, Config{}, func(c *testCluster) {
-				data, err := proto.Marshal(&seguepb.BucketProgress{
-					EndpointHashes: test.storedHashes, ClusterRevision: 99, DirectoryRevision: 99, LogEndSequences: []uint64{99},
-				})
-				require.NoError(c, err)
-				require.NoError(c, c.PutValue(c.ctx, node.BucketProgressValue, data))
-				c.startNodes(1, 2)
-				c.createCollection("items", 1)
-
-				progress := &seguepb.BucketProgress{}
-				data, err = c.GetValue(c.ctx, node.BucketProgressValue)
-				require.NoError(c, err)
-				require.NoError(c, proto.Unmarshal(data, progress))
-				require.Equal(c, test.expectedHashes, progress.GetEndpointHashes())
-				require.Equal(c, []uint64{7, 7, 7, 7}, progress.GetLogEndSequences())
-				require.Equal(c, c.getTerm().mirror.GetDirectory().GetHeader().GetRevision(), progress.GetDirectoryRevision())
-				require.Equal(c, c.getTerm().keeper.GetCluster().GetHeader().GetRevision(), progress.GetClusterRevision())
-			})
+	runSimulation(t, Config{}, func(c *testCluster) {
+		data, err := proto.Marshal(&seguepb.BucketProgress{
+			EndpointHashes: []uint64{5}, ClusterRevision: 99, DirectoryRevision: 99, LogEndSequences: []uint64{99},
 		})
-	}
+		require.NoError(c, err)
+		require.NoError(c, c.PutValue(c.ctx, node.BucketProgressValue, data))
+		c.startNodes(1, 2)
+		c.createCollection("items", 1)
+
+		progress := &seguepb.BucketProgress{}
+		data, err = c.GetValue(c.ctx, node.BucketProgressValue)
+		require.NoError(c, err)
+		require.NoError(c, proto.Unmarshal(data, progress))
+		require.Empty(c, progress.GetEndpointHashes(), "a node of d58eb88 skips its check at these endpoints")
+		require.Equal(c, []uint64{7, 7, 7, 7}, progress.GetLogEndSequences())
+		require.Equal(c, c.getTerm().mirror.GetDirectory().GetHeader().GetRevision(), progress.GetDirectoryRevision())
+		require.Equal(c, c.getTerm().keeper.GetCluster().GetHeader().GetRevision(), progress.GetClusterRevision())
+	})
 }
 
 func TestLeaderStoresTheCollectionRevisionsInEtcd(t *testing.T) {

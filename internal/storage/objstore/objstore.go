@@ -33,8 +33,6 @@ type PutOptions struct {
 type ObjectInfo struct {
 	Key       string
 	SizeBytes int64
-	// ModifiedUnixSeconds is on the clock of the store, or 0 if its listing has no time.
-	ModifiedUnixSeconds int64
 }
 
 // Store makes one attempt per call. A Put that fails with an error other than ErrPreconditionFailed

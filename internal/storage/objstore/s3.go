@@ -293,8 +293,7 @@ func (s *S3) List(ctx context.Context, prefix, startAfter string, limit int) ([]
 		}
 		for _, object := range page.Contents {
 			previousKey = aws.ToString(object.Key)
-			modifiedUnixSeconds := max(aws.ToTime(object.LastModified).Unix(), 0)
-			objects = append(objects, ObjectInfo{previousKey, aws.ToInt64(object.Size), modifiedUnixSeconds})
+			objects = append(objects, ObjectInfo{previousKey, aws.ToInt64(object.Size)})
 		}
 		if limit > 0 && len(objects) >= limit {
 			return objects[:limit], nil
