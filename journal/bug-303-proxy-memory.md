@@ -28,3 +28,28 @@ Responses that are being read count too: 8 concurrent REST readers of 80 MB each
 
 **Not reproduced.** The gRPC handlers have no `recover`, and got none. `FuzzInsert`, `FuzzSearch` and `FuzzSearchTemplate` found no
 panic in 15 s each.
+
+## Concurrent large results
+
+**Symptom.** 40 concurrent queries for 80 MB each ended a proxy that had 3 GiB.
+
+**Cause.** A read was charged for its answers only after they had arrived, and released when they were merged. But each answer exists in the receive buffer (which
+doubled to 128 MiB), the decoder, the merged rows, the message and its encoding, and the limit of 1 GiB of answers did not depend on the process's memory.
+
+| Option | Defect |
+| --- | --- |
+| Lower the limit of reads | Receive buffers are allocated before any limit applies, one for each query node. |
+| Charge the schema's `max_length` in advance | The usual 65,535 makes every page of titles a 100 MB read. |
+| Stop reading the connection until there is memory | Small searches share it. |
+| Refuse a response at its header | Reads that each hold some of their shards' responses refuse each other, and each retry runs on the nodes again. |
+| **Discard a response at its header, free the rest, wait for the whole size, and run again** | Chosen. It is the rule that query nodes have, and needs no new message. |
+
+The memory is held until the response is encoded. Unread responses now also take at most a fifth of the process's memory, and the parts of a split read and the
+tiers of an offset search count as such.
+
+**Result.** 40 such queries, through gRPC and through REST, are all answered: in 8.6 and 7.9 s at 3 GiB (peak 1,188 MiB), and in 13.0 and 11.2 s at 1 GiB (peak 651 MiB).
+One run each, on a busy host.
+
+**Tests.** `resultmemory_test.go`, which replaces the test of the refusal after arrival, and `TestFilterDiscardsLargeFramesWithoutBufferingThem`.
+
+**Cost.** A large read that finds no memory runs twice on the query nodes. A small one takes an uncontended mutex twice.

@@ -7,6 +7,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/segue-db/segue/internal/base/memory"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	maxMessageDepth     = 64
 	// minResponseCapacity has room for any response.
 	minResponseCapacity = 2 * MaxResponseBytes
+	// Unread responses take at most 1/responseMemoryDivisor of the process's memory, unless there is only one.
+	responseMemoryDivisor = 5
 )
 
 // byteCounter is a sum of reservations with a limit.
@@ -53,6 +57,7 @@ type MemoryBudget struct {
 	byteCounter
 	// responses counts the unread responses of reads. It is separate, so that a stalled reader refuses no write.
 	responses    byteCounter
+	monitor      memory.Monitor
 	javaRefusals refusalSeries
 	// OnOverload, if set before the first reservation, is called for each ErrUnavailable of a Reservation.
 	OnOverload func()
@@ -66,11 +71,11 @@ func NewMemoryBudget(capacityBytes int) *MemoryBudget {
 	}
 }
 
-func (b *MemoryBudget) reportOverload(counter *byteCounter, description string) error {
+func (b *MemoryBudget) reportOverload(limitBytes int64, description string) error {
 	if b.OnOverload != nil {
 		b.OnOverload()
 	}
-	return NewError(ErrUnavailable, "overload: the proxy is at its limit of %d bytes of %s", counter.capacity, description)
+	return NewError(ErrUnavailable, "overload: the proxy is at its limit of %d bytes of %s", limitBytes, description)
 }
 
 // GetUsedBytes returns the request memory of all reservations.
@@ -82,6 +87,8 @@ type Reservation struct {
 	size   int64
 	// expansionBytes is a part of size. responseBytes belongs to MemoryBudget.responses.
 	expansionBytes, responseBytes int64
+	// releaseResult is set by SetResultRelease.
+	releaseResult func()
 }
 
 // NewReservation returns an empty reservation.
@@ -96,7 +103,7 @@ func (r *Reservation) Grow(byteCount int) error {
 		return newInvalidError("the request needs %d bytes of memory when decoded, and the limit is %d; send smaller requests", size, limit)
 	}
 	if !r.budget.tryAddBytes(int64(byteCount), limit) {
-		return r.budget.reportOverload(&r.budget.byteCounter, "request memory")
+		return r.budget.reportOverload(r.budget.capacity, "request memory")
 	}
 	r.size = size
 	return nil
@@ -104,6 +111,7 @@ func (r *Reservation) Grow(byteCount int) error {
 
 // Release returns the memory to the budget.
 func (r *Reservation) Release() {
+	r.setResultRelease(nil)
 	r.budget.used.Add(-r.size)
 	if r.responseBytes > 0 {
 		r.budget.responses.used.Add(-r.responseBytes)

@@ -16,7 +16,7 @@ const countFieldName = "count(*)"
 
 // Query returns the rows that match a filter in ascending key order, or their count.
 func (s *Server) Query(ctx context.Context, request *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
-	response, err := callWithCurrentName(ctx, s, s.runQuery, request)
+	response, err := callWithCurrentName(withResultHolder(ctx, findReservation(ctx)), s, s.runQuery, request)
 	return admitResponse(ctx, response, err)
 }
 

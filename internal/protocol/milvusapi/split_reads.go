@@ -71,7 +71,7 @@ func (s *Server) queryRows(
 		next.Limit = min(next.Limit, options.Limit-rows.Len())
 		part, err := s.queryPart(ctx, collection, &next)
 		if err == nil {
-			err = output.appendPart(rows, part)
+			err = output.appendPart(ctx, rows, part)
 		}
 		if err != nil || part.Len() < next.Limit || rows.Len() == options.Limit {
 			return rows, err
@@ -124,7 +124,7 @@ func (s *Server) readHitRows(ctx context.Context, plan *searchPlan, hits SearchR
 				part.Rows, err = orderLikeHits(part, &keys, hits.Distances[firstRow:])
 			}
 			if err == nil {
-				err = plan.output.appendPart(rows, part.Rows)
+				err = plan.output.appendPart(ctx, rows, part.Rows)
 			}
 			if err != nil {
 				return nil, err
@@ -164,7 +164,7 @@ func (p *projection) newBatch(collection *Collection) column.Batch {
 }
 
 // appendPart appends the selected values of part to rows, unless the result then exceeds its limit.
-func (p *projection) appendPart(rows, part column.Batch) error {
+func (p *projection) appendPart(ctx context.Context, rows, part column.Batch) error {
 	totalBytes := 0
 	for index := range rows {
 		values := p.selectValues(part.Find(rows[index].FieldID))
@@ -173,7 +173,10 @@ func (p *projection) appendPart(rows, part column.Batch) error {
 		}
 		totalBytes += len(rows[index].Data)
 	}
-	return checkResultBytes(totalBytes, rows.Len())
+	if err := checkResultBytes(totalBytes, rows.Len()); err != nil {
+		return err
+	}
+	return findReservation(ctx).ReserveResponse(totalBytes)
 }
 
 // checkResultBytes accepts one row of any size, since a write can store a row above MaxResultBytes.

@@ -32,9 +32,10 @@ func TestUnreadResponseHoldsOnlyItsOwnMemory(t *testing.T) {
 	}
 	// Large responses may take 448 MiB.
 	hasNoUnreadResult := func() bool {
-		others := budget.NewReservation()
-		defer others.Release()
-		return others.ReserveResponse(milvusapi.MaxResponseBytes) == nil && others.ReserveResponse(192<<20) == nil
+		first, second := budget.NewReservation(), budget.NewReservation()
+		defer first.Release()
+		defer second.Release()
+		return first.ReserveResponse(milvusapi.MaxResponseBytes) == nil && second.ReserveResponse(192<<20) == nil
 	}
 
 	rows := strings.Repeat(fullRow+",", 2999) + fullRow

@@ -99,8 +99,11 @@ func (r *read) continueSearch() {
 // finishSearch releases r, and returns the caller that must be flushed.
 func (r *read) finishSearch(err error) milvusapi.SearchCaller {
 	var result milvusapi.SearchResult
-	caller := r.caller
-	r.finishRead(err, func(answers []*call) { result = mergeAnswers(&r.readPlan, answers) })
+	caller, results := r.caller, r.reader.results
+	unitCount := r.finishRead(err, func(answers []*call) { result = mergeAnswers(&r.readPlan, answers) })
 	caller.FinishSearch(result, err)
+	if unitCount > 0 {
+		results.units.Release(unitCount)
+	}
 	return caller
 }

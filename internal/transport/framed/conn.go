@@ -60,6 +60,9 @@ func (c *Conn) GetPeerFeatures() feature.Set { return c.peerFeatures }
 // GetSocket returns the TCP connection, for rawsocket.Poller.
 func (c *Conn) GetSocket() *rawsocket.Conn { return c.socket }
 
+// SetLargeFrameFilter must precede the first ReceiveFrames, which calls filter.
+func (c *Conn) SetLargeFrameFilter(filter LargeFrameFilter) { c.receiver.filter = filter }
+
 // ReceiveFrames waits for at least one frame and returns all that have arrived. They are valid until
 // the next call.
 func (c *Conn) ReceiveFrames() ([][]byte, error) {

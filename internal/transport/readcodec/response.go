@@ -62,6 +62,13 @@ func FindRequestID(encoded []byte) (requestID uint64, err error) {
 	return requestID, r.err
 }
 
+// ReadLeadingRequestID returns the request_id with which Response.AppendBinary begins, from a prefix of its output.
+func ReadLeadingRequestID(prefix []byte) (requestID uint64, isFound bool) {
+	r := fieldReader{rest: prefix}
+	isFound = r.readField() && r.tag == 1<<3|varintType
+	return r.value, isFound
+}
+
 // ResponseDecoder keeps the memory of one decoded response for the next.
 type ResponseDecoder struct {
 	Response seguepb.ReadResponse
