@@ -39,6 +39,15 @@ func TestNodesWithAMistakenIdentityAreRefused(t *testing.T) {
 	items.checkRows()
 }
 
+// readIdentity returns what a call to an internal port must name.
+func (c *testCluster) readIdentity() *clusterid.Identity {
+	cluster, err := catalog.New(c.store).ReadCluster(c.ctx)
+	require.NoError(c.t, err)
+	identity := &clusterid.Identity{}
+	identity.AddEtcd(cluster.GetClusterId(), cluster.GetEtcdId())
+	return identity
+}
+
 func (c *testCluster) requireNodesToRefuseAnotherCluster() {
 	var other clusterid.Identity
 	other.AddEtcd("staging", "etcd")

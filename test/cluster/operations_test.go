@@ -139,7 +139,8 @@ func TestEachKindOfTokenRotatesWithRollingRestarts(t *testing.T) {
 		require.Equal(t, expected, status.Code(err), "application token: %v", err)
 		for kind, address := range map[string]string{"operator": state.Endpoint, "node": state.Nodes[0].Address} {
 			// The token is checked first, so an accepted one gets the error of the unknown method.
-			err := c.dial(address, tokens[kind], files).Invoke(c.ctx, "/segue.Admin/Unknown", &seguepb.GetStatusRequest{}, &seguepb.ClusterStatus{})
+			connection := c.dial(address, tokens[kind], files, c.readIdentity().GetDialOption())
+			err := connection.Invoke(c.ctx, "/segue.Admin/Unknown", &seguepb.GetStatusRequest{}, &seguepb.ClusterStatus{})
 			require.Equal(t, cmp.Or(expected, codes.Unimplemented), status.Code(err), "%s token: %v", kind, err)
 		}
 	}

@@ -127,10 +127,12 @@ func (c *secureCluster) checkInternalPorts() {
 			c.requireRefusal(c.dial(node.Address, token, files), "segue.", codes.Unauthenticated)
 		}
 		for _, withoutCertificate := range []security.TLSFiles{{}, {CAFile: files.CAFile}} {
-			c.requireRefusal(c.dial(node.Address, c.nodeToken, withoutCertificate), "segue.Admin", codes.Unavailable)
+			connection := c.dial(node.Address, c.nodeToken, withoutCertificate, c.readIdentity().GetDialOption())
+			c.requireRefusal(connection, "segue.Admin", codes.Unavailable)
 		}
 	}
-	_, err := seguepb.NewAdminClient(c.dial(c.findLeader().Address, c.nodeToken, files)).GetStatus(c.ctx, &seguepb.GetStatusRequest{})
+	connection := c.dial(c.findLeader().Address, c.nodeToken, files, c.readIdentity().GetDialOption())
+	_, err := seguepb.NewAdminClient(connection).GetStatus(c.ctx, &seguepb.GetStatusRequest{})
 	require.NoError(c.t, err)
 }
 
@@ -140,7 +142,8 @@ func (c *secureCluster) checkReadConnections() {
 	dialReads := func(tokens []string, files security.TLSFiles) error {
 		policy, err := security.NewPolicy(security.Config{NodeTokens: tokens, NodeTLS: files})
 		require.NoError(c.t, err)
-		connection, err := framed.Dialer{Security: policy}.Dial(c.ctx, c.readState().ListRole(localcluster.RoleQuery)[0].Address)
+		dialer := framed.Dialer{Security: policy, Cluster: c.readIdentity()}
+		connection, err := dialer.Dial(c.ctx, c.readState().ListRole(localcluster.RoleQuery)[0].Address)
 		if err == nil {
 			connection.Close()
 		}

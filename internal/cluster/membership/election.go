@@ -3,11 +3,14 @@ package membership
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/model/feature"
 )
 
 const (
@@ -25,7 +28,7 @@ const (
 // Campaign waits until the coordinator at address is elected, or ctx ends. The returned context ends
 // when another coordinator is seen to be elected. It does not end while etcd is merely unreachable, so
 // the leader must also stop when the bucket shows a later epoch; safety rests on that epoch alone.
-// resign lets a standby be elected at once, and must be called.
+// resign lets a standby be elected at once, and must be called. A leader that lacks feature.Baseline is deposed.
 func (c *Client) Campaign(ctx context.Context, address string) (term context.Context, resign func(), err error) {
 	term, cancel := context.WithCancel(ctx)
 	elected, finished := make(chan struct{}), make(chan struct{})
@@ -51,7 +54,7 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 	isLeader := false
 	for {
 		if granted, err := c.grantLease(ctx, leaderTTLSeconds, heartbeatInterval); err == nil {
-			isSuperseded, silentCount := false, 0
+			isSuperseded, silentCount, supportedLease := false, 0, clientv3.NoLease
 			for {
 				holder, holderLease, err := c.putIfAbsent(
 					granted.ctx, c.getExpectedID(), leaderKey, []byte(address), granted.id)
@@ -67,6 +70,16 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 				isSuperseded = err == nil && isLeader && string(holder) != address
 				if isSuperseded {
 					break
+				}
+				if err == nil && holderLease != supportedLease {
+					if node := c.findLatestNode(granted.ctx, string(holder)); feature.HasBaseline(node) {
+						supportedLease = holderLease
+					} else if node != nil {
+						c.logger.Warn("the leader runs an unsupported release; revoking its lease", "node_id", node.GetId())
+						if c.revokeLease(granted.ctx, holderLease) {
+							continue
+						}
+					}
 				}
 				if silentCount++; err != nil || !c.isLeaseSilent(granted.ctx, holderLease) {
 					silentCount = 0
@@ -88,6 +101,17 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 			return
 		}
 	}
+}
+
+// findLatestNode returns the last registration with address, or nil if there is none or etcd does not answer.
+func (c *Client) findLatestNode(ctx context.Context, address string) *seguepb.NodeRegistration {
+	nodes, _ := c.ListNodesInRegistrationOrder(ctx)
+	for _, node := range slices.Backward(nodes) {
+		if node.GetAddress() == address {
+			return node
+		}
+	}
+	return nil
 }
 
 // isLeaseSilent reports whether a lease was last renewed more than 1 s ago. etcd rounds TTL down to seconds.

@@ -219,8 +219,10 @@ func (c *Client) renewLease(ctx context.Context, id clientv3.LeaseID, ttl, inter
 	}
 }
 
-func (c *Client) revokeLease(ctx context.Context, id clientv3.LeaseID) {
+// revokeLease reports whether etcd has confirmed the revocation. Otherwise the lease expires.
+func (c *Client) revokeLease(ctx context.Context, id clientv3.LeaseID) bool {
 	ctx, cancel := context.WithTimeout(ctx, retryDelay)
 	defer cancel()
-	_, _ = c.etcd.Revoke(ctx, id) // Otherwise the lease expires.
+	_, err := c.etcd.Revoke(ctx, id)
+	return err == nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/emulatortest"
+	"github.com/segue-db/segue/internal/model/feature"
 )
 
 const (
@@ -61,7 +62,8 @@ func startNode(t *testing.T, client *Client, incarnation uint64) *registeredNode
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
-		node.result <- client.KeepRegistered(ctx, &seguepb.NodeRegistration{Id: "query-1", Incarnation: incarnation}, RegistrationHooks{
+		registration := &seguepb.NodeRegistration{Id: "query-1", Incarnation: incarnation, Features: uint64(feature.Baseline)}
+		node.result <- client.KeepRegistered(ctx, registration, RegistrationHooks{
 			Check: func(ctx context.Context) error {
 				node.checks <- struct{}{}
 				select {

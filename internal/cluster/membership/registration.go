@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/model/feature"
 )
 
 const (
@@ -96,13 +98,19 @@ func (c *Client) putRegistration(granted *lease, node *seguepb.NodeRegistration,
 	return err
 }
 
-// ListNodes reads every registration linearizably. A restarted node can appear once per incarnation
-// for a few seconds.
+// ListNodes reads the registrations linearizably. A restarted node can appear once per incarnation for a few seconds.
+// It omits the nodes that lack feature.Baseline: they get no work, so nothing must wait for them.
 func (c *Client) ListNodes(ctx context.Context) ([]*seguepb.NodeRegistration, error) {
-	return c.listNodes(ctx, clientv3.SortByKey)
+	nodes, err := c.listNodes(ctx, clientv3.SortByKey)
+	return RemoveUnsupported(nodes), err
 }
 
-// ListNodesInRegistrationOrder is ListNodes with the earliest registration first.
+// RemoveUnsupported removes the nodes that lack feature.Baseline from nodes, in place.
+func RemoveUnsupported(nodes []*seguepb.NodeRegistration) []*seguepb.NodeRegistration {
+	return slices.DeleteFunc(nodes, func(node *seguepb.NodeRegistration) bool { return !feature.HasBaseline(node) })
+}
+
+// ListNodesInRegistrationOrder reads every registration linearizably, and returns the earliest first.
 func (c *Client) ListNodesInRegistrationOrder(ctx context.Context) ([]*seguepb.NodeRegistration, error) {
 	return c.listNodes(ctx, clientv3.SortByCreateRevision)
 }

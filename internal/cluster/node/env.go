@@ -87,10 +87,12 @@ type Env struct {
 	// Log has each directive's log assignments before the components receive the directive.
 	Log *wal.Client
 
-	changes        chan struct{}
-	directive      atomic.Pointer[seguepb.NodeDirective]
-	leader         atomic.Pointer[leader]
-	drainRequested atomic.Bool
+	// checksLeaderRelease is false in a test whose leader has no Peer service.
+	checksLeaderRelease bool
+	changes             chan struct{}
+	directive           atomic.Pointer[seguepb.NodeDirective]
+	leader              atomic.Pointer[leader]
+	drainRequested      atomic.Bool
 	// leaderMutex serializes the changes of leader and of leaderContactTime.
 	leaderMutex sync.Mutex
 	// directiveSender describes the coordinator that sent directive.

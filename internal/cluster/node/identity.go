@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/cluster/membership"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -58,10 +58,6 @@ func (p *process) connectPeer(peer *seguepb.NodeRegistration) seguepb.PeerClient
 	return seguepb.NewPeerClient(p.env.Peers.GetTransientConnection(peer.GetAddress()))
 }
 
-func hasPeerService(node *seguepb.NodeRegistration) bool {
-	return feature.Set(node.GetFeatures()).Contains(feature.PeerService)
-}
-
 // checkIdentity runs after each registration. Once the node serves, its bucket needs no further proof.
 func (p *process) checkIdentity(ctx context.Context) error {
 	isServing := p.isServing()
@@ -75,12 +71,16 @@ func (p *process) checkIdentity(ctx context.Context) error {
 		}
 		// A predecessor at this process's address has exited, and so has one at that of a later process.
 		earlier = removeReplaced(earlier, append(later, p.env.Registration))
+		// After a loss of etcd's data, running nodes can register later than a starting one.
+		later = slices.DeleteFunc(later, func(node *seguepb.NodeRegistration) bool { return !node.GetGateChecked() })
+		others := slices.Concat(earlier, later)
+		if err := p.checkReleases(ctx, others); err != nil {
+			return err
+		}
 		if err := p.checkPredecessors(ctx, earlier); err != nil {
 			return err
 		}
-		// After a loss of etcd's data, running nodes can register later than a starting one.
-		later = slices.DeleteFunc(later, func(node *seguepb.NodeRegistration) bool { return !node.GetGateChecked() })
-		return p.checkBucket(ctx, slices.Concat(earlier, later))
+		return p.checkBucket(ctx, membership.RemoveUnsupported(others))
 	})
 }
 
@@ -134,12 +134,8 @@ func (p *process) checkPredecessor(ctx context.Context, node *seguepb.NodeRegist
 	}
 	defer connection.Close()
 	response, err := seguepb.NewPeerClient(connection).GetIncarnation(ctx, &seguepb.GetIncarnationRequest{})
-	isRunning := err == nil && response.GetIncarnation() == node.GetIncarnation()
-	if !hasPeerService(node) {
-		isRunning = status.Code(err) == codes.Unimplemented
-	}
 	switch {
-	case isRunning:
+	case err == nil && response.GetIncarnation() == node.GetIncarnation():
 		return fmt.Errorf("%w: the running node at %s has the ID %q; give each node its own --id",
 			ErrDuplicateID, node.GetAddress(), node.GetId())
 	case status.Code(err) == codes.DeadlineExceeded:

@@ -95,7 +95,7 @@ func (f *fixture) keepPeerRegistered(
 	return listener
 }
 
-// servePeer serves the Peer service on store. If store is nil, it serves none, like the first release.
+// servePeer serves the Peer service on store. If store is nil, it serves none, like fe14de3.
 func servePeer(t *testing.T, listener net.Listener, store objstore.Store) {
 	server := NewServer()
 	if store != nil {
@@ -125,28 +125,22 @@ func TestNodesThatStartTogetherConfirmEachOtherAndRefuseADuplicateIDOrCacheDirec
 	}
 }
 
-func TestARunningNodeOfTheFirstReleaseKeepsItsID(t *testing.T) {
-	f := newFixture(t)
-	servePeer(t, f.registerPeer(f.config.ID, 0), nil)
-	f.requireRefusal(ErrDuplicateID, `has the ID "query-1"`)
-}
-
 // The registrations never expire, so a node that waited for one would not start.
 func TestARestartedNodeDoesNotWaitForTheRegistrationsOfDeadProcesses(t *testing.T) {
 	f := newFixture(t)
-	closed := f.registerPeer(f.config.ID, feature.PeerService)
+	closed := f.registerPeer(f.config.ID, feature.Baseline)
 	require.NoError(t, closed.Close())
-	servePeer(t, f.registerPeer(f.config.ID, feature.PeerService), objstore.NewMemory())
-	f.config.AdvertiseAddress = f.registerPeer("previous-user-of-the-address", feature.PeerService).Addr().String()
+	servePeer(t, f.registerPeer(f.config.ID, feature.Baseline), objstore.NewMemory())
+	f.config.AdvertiseAddress = f.registerPeer("previous-user-of-the-address", feature.Baseline).Addr().String()
 	f.startNode()
 	f.waitForStart()
 }
 
 func TestAWitnessOnAnotherBucketRefusesTheNodeWhileTheOthersArePaused(t *testing.T) {
 	f := newFixture(t)
-	f.registerPeer("paused-1", feature.PeerService)
-	f.registerPeer("paused-2", feature.PeerService)
-	servePeer(t, f.registerPeer("witness", feature.PeerService), objstore.NewMemory())
+	f.registerPeer("paused-1", feature.Baseline)
+	f.registerPeer("paused-2", feature.Baseline)
+	servePeer(t, f.registerPeer("witness", feature.Baseline), objstore.NewMemory())
 	f.requireRefusal(ErrBucketCopy, "node witness does not find")
 	storedName, err := f.registry.GetValue(t.Context(), bucketNameValue)
 	require.NoError(t, err)
@@ -157,16 +151,6 @@ func TestTheOnlyNodeNeedsTheBucketNameThatEtcdHas(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.registry.PutValue(t.Context(), bucketNameValue, []byte("original")))
 	f.requireRefusal(ErrBucketCopy, `--s3-bucket is "segue", and this etcd's nodes have used "original"`)
-}
-
-func TestANodeJoinsNodesOfTheFirstReleaseWithoutStoringItsBucketName(t *testing.T) {
-	f := newFixture(t)
-	servePeer(t, f.registerPeer("released", 0), nil)
-	f.startNode()
-	f.waitForStart()
-	storedName, err := f.registry.GetValue(t.Context(), bucketNameValue)
-	require.NoError(t, err)
-	require.Nil(t, storedName)
 }
 
 func TestANodeDoesNotFollowItsBucketAndEtcdToAnotherCluster(t *testing.T) {
@@ -213,6 +197,6 @@ func TestStartingWitnessDoesNotAdmitACopyOfTheBucket(t *testing.T) {
 	// The witness uses the same copy, and exits at its own check.
 	witnessContext, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	servePeer(t, f.keepPeerRegistered(witnessContext, "witness", feature.PeerService, true), store)
+	servePeer(t, f.keepPeerRegistered(witnessContext, "witness", feature.Baseline, true), store)
 	f.requireRefusal(ErrBucketCopy, `it has the object "bucket-names/original"`)
 }

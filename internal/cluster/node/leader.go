@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,8 @@ type leader struct {
 	// ctx ends when the node learns of a successor.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// isSupported is set while the session is open, which checkLeaderRelease has preceded.
+	isSupported atomic.Bool
 }
 
 // ReplaceLeader reports whether address is a new leader. It keeps the last address while there is none,
@@ -41,10 +44,7 @@ func (e *Env) ReplaceLeader(address string) bool {
 // stopped leading. A unary call fails with UNAVAILABLE as soon as a successor is elected. Callers retry
 // UNAVAILABLE with a new call of this method.
 func (e *Env) GetLeaderConnection() (grpc.ClientConnInterface, error) {
-	return e.connectLeader(e.leader.Load())
-}
-
-func (e *Env) connectLeader(current *leader) (grpc.ClientConnInterface, error) {
+	current := e.leader.Load()
 	if current == nil {
 		return nil, ErrNoLeader
 	}
@@ -52,21 +52,28 @@ func (e *Env) connectLeader(current *leader) (grpc.ClientConnInterface, error) {
 	if err != nil {
 		return nil, err
 	}
-	return leaderConnection{connection, current}, nil
+	return leaderConnection{connection, current, e.checksLeaderRelease}, nil
 }
 
 // leaderConnection cancels the calls to a replaced leader. If that process is paused, they would
-// otherwise wait for the connection's keepalive timeout.
+// otherwise wait for the connection's keepalive timeout. It sends no call to a leader of an unsupported release.
 type leaderConnection struct {
 	grpc.ClientConnInterface
-	leader *leader
+	leader        *leader
+	checksRelease bool
 }
 
 func (c leaderConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.leader.ctx, cancel)()
-	err := c.ClientConnInterface.Invoke(callContext, method, request, response, options...)
+	var err error
+	if c.checksRelease && !c.leader.isSupported.Load() {
+		err = checkLeaderRelease(callContext, c.ClientConnInterface)
+	}
+	if err == nil {
+		err = c.ClientConnInterface.Invoke(callContext, method, request, response, options...)
+	}
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil && c.leader.ctx.Err() != nil {
 		return status.Errorf(codes.Unavailable, "the coordinator at %s no longer leads", c.leader.address)
 	}

@@ -15,15 +15,12 @@ import (
 
 // A paused process and a dead host are both silent, so only a later event decides whether the node starts.
 func TestTheDuplicateOfAPausedNodeDoesNotStart(t *testing.T) {
-	for event, features := range map[string]feature.Set{
-		"it resumes": feature.PeerService, "it resumes in the first release": 0, "it exits": 0,
-		"its registration expires": feature.PeerService,
-	} {
+	for _, event := range []string{"it resumes", "it exits", "its registration expires"} {
 		t.Run(event, func(t *testing.T) {
 			f := newFixture(t)
 			registrationContext, endRegistration := context.WithCancel(t.Context())
 			defer endRegistration()
-			listener := f.registerPeerUntil(registrationContext, f.config.ID, features)
+			listener := f.registerPeerUntil(registrationContext, f.config.ID, feature.Baseline)
 			f.startNode()
 			require.Eventually(t, func() bool {
 				nodes, _ := f.registry.ListNodes(t.Context())
@@ -40,10 +37,6 @@ func TestTheDuplicateOfAPausedNodeDoesNotStart(t *testing.T) {
 				seguepb.RegisterPeerServer(server, peerService{env: &Env{Registration: nodes[0]}})
 				defer server.Stop()
 				go func() { _ = server.Serve(listener) }()
-				require.ErrorIs(t, f.waitForExit(), ErrDuplicateID)
-				f.requireNotStarted()
-			case "it resumes in the first release":
-				servePeer(t, listener, nil)
 				require.ErrorIs(t, f.waitForExit(), ErrDuplicateID)
 				f.requireNotStarted()
 			case "it exits":

@@ -165,7 +165,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 			CoreCount: uint32(runtime.GOMAXPROCS(0)), Features: uint64(feature.GetSupported()),
 		},
 		Logger: logger, Metrics: metrics, HTTP: http.NewServeMux(), Store: p.store, Catalog: catalog.New(p.store),
-		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1),
+		Codecs: config.Codecs, Security: config.Security, changes: make(chan struct{}, 1), checksLeaderRelease: true,
 		Peers: NewPeers(append(config.Security.GetNodeDialOptions(),
 			identity.GetDialOption(), grpc.WithContextDialer(dial.dialRawSocket))...),
 	}

@@ -26,7 +26,7 @@ func refuseUnknownFields(
 }
 
 // refuseUnservedMethod answers UNAVAILABLE for a method of another role, whose node may have had this address.
-// Callers take UNIMPLEMENTED for an earlier release, and do not retry.
+// Callers take UNIMPLEMENTED for a release without the method, and do not retry.
 func refuseUnservedMethod(_ any, stream grpc.ServerStream) error {
 	method, _ := grpc.MethodFromServerStream(stream)
 	name := protoreflect.FullName(strings.ReplaceAll(strings.TrimPrefix(method, "/"), "/", "."))

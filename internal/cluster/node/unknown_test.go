@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/transport/clusterid"
 )
 
 func TestCallWithAnUnknownFieldOrFieldTypeDoesNotReachItsHandler(t *testing.T) {
@@ -45,7 +46,11 @@ func TestMethodOfAnotherRoleIsUnavailable(t *testing.T) {
 	f.waitForStart()
 	nodes, err := f.registry.ListNodes(t.Context())
 	require.NoError(t, err)
-	peers := NewPeers()
+	cluster, err := f.bucket.ReadCluster(t.Context())
+	require.NoError(t, err)
+	var identity clusterid.Identity
+	identity.AddEtcd(cluster.GetClusterId(), cluster.GetEtcdId())
+	peers := NewPeers(identity.GetDialOption())
 	defer peers.Close()
 	connection, err := peers.GetConnection(nodes[0].GetAddress())
 	require.NoError(t, err)

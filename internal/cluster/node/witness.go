@@ -35,9 +35,6 @@ func (p *process) checkBucket(ctx context.Context, others []*seguepb.NodeRegistr
 		err = objstore.RunProbe(ctx, p.store, func(ctx context.Context, key string) error {
 			return p.confirmProbe(ctx, key, witnesses)
 		})
-	} else if len(others) > 0 {
-		// Nodes of the first release cannot be asked, and an unproven name must not be stored.
-		return nil
 	}
 	if err != nil {
 		return err
@@ -83,9 +80,9 @@ func (p *process) restoreBucketName(ctx context.Context) (err error) {
 func selectWitnesses(others []*seguepb.NodeRegistration) []*seguepb.NodeRegistration {
 	var starting, checked []*seguepb.NodeRegistration
 	for _, node := range others {
-		if hasPeerService(node) && node.GetGateChecked() {
+		if node.GetGateChecked() {
 			checked = append(checked, node)
-		} else if hasPeerService(node) {
+		} else {
 			starting = append(starting, node)
 		}
 	}

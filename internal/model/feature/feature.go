@@ -6,9 +6,11 @@ package feature
 import (
 	"fmt"
 	"strings"
+
+	"github.com/segue-db/segue/api/seguepb"
 )
 
-// Set has one bit for each feature. The first release has none.
+// Set has one bit for each feature.
 type Set uint64
 
 // The features. Nodes exchange the bits: append, and never reuse one.
@@ -29,7 +31,19 @@ const (
 	Float64Ranking
 	// SearchEffort is the field Search.effort.
 	SearchEffort
+	// BaselineCheck is the refusal to run beside a node that lacks Baseline.
+	BaselineCheck
 )
+
+// Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
+// behaviour by these bits, so handshakes and requests carry them.
+const Baseline = StrictDecoding | ExactNumbers | PeerService | IterationViews | ReadCancellation | IterationRestore |
+	Float64Ranking
+
+// HasBaseline reports whether node may run beside this binary.
+func HasBaseline(node *seguepb.NodeRegistration) bool {
+	return Set(node.GetFeatures()).Contains(Baseline)
+}
 
 // definitions has a row for each feature that this binary supports.
 var definitions = []struct {
@@ -47,6 +61,7 @@ var definitions = []struct {
 	{IterationRestore, "iteration_restore", 0},
 	{Float64Ranking, "float64_ranking", 0},
 	{SearchEffort, "search_effort", 0},
+	{BaselineCheck, "baseline_check", 0},
 }
 
 // GetSupported returns the features of this binary.

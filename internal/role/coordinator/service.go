@@ -11,6 +11,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -26,6 +27,9 @@ func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
 	}
 	if first.GetRegistration().GetId() == "" {
 		return status.Error(codes.InvalidArgument, "the first report has no node ID")
+	}
+	if !feature.HasBaseline(first.GetRegistration()) {
+		return c.excludeNode(stream, first.GetRegistration())
 	}
 	session := t.scheduler.openSession(first.GetRegistration())
 	syncutil.Notify(t.scheduler.listingRequested)

@@ -23,6 +23,7 @@ import (
 	"github.com/segue-db/segue/internal/control/placement"
 	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -197,7 +198,7 @@ func newRegistration(id string, generation format.Generation, capabilities ...st
 	}
 	return &seguepb.NodeRegistration{
 		Id: id, Address: id, CoreCount: 10, Role: capabilities[0], Generation: generation, Capabilities: capabilities,
-		ReadVersions: ranges, WriteVersions: ranges, GateChecked: true,
+		ReadVersions: ranges, WriteVersions: ranges, GateChecked: true, Features: uint64(feature.Baseline),
 	}
 }
 

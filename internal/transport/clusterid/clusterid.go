@@ -3,7 +3,9 @@
 package clusterid
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +16,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/segue-db/segue/api/seguepb"
 )
 
 const (
@@ -58,11 +62,14 @@ func parseName(name string) (clusterID string, etcdIDs []string) {
 	return clusterID, strings.FieldsFunc(list, func(character rune) bool { return character == ',' })
 }
 
-// CheckCaller returns an error if callerName is that of another cluster. The first release sends no name.
+// CheckCaller returns an error if callerName is that of another cluster, or is empty.
 func (i *Identity) CheckCaller(callerName string) error {
 	name := i.GetName()
-	if callerName == name || callerName == "" {
+	if callerName == name {
 		return nil
+	}
+	if callerName == "" {
+		return errors.New("the caller names no cluster, so it is not a node of a supported release")
 	}
 	clusterID, etcdIDs := parseName(name)
 	callerClusterID, callerEtcdIDs := parseName(callerName)
@@ -93,11 +100,13 @@ func (i *Identity) GetServerOptions() []grpc.ServerOption {
 	}
 }
 
+func getCallerName(ctx context.Context) string {
+	return cmp.Or(metadata.ValueFromIncomingContext(ctx, metadataKey)...)
+}
+
 func (i *Identity) checkMetadata(ctx context.Context) error {
-	for _, callerName := range metadata.ValueFromIncomingContext(ctx, metadataKey) {
-		if err := i.CheckCaller(callerName); err != nil {
-			return status.Error(codes.Unavailable, err.Error())
-		}
+	if err := i.CheckCaller(getCallerName(ctx)); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
 	}
 	return nil
 }
@@ -112,9 +121,11 @@ func (i *Identity) interceptCall(
 }
 
 func (i *Identity) interceptStream(
-	service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler,
+	service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
 ) error {
-	if err := i.checkMetadata(stream.Context()); err != nil {
+	// The leader answers the Sync stream of a caller without a name by excluding that caller.
+	err := i.checkMetadata(stream.Context())
+	if err != nil && (info.FullMethod != seguepb.Coordinator_Sync_FullMethodName || getCallerName(stream.Context()) != "") {
 		return err
 	}
 	return handle(service, stream)

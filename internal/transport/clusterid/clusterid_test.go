@@ -37,7 +37,7 @@ func TestCallsAndStreamsOfAnotherClusterAreUnavailable(t *testing.T) {
 		"the same cluster":           {newIdentity("production", "lost", "current").GetDialOption(), codes.OK},
 		"a node of the lost etcd":    {newIdentity("production", "lost").GetDialOption(), codes.OK},
 		"a node of the current etcd": {newIdentity("production", "current").GetDialOption(), codes.OK},
-		"the first release":          {grpc.EmptyDialOption{}, codes.OK},
+		"a caller without a name":    {grpc.EmptyDialOption{}, codes.Unavailable},
 		"another cluster":            {newIdentity("staging", "current").GetDialOption(), codes.Unavailable},
 		"a cluster on a bucket copy": {newIdentity("production", "other").GetDialOption(), codes.Unavailable},
 	} {

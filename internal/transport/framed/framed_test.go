@@ -154,11 +154,11 @@ func TestConnectionOfAnotherClusterIsRefused(t *testing.T) {
 	_, err = Dialer{Cluster: &staging}.Dial(t.Context(), listener.Addr().String())
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorContains(t, err, "the caller is in cluster staging")
-	for _, cluster := range []*clusterid.Identity{&production, nil} {
-		connection, err := Dialer{Cluster: cluster}.Dial(t.Context(), listener.Addr().String())
-		require.NoError(t, err)
-		connection.Close()
-	}
+	_, err = Dialer{}.Dial(t.Context(), listener.Addr().String())
+	require.ErrorContains(t, err, "the caller names no cluster")
+	connection, err := Dialer{Cluster: &production}.Dial(t.Context(), listener.Addr().String())
+	require.NoError(t, err)
+	connection.Close()
 }
 
 func TestOtherProtocolsKeepTheirFirstByteAndCloseEndsFramedConnections(t *testing.T) {
