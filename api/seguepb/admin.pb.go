@@ -1017,8 +1017,6 @@ type ClusterStatus struct {
 	UnderReplicatedShardCount     uint32 `protobuf:"varint,9,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
 	ConversionPaused              bool   `protobuf:"varint,10,opt,name=conversion_paused,json=conversionPaused,proto3" json:"conversion_paused,omitempty"`
 	ConversionLimitBytesPerSecond uint64 `protobuf:"varint,11,opt,name=conversion_limit_bytes_per_second,json=conversionLimitBytesPerSecond,proto3" json:"conversion_limit_bytes_per_second,omitempty"`
-	// The logs that refuse writes for lagging replicas.
-	RefusingLogCount uint32 `protobuf:"varint,12,opt,name=refusing_log_count,json=refusingLogCount,proto3" json:"refusing_log_count,omitempty"`
 	// The names of the collections that refuse writes for compaction debt or lagging replicas.
 	OverloadedCollections []string `protobuf:"bytes,25,rep,name=overloaded_collections,json=overloadedCollections,proto3" json:"overloaded_collections,omitempty"`
 	// The shards with fewer serving replicas than configured, also for a lack of query nodes.
@@ -1135,13 +1133,6 @@ func (x *ClusterStatus) GetConversionLimitBytesPerSecond() uint64 {
 	return 0
 }
 
-func (x *ClusterStatus) GetRefusingLogCount() uint32 {
-	if x != nil {
-		return x.RefusingLogCount
-	}
-	return 0
-}
-
 func (x *ClusterStatus) GetOverloadedCollections() []string {
 	if x != nil {
 		return x.OverloadedCollections
@@ -1244,7 +1235,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13BytesByVersionEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8c\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1258,11 +1249,10 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x1cunder_replicated_shard_count\x18\t \x01(\rR\x19underReplicatedShardCount\x12+\n" +
 	"\x11conversion_paused\x18\n" +
 	" \x01(\bR\x10conversionPaused\x12H\n" +
-	"!conversion_limit_bytes_per_second\x18\v \x01(\x04R\x1dconversionLimitBytesPerSecond\x12,\n" +
-	"\x12refusing_log_count\x18\f \x01(\rR\x10refusingLogCount\x125\n" +
+	"!conversion_limit_bytes_per_second\x18\v \x01(\x04R\x1dconversionLimitBytesPerSecond\x125\n" +
 	"\x16overloaded_collections\x18\x19 \x03(\tR\x15overloadedCollections\x124\n" +
 	"\x16incomplete_shard_count\x18\x1a \x01(\rR\x14incompleteShardCount\x12'\n" +
-	"\adamages\x18\x14 \x03(\v2\r.segue.DamageR\adamages2\xeb\x06\n" +
+	"\adamages\x18\x14 \x03(\v2\r.segue.DamageR\adamagesJ\x04\b\f\x10\r2\xeb\x06\n" +
 	"\x05Admin\x12:\n" +
 	"\tGetStatus\x12\x17.segue.GetStatusRequest\x1a\x14.segue.ClusterStatus\x12F\n" +
 	"\x0fFinalizeUpgrade\x12\x1d.segue.FinalizeUpgradeRequest\x1a\x14.segue.ClusterStatus\x12B\n" +

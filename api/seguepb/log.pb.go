@@ -1347,8 +1347,6 @@ type LogAssignment struct {
 	OwnerAddress string `protobuf:"bytes,3,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
 	// Only in the owner's directive: one entry for each shard of the log.
 	Shards []*ShardLogState `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	// Only in the owner's directive: every replica of one of the shards lags, and a proxy of the first release runs.
-	RefuseWrites bool `protobuf:"varint,5,opt,name=refuse_writes,json=refuseWrites,proto3" json:"refuse_writes,omitempty"`
 	// Only in the owner's directive: the coordinator cannot reach the previous owner, so it will not release.
 	PreviousOwnerDown bool `protobuf:"varint,6,opt,name=previous_owner_down,json=previousOwnerDown,proto3" json:"previous_owner_down,omitempty"`
 	// Only in the owner's directive: an end that an owner has reported.
@@ -1413,13 +1411,6 @@ func (x *LogAssignment) GetShards() []*ShardLogState {
 		return x.Shards
 	}
 	return nil
-}
-
-func (x *LogAssignment) GetRefuseWrites() bool {
-	if x != nil {
-		return x.RefuseWrites
-	}
-	return false
 }
 
 func (x *LogAssignment) GetPreviousOwnerDown() bool {
@@ -1937,16 +1928,15 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"data_sizes\x18\n" +
 	" \x03(\rR\tdataSizes\x12\x1b\n" +
 	"\tdata_part\x18\v \x01(\fR\bdataPart\x12%\n" +
-	"\x0efence_sequence\x18\f \x01(\x04R\rfenceSequence\"\x8e\x02\n" +
+	"\x0efence_sequence\x18\f \x01(\x04R\rfenceSequence\"\xef\x01\n" +
 	"\rLogAssignment\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\tR\aownerId\x12#\n" +
 	"\rowner_address\x18\x03 \x01(\tR\fownerAddress\x12,\n" +
-	"\x06shards\x18\x04 \x03(\v2\x14.segue.ShardLogStateR\x06shards\x12#\n" +
-	"\rrefuse_writes\x18\x05 \x01(\bR\frefuseWrites\x12.\n" +
+	"\x06shards\x18\x04 \x03(\v2\x14.segue.ShardLogStateR\x06shards\x12.\n" +
 	"\x13previous_owner_down\x18\x06 \x01(\bR\x11previousOwnerDown\x12(\n" +
 	"\x10min_end_sequence\x18\n" +
-	" \x01(\x04R\x0eminEndSequence\"\xee\x01\n" +
+	" \x01(\x04R\x0eminEndSequenceJ\x04\b\x05\x10\x06\"\xee\x01\n" +
 	"\rShardLogState\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12&\n" +

@@ -41,7 +41,7 @@ groups:
           summary: "{{ $labels.instance }} refuses requests at its --max-request-memory-bytes."
       # A refusal ends with each merge and may then return, so the rule tests its share of the time.
       - alert: SegueWritesRefused
-        expr: avg_over_time((max({__name__=~"segue_(logs|collections)_refusing_writes"}) > bool 0)[10m:15s]) > 0.1
+        expr: avg_over_time((max(segue_collections_refusing_writes) > bool 0)[10m:15s]) > 0.1
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -42,7 +42,7 @@ tests:
   - name: recurring write refusals alert, and a single short one does not
     interval: 15s
     input_series:
-      - {series: segue_logs_refusing_writes, values: 0x39 2x1 0x77 1x3 0x7 1x3 0x7 1x3 0x7 1x3 0x7 1x3 0x7}
+      - {series: segue_collections_refusing_writes, values: 0x39 2x1 0x77 1x3 0x7 1x3 0x7 1x3 0x7 1x3 0x7 1x3 0x7}
     alert_rule_test:
       - {alertname: SegueWritesRefused, eval_time: 18m, exp_alerts: []}
       - alertname: SegueWritesRefused
@@ -77,7 +77,6 @@ tests:
   - name: compaction debt alerts like a lagging replica
     interval: 1m
     input_series:
-      - {series: segue_logs_refusing_writes, values: 0x30}
       - {series: segue_collections_refusing_writes, values: 1x30}
     alert_rule_test:
       - alertname: SegueWritesRefused

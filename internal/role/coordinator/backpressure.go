@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"slices"
-
-	"github.com/segue-db/segue/internal/control/placement"
 )
 
 // isLaggingLocked reports whether the reads of shard are about to fail as stale: a replica lags, and no other one
@@ -31,22 +29,4 @@ func (s *scheduler) isOverloadedLocked(collectionID uint64) bool {
 		s.logger.Warn("refusing writes", "collection", collection.name, "replicas_lagging", true)
 	}
 	return isLagging || s.overloadedIDs[collectionID]
-}
-
-// findRefusingLogsLocked returns the logs with a lagging shard while a proxy of the first release runs, which has
-// no features and ignores CollectionRoute.overloaded.
-func (s *scheduler) findRefusingLogsLocked(shards []*shardState) map[uint32]bool {
-	if !slices.ContainsFunc(s.nodeIDs, func(id string) bool {
-		node := s.nodes[id]
-		return node.live && node.hasCapability(placement.CapabilityProxy) && node.registration.GetFeatures() == 0
-	}) {
-		return nil
-	}
-	logs := map[uint32]bool{}
-	for _, shard := range shards {
-		if s.isLaggingLocked(shard) {
-			logs[shard.shard.GetLog()] = true
-		}
-	}
-	return logs
 }

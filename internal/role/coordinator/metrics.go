@@ -34,8 +34,6 @@ func (c *coordinator) collectMetrics(metrics chan<- prometheus.Metric) {
 	addFlag("segue_rollback_allowed", "Whether the previous generation's binaries can still start.", cluster.GetRollbackAllowed(), nil)
 	addFlag("segue_cluster_serving", "Whether every log has an active owner and every shard a serving replica.", cluster.GetServing(), nil)
 	addGauge("segue_under_replicated_shards", "Shards with fewer serving replicas than assigned.", float64(cluster.GetUnderReplicatedShardCount()), nil)
-	addGauge("segue_logs_refusing_writes", "Logs that refuse writes for lagging replicas.",
-		float64(cluster.GetRefusingLogCount()), nil)
 	addGauge("segue_collections_refusing_writes", "Collections that refuse writes for compaction debt or lagging replicas.",
 		float64(len(cluster.GetOverloadedCollections())), nil)
 	type nodeClass struct {

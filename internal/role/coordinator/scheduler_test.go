@@ -346,31 +346,6 @@ func TestNewLeaderMovesTheLogsOfAnOwnerThatFailedWithItsPredecessor(t *testing.T
 	})
 }
 
-func TestWritesAreRefusedOnlyWhileEveryReplicaOfAShardLags(t *testing.T) {
-	runSimulation(t, Config{}, func(c *testCluster) {
-		c.startNodes(1, 2)
-		c.createCollection("items", 1)
-		countLaggingLogs := func(laggingIDs ...string) (count int) {
-			c.runLocked(func() {
-				for id, member := range c.nodes {
-					member.lagging = slices.Contains(laggingIDs, id)
-				}
-			})
-			time.Sleep(300 * time.Millisecond)
-			for _, log := range slices.Concat(c.getDirective("log-0").GetLogs(), c.getDirective("log-1").GetLogs()) {
-				if log.GetRefuseWrites() {
-					count++
-				}
-			}
-			require.EqualValues(c, count, c.getStatus().GetRefusingLogCount())
-			return count
-		}
-		require.Zero(c, countLaggingLogs("query-0"))
-		require.Equal(c, 1, countLaggingLogs("query-0", "query-1"))
-		require.Zero(c, countLaggingLogs("query-1"))
-	})
-}
-
 func TestCompactionDebtMarksOnlyTheRouteOfItsCollection(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 2)
@@ -383,7 +358,6 @@ func TestCompactionDebtMarksOnlyTheRouteOfItsCollection(t *testing.T) {
 			require.Equal(c, []bool{isOverloaded, false}, []bool{routes[0].GetOverloaded(), routes[1].GetOverloaded()})
 			names := c.getStatus().GetOverloadedCollections()
 			require.Equal(c, isOverloaded, slices.Equal([]string{"embeddings"}, names))
-			require.Zero(c, c.getStatus().GetRefusingLogCount())
 		}
 	})
 }

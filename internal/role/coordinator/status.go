@@ -31,9 +31,6 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 	logsByOwner := map[string][]uint32{}
 	for log := range s.logs {
 		logsByOwner[s.logs[log].ownerID] = append(logsByOwner[s.logs[log].ownerID], uint32(log))
-		if s.logs[log].refusesWrites {
-			result.RefusingLogCount++
-		}
 		if owner := s.nodes[s.logs[log].ownerID]; owner != nil {
 			result.Damages = append(result.Damages, owner.findLogReport(log).GetDamages()...)
 		}

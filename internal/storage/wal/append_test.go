@@ -342,9 +342,9 @@ func TestFencedOwnerDoesNotConfirmADirectoryRefresh(t *testing.T) {
 	})
 }
 
-func TestReplicaLagCausesBackpressureWhileTheAssignmentIsFresh(t *testing.T) {
+func TestReplicaLagsAfterMaxLagBehindTheReadIndex(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		owner := c.startOwner("a", Limits{})
+		c.startOwner("a", Limits{})
 		sequence := c.appendValues("1")
 		_, err := c.client.ReadIndex(c.ctx, testLog)
 		require.NoError(c, err)
@@ -352,16 +352,5 @@ func TestReplicaLagCausesBackpressureWhileTheAssignmentIsFresh(t *testing.T) {
 		time.Sleep(maxLag)
 		require.True(c, c.client.IsLagging(testLog, sequence))
 		require.False(c, c.client.IsLagging(testLog, sequence+1))
-
-		assignments := owner.makeAssignments()
-		assignments[0].RefuseWrites = true
-		owner.SetAssignments(assignments)
-		owner.fresh.Store(true)
-		require.ErrorIs(c, c.client.CheckAppend(c.ctx, testLog), ErrBackpressure)
-		// A request that has passed its check is still accepted.
-		c.appendValues("2")
-		owner.fresh.Store(false)
-		time.Sleep(statusMaxAge)
-		require.NoError(c, c.client.CheckAppend(c.ctx, testLog))
 	})
 }

@@ -11,7 +11,7 @@ import (
 // so the replica's node also tells the log's owner, which then refuses the writes of the whole log.
 
 const (
-	// backpressureHeader is the gRPC metadata of such a read index request. Released owners ignore it.
+	// backpressureHeader is the gRPC metadata of such a read index request.
 	backpressureHeader = "segue-replica-full"
 	// A request lasts for backpressureDuration, and is repeated every backpressureInterval.
 	backpressureDuration = 3 * time.Second
@@ -39,13 +39,7 @@ func (t *term) recordBackpressureRequest(ctx context.Context) {
 	}
 }
 
-// isRefusingForReplicas follows the coordinator while there is one. Without it, the end of its refusal would never
-// be announced.
+// isRefusingForReplicas is false while there is a coordinator, which has only the lagging collection refused.
 func (t *term) isRefusingForReplicas() bool {
-	isAssigned := t.owned.assignment.Load().GetRefuseWrites()
-	isRequested := int64(t.config.Clock()) < t.owned.backpressureEndTime.Load()
-	if isAssigned != isRequested && t.config.IsAssignmentFresh() {
-		return isAssigned
-	}
-	return isRequested
+	return int64(t.config.Clock()) < t.owned.backpressureEndTime.Load() && !t.config.IsAssignmentFresh()
 }
