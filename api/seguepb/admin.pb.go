@@ -1022,8 +1022,12 @@ type ClusterStatus struct {
 	// The shards with fewer serving replicas than configured, also for a lack of query nodes.
 	IncompleteShardCount uint32    `protobuf:"varint,26,opt,name=incomplete_shard_count,json=incompleteShardCount,proto3" json:"incomplete_shard_count,omitempty"`
 	Damages              []*Damage `protobuf:"bytes,20,rep,name=damages,proto3" json:"damages,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The collections with recent audits.
+	Recalls []*RecallStatus `protobuf:"bytes,30,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	// EffortCalibration.version.
+	CalibrationVersion uint64 `protobuf:"varint,31,opt,name=calibration_version,json=calibrationVersion,proto3" json:"calibration_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1154,11 +1158,25 @@ func (x *ClusterStatus) GetDamages() []*Damage {
 	return nil
 }
 
+func (x *ClusterStatus) GetRecalls() []*RecallStatus {
+	if x != nil {
+		return x.Recalls
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetCalibrationVersion() uint64 {
+	if x != nil {
+		return x.CalibrationVersion
+	}
+	return 0
+}
+
 var File_seguepb_admin_proto protoreflect.FileDescriptor
 
 const file_seguepb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13seguepb/admin.proto\x12\x05segue\x1a\x15seguepb/control.proto\x1a\x14seguepb/damage.proto\"\x12\n" +
+	"\x13seguepb/admin.proto\x12\x05segue\x1a\x15seguepb/control.proto\x1a\x14seguepb/damage.proto\x1a\x14seguepb/recall.proto\"\x12\n" +
 	"\x10GetStatusRequest\"1\n" +
 	"\x16FinalizeUpgradeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\x16\n" +
@@ -1235,7 +1253,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13BytesByVersionEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8c\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xec\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1252,7 +1270,9 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"!conversion_limit_bytes_per_second\x18\v \x01(\x04R\x1dconversionLimitBytesPerSecond\x125\n" +
 	"\x16overloaded_collections\x18\x19 \x03(\tR\x15overloadedCollections\x124\n" +
 	"\x16incomplete_shard_count\x18\x1a \x01(\rR\x14incompleteShardCount\x12'\n" +
-	"\adamages\x18\x14 \x03(\v2\r.segue.DamageR\adamagesJ\x04\b\f\x10\r2\xeb\x06\n" +
+	"\adamages\x18\x14 \x03(\v2\r.segue.DamageR\adamages\x12-\n" +
+	"\arecalls\x18\x1e \x03(\v2\x13.segue.RecallStatusR\arecalls\x12/\n" +
+	"\x13calibration_version\x18\x1f \x01(\x04R\x12calibrationVersionJ\x04\b\f\x10\r2\xeb\x06\n" +
 	"\x05Admin\x12:\n" +
 	"\tGetStatus\x12\x17.segue.GetStatusRequest\x1a\x14.segue.ClusterStatus\x12F\n" +
 	"\x0fFinalizeUpgrade\x12\x1d.segue.FinalizeUpgradeRequest\x1a\x14.segue.ClusterStatus\x12B\n" +
@@ -1304,8 +1324,9 @@ var file_seguepb_admin_proto_goTypes = []any{
 	nil,                                   // 18: segue.StorageStatus.BytesByVersionEntry
 	(*Damage)(nil),                        // 19: segue.Damage
 	(*NodeRegistration)(nil),              // 20: segue.NodeRegistration
-	(*CollectionRequest)(nil),             // 21: segue.CollectionRequest
-	(*CatalogChange)(nil),                 // 22: segue.CatalogChange
+	(*RecallStatus)(nil),                  // 21: segue.RecallStatus
+	(*CollectionRequest)(nil),             // 22: segue.CollectionRequest
+	(*CatalogChange)(nil),                 // 23: segue.CatalogChange
 }
 var file_seguepb_admin_proto_depIdxs = []int32{
 	19, // 0: segue.RepairResult.repaired:type_name -> segue.Damage
@@ -1318,37 +1339,38 @@ var file_seguepb_admin_proto_depIdxs = []int32{
 	14, // 7: segue.ClusterStatus.nodes:type_name -> segue.NodeStatus
 	15, // 8: segue.ClusterStatus.storage:type_name -> segue.StorageStatus
 	19, // 9: segue.ClusterStatus.damages:type_name -> segue.Damage
-	0,  // 10: segue.Admin.GetStatus:input_type -> segue.GetStatusRequest
-	1,  // 11: segue.Admin.FinalizeUpgrade:input_type -> segue.FinalizeUpgradeRequest
-	2,  // 12: segue.Admin.CancelUpgrade:input_type -> segue.CancelUpgradeRequest
-	3,  // 13: segue.Admin.DrainNodes:input_type -> segue.DrainNodesRequest
-	4,  // 14: segue.Admin.SetConversion:input_type -> segue.SetConversionRequest
-	5,  // 15: segue.Admin.Repair:input_type -> segue.RepairRequest
-	7,  // 16: segue.Admin.CreateSnapshot:input_type -> segue.SnapshotRequest
-	7,  // 17: segue.Admin.ListSnapshots:input_type -> segue.SnapshotRequest
-	7,  // 18: segue.Admin.RestoreSnapshot:input_type -> segue.SnapshotRequest
-	7,  // 19: segue.Admin.DropSnapshot:input_type -> segue.SnapshotRequest
-	10, // 20: segue.Admin.ListDroppedCollections:input_type -> segue.ListDroppedCollectionsRequest
-	11, // 21: segue.Admin.UndropCollection:input_type -> segue.UndropCollectionRequest
-	21, // 22: segue.Admin.PurgeCollection:input_type -> segue.CollectionRequest
-	16, // 23: segue.Admin.GetStatus:output_type -> segue.ClusterStatus
-	16, // 24: segue.Admin.FinalizeUpgrade:output_type -> segue.ClusterStatus
-	16, // 25: segue.Admin.CancelUpgrade:output_type -> segue.ClusterStatus
-	16, // 26: segue.Admin.DrainNodes:output_type -> segue.ClusterStatus
-	16, // 27: segue.Admin.SetConversion:output_type -> segue.ClusterStatus
-	6,  // 28: segue.Admin.Repair:output_type -> segue.RepairResult
-	9,  // 29: segue.Admin.CreateSnapshot:output_type -> segue.SnapshotList
-	9,  // 30: segue.Admin.ListSnapshots:output_type -> segue.SnapshotList
-	9,  // 31: segue.Admin.RestoreSnapshot:output_type -> segue.SnapshotList
-	9,  // 32: segue.Admin.DropSnapshot:output_type -> segue.SnapshotList
-	13, // 33: segue.Admin.ListDroppedCollections:output_type -> segue.DroppedCollectionList
-	22, // 34: segue.Admin.UndropCollection:output_type -> segue.CatalogChange
-	22, // 35: segue.Admin.PurgeCollection:output_type -> segue.CatalogChange
-	23, // [23:36] is the sub-list for method output_type
-	10, // [10:23] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	21, // 10: segue.ClusterStatus.recalls:type_name -> segue.RecallStatus
+	0,  // 11: segue.Admin.GetStatus:input_type -> segue.GetStatusRequest
+	1,  // 12: segue.Admin.FinalizeUpgrade:input_type -> segue.FinalizeUpgradeRequest
+	2,  // 13: segue.Admin.CancelUpgrade:input_type -> segue.CancelUpgradeRequest
+	3,  // 14: segue.Admin.DrainNodes:input_type -> segue.DrainNodesRequest
+	4,  // 15: segue.Admin.SetConversion:input_type -> segue.SetConversionRequest
+	5,  // 16: segue.Admin.Repair:input_type -> segue.RepairRequest
+	7,  // 17: segue.Admin.CreateSnapshot:input_type -> segue.SnapshotRequest
+	7,  // 18: segue.Admin.ListSnapshots:input_type -> segue.SnapshotRequest
+	7,  // 19: segue.Admin.RestoreSnapshot:input_type -> segue.SnapshotRequest
+	7,  // 20: segue.Admin.DropSnapshot:input_type -> segue.SnapshotRequest
+	10, // 21: segue.Admin.ListDroppedCollections:input_type -> segue.ListDroppedCollectionsRequest
+	11, // 22: segue.Admin.UndropCollection:input_type -> segue.UndropCollectionRequest
+	22, // 23: segue.Admin.PurgeCollection:input_type -> segue.CollectionRequest
+	16, // 24: segue.Admin.GetStatus:output_type -> segue.ClusterStatus
+	16, // 25: segue.Admin.FinalizeUpgrade:output_type -> segue.ClusterStatus
+	16, // 26: segue.Admin.CancelUpgrade:output_type -> segue.ClusterStatus
+	16, // 27: segue.Admin.DrainNodes:output_type -> segue.ClusterStatus
+	16, // 28: segue.Admin.SetConversion:output_type -> segue.ClusterStatus
+	6,  // 29: segue.Admin.Repair:output_type -> segue.RepairResult
+	9,  // 30: segue.Admin.CreateSnapshot:output_type -> segue.SnapshotList
+	9,  // 31: segue.Admin.ListSnapshots:output_type -> segue.SnapshotList
+	9,  // 32: segue.Admin.RestoreSnapshot:output_type -> segue.SnapshotList
+	9,  // 33: segue.Admin.DropSnapshot:output_type -> segue.SnapshotList
+	13, // 34: segue.Admin.ListDroppedCollections:output_type -> segue.DroppedCollectionList
+	23, // 35: segue.Admin.UndropCollection:output_type -> segue.CatalogChange
+	23, // 36: segue.Admin.PurgeCollection:output_type -> segue.CatalogChange
+	24, // [24:37] is the sub-list for method output_type
+	11, // [11:24] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_admin_proto_init() }
@@ -1358,6 +1380,7 @@ func file_seguepb_admin_proto_init() {
 	}
 	file_seguepb_control_proto_init()
 	file_seguepb_damage_proto_init()
+	file_seguepb_recall_proto_init()
 	file_seguepb_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

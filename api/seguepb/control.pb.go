@@ -307,8 +307,12 @@ type NodeReport struct {
 	DisconnectedQueryAddresses []string `protobuf:"bytes,53,rep,name=disconnected_query_addresses,json=disconnectedQueryAddresses,proto3" json:"disconnected_query_addresses,omitempty"`
 	// Proxies: the elements of NodeDirective.log_node_addresses whose last probe has failed, or whose first still runs.
 	UnconfirmedAddresses []string `protobuf:"bytes,54,rep,name=unconfirmed_addresses,json=unconfirmedAddresses,proto3" json:"unconfirmed_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Proxies: the audits since the previous report.
+	RecallAudits []*RecallAudit `protobuf:"bytes,60,rep,name=recall_audits,json=recallAudits,proto3" json:"recall_audits,omitempty"`
+	// Proxies, until the stream's first directive: the efforts in use.
+	EffortCalibration *EffortCalibration `protobuf:"bytes,61,opt,name=effort_calibration,json=effortCalibration,proto3" json:"effort_calibration,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -516,6 +520,20 @@ func (x *NodeReport) GetUnconfirmedAddresses() []string {
 	return nil
 }
 
+func (x *NodeReport) GetRecallAudits() []*RecallAudit {
+	if x != nil {
+		return x.RecallAudits
+	}
+	return nil
+}
+
+func (x *NodeReport) GetEffortCalibration() *EffortCalibration {
+	if x != nil {
+		return x.EffortCalibration
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -669,8 +687,10 @@ type NodeDirective struct {
 	DeclinesElection bool `protobuf:"varint,51,opt,name=declines_election,json=declinesElection,proto3" json:"declines_election,omitempty"`
 	// Log nodes: every coordinator that may lead next. It is empty while the leader counts one as lost.
 	CoordinatorAddresses []string `protobuf:"bytes,52,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Proxies. If it is absent, it is that of the stream's previous directive. A leader that predates it sends none.
+	EffortCalibration *EffortCalibration `protobuf:"bytes,60,opt,name=effort_calibration,json=effortCalibration,proto3" json:"effort_calibration,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeDirective) Reset() {
@@ -804,6 +824,13 @@ func (x *NodeDirective) GetDeclinesElection() bool {
 func (x *NodeDirective) GetCoordinatorAddresses() []string {
 	if x != nil {
 		return x.CoordinatorAddresses
+	}
+	return nil
+}
+
+func (x *NodeDirective) GetEffortCalibration() *EffortCalibration {
+	if x != nil {
+		return x.EffortCalibration
 	}
 	return nil
 }
@@ -2214,7 +2241,7 @@ var File_seguepb_control_proto protoreflect.FileDescriptor
 
 const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x15seguepb/control.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\x1a\x11seguepb/log.proto\"2\n" +
+	"\x15seguepb/control.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\x1a\x11seguepb/log.proto\x1a\x14seguepb/recall.proto\"2\n" +
 	"\fVersionRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
 	"\x03max\x18\x02 \x01(\rR\x03max\"\x96\x05\n" +
@@ -2240,8 +2267,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xa8\n" +
-	"\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xaa\v\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -2271,7 +2297,9 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x15unreachable_addresses\x183 \x03(\tR\x14unreachableAddresses\x124\n" +
 	"\x16accepts_shared_records\x184 \x01(\bR\x14acceptsSharedRecords\x12@\n" +
 	"\x1cdisconnected_query_addresses\x185 \x03(\tR\x1adisconnectedQueryAddresses\x123\n" +
-	"\x15unconfirmed_addresses\x186 \x03(\tR\x14unconfirmedAddresses\x1aP\n" +
+	"\x15unconfirmed_addresses\x186 \x03(\tR\x14unconfirmedAddresses\x127\n" +
+	"\rrecall_audits\x18< \x03(\v2\x12.segue.RecallAuditR\frecallAudits\x12G\n" +
+	"\x12effort_calibration\x18= \x01(\v2\x18.segue.EffortCalibrationR\x11effortCalibration\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +
@@ -2291,7 +2319,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	" \x01(\bR\alagging\x1a@\n" +
 	"\x12DeadRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x05\n" +
 	"\rNodeDirective\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -2307,7 +2335,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x15requests_upload_probe\x18\x16 \x01(\bR\x13requestsUploadProbe\x12,\n" +
 	"\x12log_node_addresses\x182 \x03(\tR\x10logNodeAddresses\x12+\n" +
 	"\x11declines_election\x183 \x01(\bR\x10declinesElection\x123\n" +
-	"\x15coordinator_addresses\x184 \x03(\tR\x14coordinatorAddresses\"\xea\x02\n" +
+	"\x15coordinator_addresses\x184 \x03(\tR\x14coordinatorAddresses\x12G\n" +
+	"\x12effort_calibration\x18< \x01(\v2\x18.segue.EffortCalibrationR\x11effortCalibration\"\xea\x02\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +
@@ -2524,15 +2553,17 @@ var file_seguepb_control_proto_goTypes = []any{
 	nil,                             // 37: segue.GraceTimes.CollectionsEntry
 	nil,                             // 38: segue.CollectionGraceTimes.StartUnixMsEntry
 	(*LogReport)(nil),               // 39: segue.LogReport
-	(*ClusterRecord)(nil),           // 40: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 41: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 42: segue.CollectionRecord
-	(*Manifest)(nil),                // 43: segue.Manifest
-	(*PathStep)(nil),                // 44: segue.PathStep
-	(*Schema)(nil),                  // 45: segue.Schema
-	(*Segment)(nil),                 // 46: segue.Segment
-	(*Shard)(nil),                   // 47: segue.Shard
-	(Metric)(0),                     // 48: segue.Metric
+	(*RecallAudit)(nil),             // 40: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 41: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 42: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 43: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 44: segue.CollectionRecord
+	(*Manifest)(nil),                // 45: segue.Manifest
+	(*PathStep)(nil),                // 46: segue.PathStep
+	(*Schema)(nil),                  // 47: segue.Schema
+	(*Segment)(nil),                 // 48: segue.Segment
+	(*Shard)(nil),                   // 49: segue.Shard
+	(Metric)(0),                     // 50: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	27, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
@@ -2542,62 +2573,65 @@ var file_seguepb_control_proto_depIdxs = []int32{
 	39, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
 	29, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
 	25, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	30, // 7: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	40, // 8: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	41, // 9: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	6,  // 10: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	9,  // 11: segue.NodeDirective.routing:type_name -> segue.Routing
-	42, // 12: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	43, // 13: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	7,  // 14: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	8,  // 15: segue.FilterUses.uses:type_name -> segue.FilterUse
-	0,  // 16: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	44, // 17: segue.FilterUse.path:type_name -> segue.PathStep
-	10, // 18: segue.Routing.collections:type_name -> segue.CollectionRoute
-	31, // 19: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	32, // 20: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	42, // 21: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	11, // 22: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	45, // 23: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	33, // 24: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	34, // 25: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	35, // 26: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	46, // 27: segue.CollectionState.segments:type_name -> segue.Segment
-	25, // 28: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	26, // 29: segue.Assignment.drains:type_name -> segue.DrainRecord
-	36, // 30: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	37, // 31: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	38, // 32: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	47, // 33: segue.ShardAssignment.shard:type_name -> segue.Shard
-	2,  // 34: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	1,  // 35: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	1,  // 36: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	7,  // 37: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	48, // 38: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	24, // 39: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	3,  // 40: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	12, // 41: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	14, // 42: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	15, // 43: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	16, // 44: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	17, // 45: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	19, // 46: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	19, // 47: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	19, // 48: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	5,  // 49: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	13, // 50: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	18, // 51: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	18, // 52: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	18, // 53: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	18, // 54: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	20, // 55: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	20, // 56: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	20, // 57: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	49, // [49:58] is the sub-list for method output_type
-	40, // [40:49] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	40, // 7: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	41, // 8: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	30, // 9: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	42, // 10: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	43, // 11: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	6,  // 12: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	9,  // 13: segue.NodeDirective.routing:type_name -> segue.Routing
+	41, // 14: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	44, // 15: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	45, // 16: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	7,  // 17: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	8,  // 18: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 19: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	46, // 20: segue.FilterUse.path:type_name -> segue.PathStep
+	10, // 21: segue.Routing.collections:type_name -> segue.CollectionRoute
+	31, // 22: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	32, // 23: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	44, // 24: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	11, // 25: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	47, // 26: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	33, // 27: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	34, // 28: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	35, // 29: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	48, // 30: segue.CollectionState.segments:type_name -> segue.Segment
+	25, // 31: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	26, // 32: segue.Assignment.drains:type_name -> segue.DrainRecord
+	36, // 33: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	37, // 34: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	38, // 35: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	49, // 36: segue.ShardAssignment.shard:type_name -> segue.Shard
+	2,  // 37: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	1,  // 38: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	1,  // 39: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 40: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	50, // 41: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	24, // 42: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	3,  // 43: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	12, // 44: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	14, // 45: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	15, // 46: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	16, // 47: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	17, // 48: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	19, // 49: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	19, // 50: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	19, // 51: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	5,  // 52: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	13, // 53: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	18, // 54: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	18, // 55: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	18, // 56: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	18, // 57: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	20, // 58: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	20, // 59: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	20, // 60: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	52, // [52:61] is the sub-list for method output_type
+	43, // [43:52] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -2609,6 +2643,7 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_catalog_proto_init()
 	file_seguepb_filter_proto_init()
 	file_seguepb_log_proto_init()
+	file_seguepb_recall_proto_init()
 	file_seguepb_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_seguepb_control_proto_msgTypes[5].OneofWrappers = []any{}
 	file_seguepb_control_proto_msgTypes[20].OneofWrappers = []any{}

@@ -62,6 +62,11 @@ func printStatus(output io.Writer, report admin.Report) error {
 	fmt.Fprintf(table, "gate\t%s, writing generation %d\n", report.Gate, report.WriteGeneration)
 	fmt.Fprintf(table, "rollback allowed\t%t\n", report.RollbackAllowed)
 	fmt.Fprintf(table, "serving\t%t (%d under-replicated shards, search p99 %.1f ms)\n", report.Serving, report.UnderReplicatedShardCount, report.SearchP99Milliseconds)
+	for _, name := range slices.Sorted(maps.Keys(report.Recalls)) {
+		measured := report.Recalls[name]
+		fmt.Fprintf(table, "recall\t%s: %.3f at effort %.1f (%d audits)\n",
+			name, measured.Recall, measured.MeanEffort, measured.AuditCount)
+	}
 	for _, damage := range report.Damages {
 		fmt.Fprintf(table, "damaged\t%s: %s (see seguectl repair)\n", damage.Key, damage.Problem)
 	}

@@ -64,6 +64,10 @@ func (c *testCluster) dial(address, token string, files security.TLSFiles, optio
 }
 
 func (c *testCluster) createCollection(name string, shardCount int32) *collection {
+	return c.createCollectionWithDimension(name, shardCount, dimension)
+}
+
+func (c *testCluster) createCollectionWithDimension(name string, shardCount int32, dimension int) *collection {
 	state := c.readState()
 	connection := c.dial(state.Endpoint, state.ApplicationToken, security.TLSFiles{CAFile: state.CAFile}, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	created := &collection{

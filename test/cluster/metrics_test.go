@@ -3,6 +3,7 @@ package cluster
 import (
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,7 +37,8 @@ func TestDocumentedMetricsAreExportedAndReflectTheStoredData(t *testing.T) {
 	names := regexp.MustCompile(`segue_\w+`).FindAllString(string(page), -1)
 	require.NotEmpty(t, names)
 	for _, name := range names {
-		// The remaining time is absent while conversion is idle.
-		require.Equal(t, name != "segue_conversion_remaining_seconds", strings.Contains(exported, "# TYPE "+name+" "), name)
+		// The remaining time is absent while conversion is idle. audit_test.go has a collection with audits.
+		isAbsent := slices.Contains([]string{"segue_conversion_remaining_seconds", "segue_search_recall", "segue_search_effort"}, name)
+		require.Equal(t, !isAbsent, strings.Contains(exported, "# TYPE "+name+" "), name)
 	}
 }

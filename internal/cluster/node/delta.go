@@ -50,6 +50,9 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 		RequestsUploadProbe: next.GetRequestsUploadProbe(), LogNodeAddresses: next.GetLogNodeAddresses(),
 		DeclinesElection: next.GetDeclinesElection(), CoordinatorAddresses: next.GetCoordinatorAddresses(),
 	}
+	if next.GetEffortCalibration() != previous.GetEffortCalibration() {
+		delta.EffortCalibration = next.GetEffortCalibration()
+	}
 	assignments := indexAssignments(previous)
 	for _, assignment := range next.GetReplicas() {
 		key := replicaKey{assignment.GetCollection().GetId(), assignment.GetShardId()}
@@ -133,6 +136,9 @@ func DecodeDirective(previous, delta *seguepb.NodeDirective) error {
 		if assignment.Manifest == nil {
 			assignment.Manifest = base.GetManifest()
 		}
+	}
+	if delta.EffortCalibration == nil {
+		delta.EffortCalibration = previous.GetEffortCalibration()
 	}
 	if delta.GetRoutingUnchanged() {
 		delta.Routing, delta.RoutingUnchanged = previous.GetRouting(), false

@@ -26,6 +26,9 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 		next.Routing.ProxyFeatures = step % 5
 		next.MayBeSuperseded, next.RequestsUploadProbe = step%2 == 1, step%3 == 1
 		next.DeclinesElection, next.LogNodeAddresses = step%4 == 1, []string{"log-0", "log-1"}[:step%3]
+		if next.EffortCalibration = sent.GetEffortCalibration(); step%7 == 1 {
+			next.EffortCalibration = &seguepb.EffortCalibration{Version: step}
+		}
 		next.CoordinatorAddresses = []string{"coordinator-0"}[:step%2]
 		for collection, route := range routes {
 			if route == nil || random.IntN(20) == 0 {
@@ -76,7 +79,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 // A field that EncodeDirective does not copy would reach a node only in a stream's first directive.
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
-		&seguepb.NodeDirective{}: 15, &seguepb.ReplicaAssignment{}: 7,
+		&seguepb.NodeDirective{}: 16, &seguepb.ReplicaAssignment{}: 7,
 		&seguepb.Routing{}: 4, &seguepb.CollectionRoute{}: 7,
 	} {
 		fields := message.ProtoReflect().Descriptor().Fields()

@@ -27,6 +27,16 @@ type Report struct {
 	UnreferencedBytes         uint64            `json:"unreferenced_bytes"`
 	PendingIndexRowCount      uint64            `json:"pending_index_row_count"`
 	SearchP99Milliseconds     float32           `json:"search_p99_ms"`
+	// Recalls has the collections with recent audits, by name.
+	Recalls            map[string]RecallReport `json:"recalls"`
+	CalibrationVersion uint64                  `json:"calibration_version"`
+}
+
+// RecallReport is the JSON form of a collection's recent audits.
+type RecallReport struct {
+	Recall     float64 `json:"recall"`
+	MeanEffort float64 `json:"mean_effort"`
+	AuditCount uint64  `json:"audit_count"`
 }
 
 // NodeReport is the JSON form of a node's status.
@@ -105,6 +115,13 @@ func NewReport(cluster *seguepb.ClusterStatus) Report {
 		UnreferencedBytes:     storage.GetUnreferencedBytes(),
 		PendingIndexRowCount:  storage.GetPendingIndexRowCount(),
 		SearchP99Milliseconds: storage.GetSearchP99Ms(),
+		Recalls:               map[string]RecallReport{},
+		CalibrationVersion:    cluster.GetCalibrationVersion(),
+	}
+	for _, measured := range cluster.GetRecalls() {
+		report.Recalls[measured.GetCollectionName()] = RecallReport{
+			Recall: measured.GetRecall(), MeanEffort: measured.GetMeanEffort(), AuditCount: measured.GetAuditCount(),
+		}
 	}
 	for _, node := range cluster.GetNodes() {
 		registration := node.GetRegistration()

@@ -185,6 +185,8 @@ type testNode struct {
 	unreachableAddresses []string
 	usedCores            float32
 	filterUses           map[uint64]*seguepb.FilterUses
+	// audits are sent with the next report.
+	audits []*seguepb.RecallAudit
 	// These addresses are reported once the node's directive has them.
 	unconfirmedAddresses       []string
 	disconnectedQueryAddresses []string
@@ -489,7 +491,9 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 	}
 	if s.revision == 0 {
 		report.AssignedShards = node.ListAssignedShards(s.node.directive)
+		report.EffortCalibration = s.node.directive.GetEffortCalibration()
 	}
+	report.RecallAudits, s.node.audits = s.node.audits, nil
 	for key := range s.node.loadTimes {
 		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{
 			CollectionId: key.CollectionID, ShardId: key.ShardID, Serving: s.node.isServing(key), Lagging: s.node.lagging,

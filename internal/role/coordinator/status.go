@@ -21,6 +21,8 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 		ConversionPaused:              s.cluster.GetConversionPaused(),
 		ConversionLimitBytesPerSecond: s.cluster.GetConversionLimitBytesPerSecond(),
 		FinalizeBlockers:              s.listFinalizeBlockersLocked(),
+		Recalls:                       s.listRecallsLocked(),
+		CalibrationVersion:            s.efforts.GetCalibration().GetVersion(),
 	}
 	replicaCounts := map[string]uint32{}
 	for _, nodeIDs := range s.replicas {

@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/search/ivf"
+	"github.com/segue-db/segue/internal/search/recall"
 	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -66,6 +67,8 @@ func TestSearchCarriesProbesOnceTheCodebookIsLoadedAndNeverWaitsForIt(t *testing
 	files, err := filecache.New(t.TempDir(), store, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	r.router.codebooks.files = files
+	// The requests of an audit would replace lastRequest.
+	r.auditor.budget.TryAcquire(&recall.Account{}, false, 0)
 	collection := makeCollection(nodes[:1], nodes[1:])
 	collection.Collection.Codebooks = []*seguepb.CodebookReference{{Id: 9, FieldId: 101, Active: true, File: &seguepb.FileReference{
 		Key: "codebook", Kind: uint32(format.KindCodebook), Version: codebook.Version, SizeBytes: uint64(len(data)), Checksum: format.Checksum(data),

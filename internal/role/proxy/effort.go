@@ -1,14 +1,17 @@
 package proxy
 
 import (
-	"cmp"
-
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // selectEffort returns the effort of an approximate search.
-func (r *read) selectEffort() ivf.Effort { return cmp.Or(r.effort, ivf.DefaultEffort) }
+func (r *read) selectEffort() ivf.Effort {
+	if r.effort != 0 {
+		return r.effort
+	}
+	return r.selectCalibratedEffort()
+}
 
 // applyEffort sets Search.effort. It stays 0, which is the default, while a replica lacks feature.SearchEffort.
 func (r *read) applyEffort() {

@@ -8,6 +8,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/query/scheduler"
 	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/transport/readcodec"
 )
 
@@ -63,7 +64,7 @@ func (r *read) isLight() bool {
 	request := r.request
 	if search := request.GetSearch(); search != nil {
 		isSmall := len(search.GetVectors()) <= maxLightVectorBytes && request.GetLimit() <= maxLightRowCount
-		return isSmall && !search.GetExact()
+		return isSmall && !search.GetExact() && search.GetEffort() != uint32(ivf.ReferenceEffort)
 	}
 	if request.GetFilter() == nil || len(r.replicas) == 0 {
 		return request.GetCount()

@@ -1,0 +1,61 @@
+package proxy
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/search/recall"
+	"github.com/segue-db/segue/internal/storage/filecache"
+	"github.com/segue-db/segue/internal/storage/objstore"
+)
+
+// newAuditedReader returns a reader of a collection with a codebook, under a leader that evaluates the audits.
+func newAuditedReader(t *testing.T, mock *mockNode) (*reader, *milvusapi.Collection) {
+	r := newTestReader(t, Config{}, makeCollection([]*mockNode{mock}))
+	files, err := filecache.New(t.TempDir(), objstore.NewMemory(), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	r.router.codebooks.files = files
+	collection := makeCollection([]*mockNode{mock})
+	collection.Collection.Codebooks = []*seguepb.CodebookReference{
+		{Id: 9, FieldId: 101, Active: true, File: &seguepb.FileReference{Key: "absent"}},
+	}
+	r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection}}, 1)
+	r.auditor.applyCalibration(&seguepb.EffortCalibration{}, readClock()+time.Hour)
+	return r, collection
+}
+
+func TestAuditedClassGetsTheEffortOfTheCalibration(t *testing.T) {
+	mock := startNodes(t, 1)[0]
+	r, collection := newAuditedReader(t, mock)
+	_, err := r.Search(t.Context(), collection, makeSearch(0, 5, 3, 4))
+	require.NoError(t, err)
+	report := &seguepb.NodeReport{DirectiveRevision: 1}
+	require.Eventually(t, func() bool {
+		r.auditor.fillReport(report, readClock()+time.Hour)
+		return len(report.GetRecallAudits()) > 0
+	}, testTimeout, time.Millisecond)
+	audit := report.GetRecallAudits()[0]
+	require.Equal(t, make([]float32, 4), audit.GetLosses())
+
+	require.Eventually(t, func() bool {
+		_, isGranted := r.auditor.budget.TryAcquire(&recall.Account{}, false, readClock())
+		return isGranted
+	}, testTimeout, time.Millisecond, "the grant prevents further audits")
+	r.auditor.applyCalibration(&seguepb.EffortCalibration{
+		Classes: []*seguepb.ClassEffort{{ClassId: audit.GetClassId(), Effort: 6}},
+	}, readClock())
+	iteratorPage := makeSearch(0, 5, 3)
+	iteratorPage.MinDistance = new(float32(0))
+	for request, expectedEffort := range map[*milvusapi.SearchRequest]uint32{
+		makeSearch(0, 10, 7): 6, makeSearch(0, 100, 7): 0, iteratorPage: 0,
+	} {
+		_, err = r.Search(t.Context(), collection, request)
+		require.NoError(t, err)
+		require.Equal(t, expectedEffort, mock.lastRequest.Load().GetSearch().GetEffort())
+	}
+}

@@ -1,0 +1,53 @@
+package proxy
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/search/recall"
+)
+
+// computeClassID returns RecallAudit.class_id. The searches of one class have the same collection, codebook, metric and
+// filter structure, and about the same limit, nprobe and lengths of value lists.
+func (p *readPlan) computeClassID(collectionID, codebookID uint64) uint64 {
+	var hasRange uint64
+	if p.search.MaxDistance != nil {
+		hasRange = 1
+	}
+	return hashWords(collectionID, codebookID, uint64(p.search.GetMetric()), hashFilterStructure(p.options.Filter), hasRange,
+		uint64(bits.Len(uint(p.getAuditLimit()))), uint64(bits.Len32(p.search.GetMinProbeCount())))
+}
+
+// getAuditLimit returns the number of hits that an audit of the search compares.
+func (p *readPlan) getAuditLimit() int {
+	return max(p.options.Offset+p.options.Limit, recall.MinHitCount)
+}
+
+// hashFilterStructure hashes the operators, fields and paths of filter, but not its values.
+func hashFilterStructure(filter *seguepb.Expression) uint64 {
+	if filter == nil {
+		return 0
+	}
+	values := filter.GetValues()
+	valueCount := len(values.GetIntegers()) + len(values.GetFloats()) + len(values.GetStrings())
+	hash := hashWords(uint64(filter.GetOperator()), uint64(filter.GetFieldId()), uint64(bits.Len(uint(valueCount))))
+	for _, step := range filter.GetPath() {
+		hash = hashWords(hash, xxhash.Sum64(step.GetKey()))
+	}
+	for _, operand := range filter.GetOperands() {
+		hash = hashWords(hash, hashFilterStructure(operand))
+	}
+	return hash
+}
+
+// hashWords is equal in all processes.
+func hashWords(words ...uint64) uint64 {
+	encoded := make([]byte, 0, 64)
+	for _, word := range words {
+		encoded = binary.LittleEndian.AppendUint64(encoded, word)
+	}
+	return xxhash.Sum64(encoded)
+}

@@ -1,0 +1,99 @@
+package recall
+
+import (
+	"github.com/segue-db/segue/internal/search/ivf"
+)
+
+// Hit is one row of a search's result.
+type Hit struct {
+	Key      string
+	Distance float32
+}
+
+// SearchFunc searches the audited query, and returns its hits by ascending distance.
+type SearchFunc func(effort ivf.Effort) ([]Hit, error)
+
+const (
+	// The usual reference of an audit is referenceSteps above the highest effort that it measures. ivf.ReferenceEffort
+	// costs about ten times as much, and also finds the rows that the stopping rule misses at every effort.
+	referenceSteps = 2
+	// One audit in fullAuditInterval has ivf.ReferenceEffort. If it finds a row that the usual reference misses, so have
+	// the next fullAuditInterval audits.
+	fullAuditInterval = 32
+)
+
+// ReferenceSchedule selects the references of one class's audits. The zero value begins with ivf.ReferenceEffort.
+type ReferenceSchedule struct {
+	// remainingCount is the number of audits with the usual reference if it is positive, and otherwise without it.
+	remainingCount int
+}
+
+// MeasureLosses returns RecallAudit.losses for a query that was searched at servedEffort, or nil if no row matches it.
+func (s *ReferenceSchedule) MeasureLosses(servedEffort ivf.Effort, search SearchFunc) ([]float32, error) {
+	var efforts []ivf.Effort
+	for effort := MinEffort; effort <= max(servedEffort, ivf.DefaultEffort); effort++ {
+		efforts = append(efforts, effort)
+	}
+	usualReference := min(efforts[len(efforts)-1]+referenceSteps, ivf.ReferenceEffort)
+	if s.remainingCount > 0 || usualReference == ivf.ReferenceEffort {
+		s.remainingCount = max(s.remainingCount-1, 0)
+		return compareEfforts(efforts, usualReference, search)
+	}
+	losses, err := compareEfforts(append(efforts, usualReference), ivf.ReferenceEffort, search)
+	switch {
+	case losses == nil:
+		return nil, err
+	case losses[len(efforts)] > 0:
+		s.remainingCount = 1 - fullAuditInterval
+	case s.remainingCount == 0:
+		s.remainingCount = fullAuditInterval - 1
+	default:
+		s.remainingCount++
+	}
+	return losses[:len(efforts)], nil
+}
+
+// compareEfforts returns the loss of each of the ascending efforts, or nil if the reference has no hit.
+func compareEfforts(efforts []ivf.Effort, referenceEffort ivf.Effort, search SearchFunc) ([]float32, error) {
+	reference, err := search(referenceEffort)
+	if err != nil || len(reference) == 0 {
+		return nil, err
+	}
+	losses, results := make([]float32, len(efforts)), make([][]Hit, len(efforts))
+	for index, effort := range efforts {
+		if results[index], err = search(effort); err != nil {
+			return nil, err
+		}
+		if losses[index] = computeLoss(results[index], reference); losses[index] == 0 {
+			// A higher effort reads a superset of the rows.
+			return losses, nil
+		}
+	}
+	// Every effort misses a row that was deleted after the reference, but so does a second reference.
+	if reference, err = search(referenceEffort); err != nil {
+		return nil, err
+	}
+	for index, hits := range results {
+		losses[index] = min(losses[index], computeLoss(hits, reference))
+	}
+	return losses, nil
+}
+
+// computeLoss returns the share of reference that hits lacks. A row that is as near as one of reference replaces it.
+func computeLoss(hits, reference []Hit) float32 {
+	if len(reference) == 0 {
+		return 0
+	}
+	maxDistance, foundCount := reference[len(reference)-1].Distance, 0
+	// Two replicas can round the distance of a row differently.
+	referenceKeys := make(map[string]bool, len(reference))
+	for _, hit := range reference {
+		referenceKeys[hit.Key] = true
+	}
+	for _, hit := range hits {
+		if hit.Distance <= maxDistance || referenceKeys[hit.Key] {
+			foundCount++
+		}
+	}
+	return float32(max(len(reference)-foundCount, 0)) / float32(len(reference))
+}

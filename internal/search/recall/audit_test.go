@@ -1,0 +1,71 @@
+package recall
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/search/ivf"
+)
+
+// makeHits gives each row its key as its distance.
+func makeHits(keys ...int) (hits []Hit) {
+	for _, key := range keys {
+		hits = append(hits, Hit{Key: fmt.Sprint(key), Distance: float32(key)})
+	}
+	return hits
+}
+
+func TestMeasureLosses(t *testing.T) {
+	all, withoutOne, withoutTwo := makeHits(1, 2, 3, 4), makeHits(2, 3, 4, 5), makeHits(3, 4, 5, 6)
+	for name, test := range map[string]struct {
+		servedEffort ivf.Effort
+		// results has the result of each search, in order.
+		results  [][]Hit
+		expected []float32
+	}{
+		"no match":           {8, [][]Hit{nil}, nil},
+		"stops without loss": {5, [][]Hit{all, withoutTwo, withoutOne, all}, []float32{0.5, 0.25, 0, 0}},
+		"too few hits":       {8, [][]Hit{all, all[:1], all}, []float32{0.75, 0, 0, 0}},
+		"equal distance":     {8, [][]Hit{all, append(makeHits(1, 2, 3), Hit{"other", 4})}, make([]float32, 4)},
+		"rounded distance":   {8, [][]Hit{all, append(makeHits(1, 2, 3), Hit{"4", 4.0001})}, make([]float32, 4)},
+		"concurrent delete":  {8, [][]Hit{all, withoutTwo, withoutOne, withoutOne, withoutOne, withoutOne}, []float32{0.25, 0, 0, 0}},
+		"raised effort": {
+			9, [][]Hit{all, withoutTwo, withoutTwo, withoutTwo, withoutTwo, withoutOne, all}, []float32{0.5, 0.5, 0.5, 0.5, 0.25},
+		},
+	} {
+		searchCount := 0
+		schedule := ReferenceSchedule{remainingCount: 1}
+		losses, err := schedule.MeasureLosses(test.servedEffort, func(ivf.Effort) ([]Hit, error) {
+			searchCount++
+			return test.results[searchCount-1], nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, test.expected, losses, name)
+		require.Len(t, test.results, searchCount, name)
+	}
+}
+
+func TestFullReferenceIsRareUnlessTheUsualOneMissesRows(t *testing.T) {
+	for isUsualReferenceLossy, expectedFullCount := range map[bool]int{false: 3, true: 3 * fullAuditInterval} {
+		var schedule ReferenceSchedule
+		fullCount := 0
+		for range 3 * fullAuditInterval {
+			isFull := false
+			losses, err := schedule.MeasureLosses(ivf.DefaultEffort, func(effort ivf.Effort) ([]Hit, error) {
+				if isFull = isFull || effort == ivf.ReferenceEffort; effort < ivf.ReferenceEffort && isUsualReferenceLossy {
+					return makeHits(2, 3), nil
+				}
+				return makeHits(1, 2), nil
+			})
+			require.NoError(t, err)
+			require.Len(t, losses, int(ivf.DefaultEffort-MinEffort)+1)
+			require.Equal(t, isUsualReferenceLossy, losses[0] > 0)
+			if isFull {
+				fullCount++
+			}
+		}
+		require.Equal(t, expectedFullCount, fullCount)
+	}
+}

@@ -1,0 +1,51 @@
+package recall
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAuditsStayWithinTheirBudget(t *testing.T) {
+	const searchTime, auditTime, duration = time.Millisecond, 30 * time.Millisecond, 200 * time.Second
+	for name, test := range map[string]struct {
+		searchRate        int
+		isSettled, isBusy bool
+		expectedCores     float64
+	}{
+		"settled":  {searchRate: 2000, isSettled: true, isBusy: true, expectedCores: 2.0 / settledDivisor},
+		"urgent":   {searchRate: 2000, isBusy: true, expectedCores: 2.0 / urgentDivisor},
+		"not busy": {searchRate: 5, expectedCores: 1.0 / sharedDivisor},
+	} {
+		var budget Budget
+		var account Account
+		var usedTime time.Duration
+		for now := time.Duration(0); now < duration; now += time.Second / time.Duration(test.searchRate) {
+			if now%TickInterval == 0 {
+				account.Tick()
+			}
+			if grant, isGranted := budget.TryAcquire(&account, test.isSettled, now); isGranted {
+				require.True(t, grant.IsBusy == test.isBusy || now < TickInterval, name)
+				usedTime += auditTime
+				budget.Release(grant, auditTime, now)
+			}
+			account.AddSearch(1, searchTime, test.isSettled)
+		}
+		require.InDelta(t, test.expectedCores*duration.Seconds(), usedTime.Seconds(), 2*maxSharedCredit.Seconds(), name)
+	}
+}
+
+func TestOneAuditRunsAtATimeAndRepresentsTheSearchesSinceTheLast(t *testing.T) {
+	var budget Budget
+	var account Account
+	first, isGranted := budget.TryAcquire(&account, false, 0)
+	require.True(t, isGranted)
+	account.AddSearch(3, time.Millisecond, false)
+	_, isGranted = budget.TryAcquire(&account, false, 0)
+	require.False(t, isGranted)
+	budget.Release(first, time.Millisecond, 0)
+	second, isGranted := budget.TryAcquire(&account, false, 0)
+	require.True(t, isGranted)
+	require.EqualValues(t, 3, second.SearchCount)
+}

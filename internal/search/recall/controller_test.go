@@ -1,0 +1,213 @@
+package recall
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/search/ivf"
+)
+
+const testClassID, seedCount = 7, 200
+
+// workload returns the losses of one query at every effort.
+type workload func(*rand.Rand) (losses [ivf.MaxEffort + 1]float32)
+
+// makeWorkload loses each hit with probability baseLoss at MinEffort, and with 0.7 times that at each higher effort.
+func makeWorkload(baseLoss float64) workload {
+	return func(random *rand.Rand) (losses [ivf.MaxEffort + 1]float32) {
+		for range MinHitCount {
+			draw := random.Float64()
+			for effort, loss := MinEffort, baseLoss; effort <= ivf.MaxEffort && draw < loss; effort, loss = effort+1, 0.7*loss {
+				losses[effort] = min(losses[effort]+1.0/MinHitCount, 1)
+			}
+		}
+		return losses
+	}
+}
+
+// simulation is one class and its controller.
+type simulation struct {
+	*Controller
+	random *rand.Rand
+	isBusy bool
+}
+
+func newSimulation(seed uint64) *simulation {
+	return &simulation{Controller: NewController(), random: rand.New(rand.NewPCG(seed, 1)), isBusy: true}
+}
+
+func (s *simulation) findEntry() *seguepb.ClassEffort {
+	for _, entry := range s.GetCalibration().GetClasses() {
+		return entry
+	}
+	return nil
+}
+
+func (s *simulation) getEffort() ivf.Effort { return GetEffort(s.findEntry()) }
+
+// runAudits returns the mean loss of the audited queries at the efforts that they had.
+func (s *simulation) runAudits(auditCount int, drawLosses workload) (meanLoss float64) {
+	for range auditCount {
+		losses, effort := drawLosses(s.random), s.getEffort()
+		meanLoss += float64(losses[effort]) / float64(auditCount)
+		s.AddAudit(&seguepb.RecallAudit{
+			ClassId: testClassID, Effort: uint32(effort), IsBusy: s.isBusy,
+			Losses: losses[MinEffort : max(effort, ivf.DefaultEffort)+1],
+		}, 0)
+	}
+	return meanLoss
+}
+
+func TestEasyQueriesEarnTheLowestEffortAndKeepIt(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		s := newSimulation(seed)
+		s.runAudits(60, makeWorkload(0))
+		require.Equal(t, ivf.DefaultEffort, s.getEffort(), "60 audits cannot exclude that 5% of the queries lose every hit")
+		s.runAudits(200, makeWorkload(0.015))
+		require.Equal(t, MinEffort, s.getEffort(), "seed %d", seed)
+		version := s.GetCalibration().GetVersion()
+		s.runAudits(2000, makeWorkload(0.015))
+		require.Equal(t, version, s.GetCalibration().GetVersion(), "seed %d", seed)
+	}
+}
+
+func TestProofOfAnInsufficientEffortIsRarerThanErrorProbability(t *testing.T) {
+	loseAllOrNothing := func(random *rand.Rand) (losses [ivf.MaxEffort + 1]float32) {
+		if random.Float64() < 1-Target {
+			losses[MinEffort] = 1
+		}
+		return losses
+	}
+	for name, drawLosses := range map[string]workload{"independent": makeWorkload(1 - Target), "total": loseAllOrNothing} {
+		const attemptCount = 2000
+		provedCount := 0
+		for seed := range uint64(attemptCount) {
+			tested, random := evidence{}, rand.New(rand.NewPCG(seed, 2))
+			// An attempt ends with a proof, or with the refutation that resets the evidence.
+			for isOpen := true; isOpen; isOpen = !tested.isAccepted && tested != (evidence{}) {
+				tested.addLoss(float64(drawLosses(random)[MinEffort]), true)
+			}
+			if tested.isAccepted {
+				provedCount++
+			}
+		}
+		require.LessOrEqual(t, float64(provedCount)/attemptCount, errorProbability, name)
+	}
+}
+
+func TestRecallReachesTheTargetAtAnyDifficulty(t *testing.T) {
+	for _, baseLoss := range []float64{0.03, 0.045, 0.05, 0.055, 0.07, 0.1, 0.14, 0.2, 0.3} {
+		for seed := range uint64(10) {
+			s := newSimulation(seed)
+			s.runAudits(100, makeWorkload(baseLoss))
+			require.Less(t, s.runAudits(5000, makeWorkload(baseLoss)), 1-Target, "loss %g, seed %d", baseLoss, seed)
+		}
+	}
+}
+
+func TestProofExpiresAfterAFewLossesHoweverOldItIs(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		s := newSimulation(seed)
+		s.runAudits(2000, makeWorkload(0.01))
+		require.Equal(t, MinEffort, s.getEffort())
+		s.runAudits(25, makeWorkload(0.2))
+		require.Greater(t, s.getEffort(), MinEffort, "seed %d", seed)
+		require.False(t, s.findEntry().GetIsSettled())
+	}
+}
+
+func TestRaisedEffortReturnsWhenTheQueriesBecomeEasy(t *testing.T) {
+	s := newSimulation(1)
+	s.runAudits(300, makeWorkload(0.3))
+	require.Greater(t, s.getEffort(), ivf.DefaultEffort)
+	s.runAudits(300, makeWorkload(0.01))
+	require.Equal(t, MinEffort, s.getEffort())
+}
+
+func TestClassThatIsNotBusyNeverFallsBelowTheDefault(t *testing.T) {
+	s := newSimulation(1)
+	s.isBusy = false
+	s.runAudits(300, makeWorkload(0.3))
+	require.Greater(t, s.getEffort(), ivf.DefaultEffort)
+	s.runAudits(2000, makeWorkload(0))
+	require.Equal(t, ivf.DefaultEffort, s.getEffort())
+}
+
+func TestClassSettlesAtAnEffortThatItCannotLower(t *testing.T) {
+	needDefault := func(*rand.Rand) (losses [ivf.MaxEffort + 1]float32) {
+		return [ivf.MaxEffort + 1]float32{5: 0.3, 6: 0.2, 7: 0.1}
+	}
+	s := newSimulation(1)
+	s.runAudits(urgentAuditCount-1, needDefault)
+	require.Nil(t, s.findEntry())
+	s.runAudits(1, needDefault)
+	require.True(t, s.findEntry().GetIsSettled())
+	require.Equal(t, ivf.DefaultEffort, s.getEffort())
+	require.Zero(t, s.GetCalibration().GetVersion())
+}
+
+func TestCalibrationKeepsItsPointerUntilTheClassExpires(t *testing.T) {
+	s := newSimulation(1)
+	s.runAudits(100, makeWorkload(0))
+	proved := s.GetCalibration()
+	s.runAudits(100, makeWorkload(0))
+	s.MergeCalibration(proved, 0)
+	s.ExpireClasses(IdleTimeout - time.Second)
+	require.Same(t, proved, s.GetCalibration())
+	s.ExpireClasses(IdleTimeout)
+	require.Empty(t, s.GetCalibration().GetClasses())
+	require.Greater(t, s.GetCalibration().GetVersion(), proved.GetVersion())
+}
+
+func TestMergeKeepsTheHigherEffortAndRaisesTheVersion(t *testing.T) {
+	makeCalibration := func(version uint64, effort uint32) *seguepb.EffortCalibration {
+		return &seguepb.EffortCalibration{Version: version, Classes: []*seguepb.ClassEffort{{ClassId: testClassID, Effort: effort}}}
+	}
+	s := newSimulation(1)
+	for _, step := range []struct {
+		merged          *seguepb.EffortCalibration
+		expectedEffort  ivf.Effort
+		expectedVersion uint64
+	}{{makeCalibration(9, 6), 6, 10}, {makeCalibration(3, 5), 6, 10}, {makeCalibration(3, 10), 10, 11}} {
+		s.MergeCalibration(step.merged, 0)
+		require.Equal(t, step.expectedEffort, s.getEffort())
+		require.Equal(t, step.expectedVersion, s.GetCalibration().GetVersion())
+	}
+}
+
+func TestMalformedAuditsAndExcessClassesAreIgnored(t *testing.T) {
+	controller, meter := NewController(), Meter{}
+	for _, audit := range []*seguepb.RecallAudit{
+		{Effort: 8}, {Effort: 4, Losses: make([]float32, 4)}, {Effort: 9, Losses: make([]float32, 4)},
+		{Effort: 8, Losses: make([]float32, 9)}, {Effort: 5, Losses: []float32{float32(math.NaN())}},
+	} {
+		controller.AddAudit(audit, 0)
+		meter.AddAudit(audit, 0)
+	}
+	require.Empty(t, controller.classes)
+	require.Empty(t, meter.collections)
+	for id := range uint64(MaxClassCount + 1) {
+		controller.AddAudit(&seguepb.RecallAudit{ClassId: id, Effort: 5, Losses: []float32{0}}, 0)
+	}
+	require.Len(t, controller.classes, MaxClassCount)
+}
+
+func TestMeterWeightsAuditsByTheirSearches(t *testing.T) {
+	var meter Meter
+	for range 100 {
+		meter.AddAudit(&seguepb.RecallAudit{CollectionId: 1, Effort: 5, Losses: []float32{0.1, 0, 0, 0}, SearchCount: 300}, 0)
+		meter.AddAudit(&seguepb.RecallAudit{CollectionId: 1, Effort: 8, Losses: []float32{1, 1, 1, 0}, SearchCount: 100}, 0)
+	}
+	measured, _ := meter.FindMeasurement(1)
+	require.InDelta(t, 0.925, measured.Recall, 0.001)
+	require.InDelta(t, 5.75, measured.MeanEffort, 0.01)
+	require.EqualValues(t, 200, measured.AuditCount)
+	meter.ExpireCollections(IdleTimeout)
+	_, isFound := meter.FindMeasurement(1)
+	require.False(t, isFound)
+}
