@@ -25,6 +25,41 @@
 the name, or its own term, has begun since. The request's first successful call ends that check, because a quick setup makes several.
 `TestStalledRESTCatalogCallDoesNotFollowALaterCall` fails without it. A client that still waits gets an error for such a call, and must repeat it.
 
-**Remains.** An SDK's or `seguectl`'s own resend is a new call, and so is a whole REST request that is delayed on a reused connection. Both have the bytes and the timing of
-a new call, as in [BUG-112](bug-112-late-rest-writes.md), so no fix exists without the client.
-`TestKnownBugWholeRESTDropDelayedOnAReusedConnectionRemovesTheNextCollection` shows the second. A stall under 400 ms is not checked either. The rules need a fixed proxy and leader.
+## Resends
+
+**Wrong guess.** This entry used to claim that an SDK's resend has the bytes and the timing of a new call, so that no fix exists. Go sets a retry header, Node keeps its identifier and timestamp, `seguectl` is ours,
+and for the others a PING shows whether the first response has arrived. With a relay that loses one response, the resends of pymilvus, Go and Node each dropped a newer collection, and those of pymilvus undid an alias change and a rename.
+
+**Fix.** The proxy gives each gRPC catalog call a random ID and a hash of its request. The leader stores both in `call-history` before the effect, and marks the stored calls on the same names as overtaken. The proxy removes the call
+with a delivery notice. A call whose effect is absent is refused if an overtaken call, or one for another collection, has its hash (`callhistory.go`, `catalogcall.go`).
+
+| Client | Hash | Checked | Removed at delivery |
+| --- | --- | --- | --- |
+| pymilvus, Java, unknown | Request | Every call, once per connection for each stored call | Yes |
+| Go | Request | With the retry header | Yes |
+| Node | Request, identifier, millisecond | Every call | Only if its clock is frozen |
+| `seguectl`, or another call with `idempotency-key` | Request, key | As for its client | No |
+
+| Option | Why not |
+| --- | --- |
+| A field of the directory | d58eb88 would keep it, but each notice would raise the directory's revision, so every proxy and log owner would reload it. An alteration also changes its record first. |
+| The leader's memory, or etcd | A change of leader breaks no client connection, but a crash of a machine with both roles does. etcd may come back empty. |
+| Refusing after any other change, without names | A call that an outage of a log has interrupted would fail for a change of another collection. |
+| Answering a recognized resend with success | The stored call precedes its effect, so it does not prove one. |
+| Letting a refusal remove the stored call | The refused call may be new, and the real resend may follow it. |
+| An idempotency key in place of Node's timestamp | The manual tells Node programs to set the key on the client, where it stays for later catalog calls. |
+
+A leader of d58eb88 marks nothing. So a leader whose epoch does not directly follow the history's takes every stored call for overtaken. An alteration that changes nothing is not stored, which keeps a repeated load free of PUTs:
+its resend is then the call's only effect, exactly as if the first attempt had been lost on its way.
+
+**Tests.** `callhistory_test.go` and `catalog_resends_test.go`; the tests of refusals fail without `checkResend`. With the relay, the resends of the four SDKs and of `seguectl` kept the later change.
+
+**Cost.** One PUT before each change, and one after its response; the latency was not measured. A refusal takes up to 2 s, in which an equal call's notice may arrive. After a lost response, an equal new call of pymilvus or Java can be
+refused once per connection for 10 minutes: a second client's `release_collection` was in that run.
+
+## Remains
+
+A whole REST request that is delayed on a reused connection has the bytes and the timing of a new call, as in [BUG-112](bug-112-late-rest-writes.md).
+`TestKnownBugWholeRESTDropDelayedOnAReusedConnectionRemovesTheNextCollection` shows it. A stall under 400 ms is not checked either.
+
+A balancer that terminates HTTP/2 acknowledges the PING itself. An unkeyed resend of pymilvus or Java then equals a second call, and one of Go equals a second call whose first attempt was lost.

@@ -1481,6 +1481,148 @@ func (x *NameRelease) GetCollection() *CollectionRecord {
 	return nil
 }
 
+// The catalog calls that a client may still resend, oldest first. Earlier releases ignore it.
+type CallHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *RecordHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Calls         []*RecordedCall        `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallHistory) Reset() {
+	*x = CallHistory{}
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallHistory) ProtoMessage() {}
+
+func (x *CallHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallHistory.ProtoReflect.Descriptor instead.
+func (*CallHistory) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CallHistory) GetHeader() *RecordHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *CallHistory) GetCalls() []*RecordedCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type RecordedCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. A resend has another one.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Equal in every resend.
+	RequestHash uint64 `protobuf:"fixed64,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// The collection that the proxy has resolved for the call, or 0.
+	CollectionId uint64 `protobuf:"varint,3,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// XXH64 of each name that the call concerns. Empty once it is overtaken.
+	NameHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=name_hashes,json=nameHashes,proto3" json:"name_hashes,omitempty"`
+	// Set if a call with another request may have changed one of those names since.
+	IsOvertaken   bool  `protobuf:"varint,5,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
+	CreatedUnixMs int64 `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedCall) Reset() {
+	*x = RecordedCall{}
+	mi := &file_seguepb_catalog_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedCall) ProtoMessage() {}
+
+func (x *RecordedCall) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedCall.ProtoReflect.Descriptor instead.
+func (*RecordedCall) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RecordedCall) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecordedCall) GetRequestHash() uint64 {
+	if x != nil {
+		return x.RequestHash
+	}
+	return 0
+}
+
+func (x *RecordedCall) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *RecordedCall) GetNameHashes() []uint64 {
+	if x != nil {
+		return x.NameHashes
+	}
+	return nil
+}
+
+func (x *RecordedCall) GetIsOvertaken() bool {
+	if x != nil {
+		return x.IsOvertaken
+	}
+	return false
+}
+
+func (x *RecordedCall) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
 // A counter that never decreases: a log's trim point or the automatic ID allocator.
 type CounterRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1492,7 +1634,7 @@ type CounterRecord struct {
 
 func (x *CounterRecord) Reset() {
 	*x = CounterRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1646,7 @@ func (x *CounterRecord) String() string {
 func (*CounterRecord) ProtoMessage() {}
 
 func (x *CounterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1659,7 @@ func (x *CounterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterRecord.ProtoReflect.Descriptor instead.
 func (*CounterRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CounterRecord) GetHeader() *RecordHeader {
@@ -1677,7 +1819,18 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\n" +
 	"collection\x18\x02 \x01(\v2\x17.segue.CollectionRecordR\n" +
-	"collection\"R\n" +
+	"collection\"e\n" +
+	"\vCallHistory\x12+\n" +
+	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12)\n" +
+	"\x05calls\x18\x02 \x03(\v2\x13.segue.RecordedCallR\x05calls\"\xd2\x01\n" +
+	"\fRecordedCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
+	"\frequest_hash\x18\x02 \x01(\x06R\vrequestHash\x12#\n" +
+	"\rcollection_id\x18\x03 \x01(\x04R\fcollectionId\x12\x1f\n" +
+	"\vname_hashes\x18\x04 \x03(\x06R\n" +
+	"nameHashes\x12!\n" +
+	"\fis_overtaken\x18\x05 \x01(\bR\visOvertaken\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\"R\n" +
 	"\rCounterRecord\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value*\x85\x01\n" +
@@ -1701,7 +1854,7 @@ func file_seguepb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_seguepb_catalog_proto_goTypes = []any{
 	(GateState)(0),            // 0: segue.GateState
 	(*RecordHeader)(nil),      // 1: segue.RecordHeader
@@ -1722,15 +1875,17 @@ var file_seguepb_catalog_proto_goTypes = []any{
 	(*Snapshot)(nil),          // 16: segue.Snapshot
 	(*NameHistory)(nil),       // 17: segue.NameHistory
 	(*NameRelease)(nil),       // 18: segue.NameRelease
-	(*CounterRecord)(nil),     // 19: segue.CounterRecord
-	nil,                       // 20: segue.Directory.CollectionsEntry
-	nil,                       // 21: segue.Directory.AliasesEntry
-	nil,                       // 22: segue.Directory.SnapshotsEntry
-	nil,                       // 23: segue.CollectionRecord.AttributesEntry
-	nil,                       // 24: segue.Manifest.SnapshotsEntry
-	(*Schema)(nil),            // 25: segue.Schema
-	(*HashRange)(nil),         // 26: segue.HashRange
-	(Metric)(0),               // 27: segue.Metric
+	(*CallHistory)(nil),       // 19: segue.CallHistory
+	(*RecordedCall)(nil),      // 20: segue.RecordedCall
+	(*CounterRecord)(nil),     // 21: segue.CounterRecord
+	nil,                       // 22: segue.Directory.CollectionsEntry
+	nil,                       // 23: segue.Directory.AliasesEntry
+	nil,                       // 24: segue.Directory.SnapshotsEntry
+	nil,                       // 25: segue.CollectionRecord.AttributesEntry
+	nil,                       // 26: segue.Manifest.SnapshotsEntry
+	(*Schema)(nil),            // 27: segue.Schema
+	(*HashRange)(nil),         // 28: segue.HashRange
+	(Metric)(0),               // 29: segue.Metric
 }
 var file_seguepb_catalog_proto_depIdxs = []int32{
 	0,  // 0: segue.Gate.state:type_name -> segue.GateState
@@ -1738,40 +1893,42 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	2,  // 2: segue.ClusterRecord.gate:type_name -> segue.Gate
 	4,  // 3: segue.ClusterRecord.etcd_claim:type_name -> segue.EtcdClaim
 	1,  // 4: segue.Directory.header:type_name -> segue.RecordHeader
-	20, // 5: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
-	21, // 6: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
-	22, // 7: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
+	22, // 5: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
+	23, // 6: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
+	24, // 7: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
 	1,  // 8: segue.CollectionRecord.header:type_name -> segue.RecordHeader
-	25, // 9: segue.CollectionRecord.schema:type_name -> segue.Schema
+	27, // 9: segue.CollectionRecord.schema:type_name -> segue.Schema
 	7,  // 10: segue.CollectionRecord.shards:type_name -> segue.Shard
 	9,  // 11: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
-	23, // 12: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
-	26, // 13: segue.Shard.range:type_name -> segue.HashRange
-	27, // 14: segue.CodebookReference.metric:type_name -> segue.Metric
+	25, // 12: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
+	28, // 13: segue.Shard.range:type_name -> segue.HashRange
+	29, // 14: segue.CodebookReference.metric:type_name -> segue.Metric
 	8,  // 15: segue.CodebookReference.file:type_name -> segue.FileReference
 	8,  // 16: segue.IndexReference.file:type_name -> segue.FileReference
 	8,  // 17: segue.Segment.files:type_name -> segue.FileReference
 	10, // 18: segue.Segment.indexes:type_name -> segue.IndexReference
-	26, // 19: segue.Segment.range:type_name -> segue.HashRange
+	28, // 19: segue.Segment.range:type_name -> segue.HashRange
 	8,  // 20: segue.TombstoneFile.file:type_name -> segue.FileReference
 	11, // 21: segue.ShardContents.segments:type_name -> segue.Segment
 	12, // 22: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
 	1,  // 23: segue.Manifest.header:type_name -> segue.RecordHeader
 	13, // 24: segue.Manifest.contents:type_name -> segue.ShardContents
-	24, // 25: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
+	26, // 25: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
 	14, // 26: segue.Manifest.retired_files:type_name -> segue.RetiredFile
 	6,  // 27: segue.Snapshot.collection:type_name -> segue.CollectionRecord
 	1,  // 28: segue.NameHistory.header:type_name -> segue.RecordHeader
 	18, // 29: segue.NameHistory.releases:type_name -> segue.NameRelease
 	6,  // 30: segue.NameRelease.collection:type_name -> segue.CollectionRecord
-	1,  // 31: segue.CounterRecord.header:type_name -> segue.RecordHeader
-	16, // 32: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
-	13, // 33: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	1,  // 31: segue.CallHistory.header:type_name -> segue.RecordHeader
+	20, // 32: segue.CallHistory.calls:type_name -> segue.RecordedCall
+	1,  // 33: segue.CounterRecord.header:type_name -> segue.RecordHeader
+	16, // 34: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
+	13, // 35: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_catalog_proto_init() }
@@ -1786,7 +1943,7 @@ func file_seguepb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_catalog_proto_rawDesc), len(file_seguepb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1696,6 +1696,87 @@ func (x *CatalogChange) GetCollectionId() uint64 {
 	return 0
 }
 
+// States that the response to a catalog call has reached its client, so that no resend follows.
+type DeliveryNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CallId        uint64                 `protobuf:"fixed64,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliveryNotice) Reset() {
+	*x = DeliveryNotice{}
+	mi := &file_seguepb_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliveryNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliveryNotice) ProtoMessage() {}
+
+func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliveryNotice.ProtoReflect.Descriptor instead.
+func (*DeliveryNotice) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DeliveryNotice) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+type DeliveryConfirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliveryConfirmation) Reset() {
+	*x = DeliveryConfirmation{}
+	mi := &file_seguepb_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliveryConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliveryConfirmation) ProtoMessage() {}
+
+func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliveryConfirmation.ProtoReflect.Descriptor instead.
+func (*DeliveryConfirmation) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+}
+
 type CollectionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -1705,7 +1786,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1798,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1811,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CollectionRequest) GetCollectionId() uint64 {
@@ -1753,7 +1834,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1846,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1859,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CollectionState) GetSegments() []*Segment {
@@ -1824,7 +1905,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1917,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1930,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Assignment) GetNodeIds() []string {
@@ -1926,7 +2007,7 @@ type BucketProgress struct {
 
 func (x *BucketProgress) Reset() {
 	*x = BucketProgress{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2019,7 @@ func (x *BucketProgress) String() string {
 func (*BucketProgress) ProtoMessage() {}
 
 func (x *BucketProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2032,7 @@ func (x *BucketProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketProgress.ProtoReflect.Descriptor instead.
 func (*BucketProgress) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BucketProgress) GetEndpointHashes() []uint64 {
@@ -2000,7 +2081,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2093,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2106,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -2050,7 +2131,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2143,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2156,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -2119,7 +2200,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2212,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2225,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -2181,7 +2262,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2274,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2287,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -2430,7 +2511,10 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
 	"alter_only\x18\x04 \x01(\bR\talterOnly\"4\n" +
 	"\rCatalogChange\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"8\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\")\n" +
+	"\x0eDeliveryNotice\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x06R\x06callId\"\x16\n" +
+	"\x14DeliveryConfirmation\"8\n" +
 	"\x11CollectionRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"\x94\x01\n" +
 	"\x0fCollectionState\x12*\n" +
@@ -2486,14 +2570,15 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0fFilterStructure\x12 \n" +
 	"\x1cFILTER_STRUCTURE_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dFILTER_STRUCTURE_SCALAR_INDEX\x10\x01\x12\"\n" +
-	"\x1eFILTER_STRUCTURE_COPIED_COLUMN\x10\x022\xe6\x04\n" +
+	"\x1eFILTER_STRUCTURE_COPIED_COLUMN\x10\x022\xad\x05\n" +
 	"\vCoordinator\x123\n" +
 	"\x04Sync\x12\x11.segue.NodeReport\x1a\x14.segue.NodeDirective(\x010\x01\x12<\n" +
 	"\rAcquireBudget\x12\x14.segue.BudgetRequest\x1a\x15.segue.BudgetResponse\x12H\n" +
 	"\x10CreateCollection\x12\x1e.segue.CreateCollectionRequest\x1a\x14.segue.CatalogChange\x12F\n" +
 	"\x0fAlterCollection\x12\x1d.segue.AlterCollectionRequest\x1a\x14.segue.CatalogChange\x12D\n" +
 	"\x0eDropCollection\x12\x1c.segue.DropCollectionRequest\x1a\x14.segue.CatalogChange\x128\n" +
-	"\bSetAlias\x12\x16.segue.SetAliasRequest\x1a\x14.segue.CatalogChange\x12C\n" +
+	"\bSetAlias\x12\x16.segue.SetAliasRequest\x1a\x14.segue.CatalogChange\x12E\n" +
+	"\x0fConfirmDelivery\x12\x15.segue.DeliveryNotice\x1a\x1b.segue.DeliveryConfirmation\x12C\n" +
 	"\x0fFlushCollection\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12E\n" +
 	"\x11CompactCollection\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12F\n" +
 	"\x12GetCollectionState\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionStateB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
@@ -2511,7 +2596,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(*VersionRange)(nil),            // 1: segue.VersionRange
@@ -2532,103 +2617,107 @@ var file_seguepb_control_proto_goTypes = []any{
 	(*DropCollectionRequest)(nil),   // 16: segue.DropCollectionRequest
 	(*SetAliasRequest)(nil),         // 17: segue.SetAliasRequest
 	(*CatalogChange)(nil),           // 18: segue.CatalogChange
-	(*CollectionRequest)(nil),       // 19: segue.CollectionRequest
-	(*CollectionState)(nil),         // 20: segue.CollectionState
-	(*Assignment)(nil),              // 21: segue.Assignment
-	(*BucketProgress)(nil),          // 22: segue.BucketProgress
-	(*GraceTimes)(nil),              // 23: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 24: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 25: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 26: segue.DrainRecord
-	nil,                             // 27: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 28: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 29: segue.NodeReport.FilterUsesEntry
-	nil,                             // 30: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 31: segue.Routing.AliasesEntry
-	nil,                             // 32: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 33: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 34: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 35: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 36: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 37: segue.GraceTimes.CollectionsEntry
-	nil,                             // 38: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 39: segue.LogReport
-	(*RecallAudit)(nil),             // 40: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 41: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 42: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 43: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 44: segue.CollectionRecord
-	(*Manifest)(nil),                // 45: segue.Manifest
-	(*PathStep)(nil),                // 46: segue.PathStep
-	(*Schema)(nil),                  // 47: segue.Schema
-	(*Segment)(nil),                 // 48: segue.Segment
-	(*Shard)(nil),                   // 49: segue.Shard
-	(Metric)(0),                     // 50: segue.Metric
+	(*DeliveryNotice)(nil),          // 19: segue.DeliveryNotice
+	(*DeliveryConfirmation)(nil),    // 20: segue.DeliveryConfirmation
+	(*CollectionRequest)(nil),       // 21: segue.CollectionRequest
+	(*CollectionState)(nil),         // 22: segue.CollectionState
+	(*Assignment)(nil),              // 23: segue.Assignment
+	(*BucketProgress)(nil),          // 24: segue.BucketProgress
+	(*GraceTimes)(nil),              // 25: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 26: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 27: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 28: segue.DrainRecord
+	nil,                             // 29: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 30: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 31: segue.NodeReport.FilterUsesEntry
+	nil,                             // 32: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 33: segue.Routing.AliasesEntry
+	nil,                             // 34: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 35: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 36: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 37: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 38: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 39: segue.GraceTimes.CollectionsEntry
+	nil,                             // 40: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 41: segue.LogReport
+	(*RecallAudit)(nil),             // 42: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 43: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 44: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 45: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 46: segue.CollectionRecord
+	(*Manifest)(nil),                // 47: segue.Manifest
+	(*PathStep)(nil),                // 48: segue.PathStep
+	(*Schema)(nil),                  // 49: segue.Schema
+	(*Segment)(nil),                 // 50: segue.Segment
+	(*Shard)(nil),                   // 51: segue.Shard
+	(Metric)(0),                     // 52: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
-	27, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	28, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	29, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	30, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	2,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	4,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	39, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
-	29, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	25, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	40, // 7: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	41, // 8: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
-	30, // 9: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	42, // 10: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	43, // 11: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	41, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
+	31, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	27, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	42, // 7: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	43, // 8: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	32, // 9: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	44, // 10: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	45, // 11: segue.NodeDirective.logs:type_name -> segue.LogAssignment
 	6,  // 12: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
 	9,  // 13: segue.NodeDirective.routing:type_name -> segue.Routing
-	41, // 14: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	44, // 15: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	45, // 16: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	43, // 14: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	46, // 15: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	47, // 16: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
 	7,  // 17: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
 	8,  // 18: segue.FilterUses.uses:type_name -> segue.FilterUse
 	0,  // 19: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	46, // 20: segue.FilterUse.path:type_name -> segue.PathStep
+	48, // 20: segue.FilterUse.path:type_name -> segue.PathStep
 	10, // 21: segue.Routing.collections:type_name -> segue.CollectionRoute
-	31, // 22: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	32, // 23: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	44, // 24: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	33, // 22: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	34, // 23: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	46, // 24: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
 	11, // 25: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	47, // 26: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	33, // 27: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	34, // 28: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	35, // 29: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	48, // 30: segue.CollectionState.segments:type_name -> segue.Segment
-	25, // 31: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	26, // 32: segue.Assignment.drains:type_name -> segue.DrainRecord
-	36, // 33: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	37, // 34: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	38, // 35: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	49, // 36: segue.ShardAssignment.shard:type_name -> segue.Shard
+	49, // 26: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	35, // 27: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	36, // 28: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	37, // 29: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	50, // 30: segue.CollectionState.segments:type_name -> segue.Segment
+	27, // 31: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	28, // 32: segue.Assignment.drains:type_name -> segue.DrainRecord
+	38, // 33: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	39, // 34: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	40, // 35: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	51, // 36: segue.ShardAssignment.shard:type_name -> segue.Shard
 	2,  // 37: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
 	1,  // 38: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
 	1,  // 39: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
 	7,  // 40: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	50, // 41: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	24, // 42: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	52, // 41: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	26, // 42: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
 	3,  // 43: segue.Coordinator.Sync:input_type -> segue.NodeReport
 	12, // 44: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
 	14, // 45: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
 	15, // 46: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
 	16, // 47: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
 	17, // 48: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	19, // 49: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	19, // 50: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	19, // 51: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	5,  // 52: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	13, // 53: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	18, // 54: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	18, // 55: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	18, // 56: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	18, // 57: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	20, // 58: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	20, // 59: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	20, // 60: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	52, // [52:61] is the sub-list for method output_type
-	43, // [43:52] is the sub-list for method input_type
+	19, // 49: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	21, // 50: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	21, // 51: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	21, // 52: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	5,  // 53: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	13, // 54: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	18, // 55: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	18, // 56: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	18, // 57: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	18, // 58: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	20, // 59: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	22, // 60: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	22, // 61: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	22, // 62: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	53, // [53:63] is the sub-list for method output_type
+	43, // [43:53] is the sub-list for method input_type
 	43, // [43:43] is the sub-list for extension type_name
 	43, // [43:43] is the sub-list for extension extendee
 	0,  // [0:43] is the sub-list for field type_name
@@ -2646,14 +2735,14 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_recall_proto_init()
 	file_seguepb_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_seguepb_control_proto_msgTypes[5].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[20].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

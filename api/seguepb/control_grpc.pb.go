@@ -25,6 +25,7 @@ const (
 	Coordinator_AlterCollection_FullMethodName    = "/segue.Coordinator/AlterCollection"
 	Coordinator_DropCollection_FullMethodName     = "/segue.Coordinator/DropCollection"
 	Coordinator_SetAlias_FullMethodName           = "/segue.Coordinator/SetAlias"
+	Coordinator_ConfirmDelivery_FullMethodName    = "/segue.Coordinator/ConfirmDelivery"
 	Coordinator_FlushCollection_FullMethodName    = "/segue.Coordinator/FlushCollection"
 	Coordinator_CompactCollection_FullMethodName  = "/segue.Coordinator/CompactCollection"
 	Coordinator_GetCollectionState_FullMethodName = "/segue.Coordinator/GetCollectionState"
@@ -45,6 +46,8 @@ type CoordinatorClient interface {
 	AlterCollection(ctx context.Context, in *AlterCollectionRequest, opts ...grpc.CallOption) (*CatalogChange, error)
 	DropCollection(ctx context.Context, in *DropCollectionRequest, opts ...grpc.CallOption) (*CatalogChange, error)
 	SetAlias(ctx context.Context, in *SetAliasRequest, opts ...grpc.CallOption) (*CatalogChange, error)
+	// Removes a call from the CallHistory, and returns when that is stored.
+	ConfirmDelivery(ctx context.Context, in *DeliveryNotice, opts ...grpc.CallOption) (*DeliveryConfirmation, error)
 	// Returns when every write acknowledged before the call is in a segment.
 	FlushCollection(ctx context.Context, in *CollectionRequest, opts ...grpc.CallOption) (*CollectionState, error)
 	// Requests a merge of each shard into one sorted run, and returns at once.
@@ -123,6 +126,16 @@ func (c *coordinatorClient) SetAlias(ctx context.Context, in *SetAliasRequest, o
 	return out, nil
 }
 
+func (c *coordinatorClient) ConfirmDelivery(ctx context.Context, in *DeliveryNotice, opts ...grpc.CallOption) (*DeliveryConfirmation, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeliveryConfirmation)
+	err := c.cc.Invoke(ctx, Coordinator_ConfirmDelivery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) FlushCollection(ctx context.Context, in *CollectionRequest, opts ...grpc.CallOption) (*CollectionState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CollectionState)
@@ -168,6 +181,8 @@ type CoordinatorServer interface {
 	AlterCollection(context.Context, *AlterCollectionRequest) (*CatalogChange, error)
 	DropCollection(context.Context, *DropCollectionRequest) (*CatalogChange, error)
 	SetAlias(context.Context, *SetAliasRequest) (*CatalogChange, error)
+	// Removes a call from the CallHistory, and returns when that is stored.
+	ConfirmDelivery(context.Context, *DeliveryNotice) (*DeliveryConfirmation, error)
 	// Returns when every write acknowledged before the call is in a segment.
 	FlushCollection(context.Context, *CollectionRequest) (*CollectionState, error)
 	// Requests a merge of each shard into one sorted run, and returns at once.
@@ -200,6 +215,9 @@ func (UnimplementedCoordinatorServer) DropCollection(context.Context, *DropColle
 }
 func (UnimplementedCoordinatorServer) SetAlias(context.Context, *SetAliasRequest) (*CatalogChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetAlias not implemented")
+}
+func (UnimplementedCoordinatorServer) ConfirmDelivery(context.Context, *DeliveryNotice) (*DeliveryConfirmation, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmDelivery not implemented")
 }
 func (UnimplementedCoordinatorServer) FlushCollection(context.Context, *CollectionRequest) (*CollectionState, error) {
 	return nil, status.Error(codes.Unimplemented, "method FlushCollection not implemented")
@@ -328,6 +346,24 @@ func _Coordinator_SetAlias_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_ConfirmDelivery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeliveryNotice)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ConfirmDelivery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ConfirmDelivery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ConfirmDelivery(ctx, req.(*DeliveryNotice))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_FlushCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CollectionRequest)
 	if err := dec(in); err != nil {
@@ -408,6 +444,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetAlias",
 			Handler:    _Coordinator_SetAlias_Handler,
+		},
+		{
+			MethodName: "ConfirmDelivery",
+			Handler:    _Coordinator_ConfirmDelivery_Handler,
 		},
 		{
 			MethodName: "FlushCollection",

@@ -4,6 +4,7 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -99,6 +101,8 @@ func (c *Client) Close() error { return c.connection.Close() }
 func callWithRetry[Request, Response any](ctx context.Context, c *Client,
 	method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
+	// With the key, the leader recognizes a repetition of a catalog call, also behind a load balancer.
+	ctx = metadata.AppendToOutgoingContext(ctx, "idempotency-key", rand.Text())
 	var retryDuration time.Duration
 	onRetry := c.config.OnRetry
 	for isRetry := false; ; isRetry = true {

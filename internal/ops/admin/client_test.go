@@ -72,6 +72,25 @@ func TestCallsCarryTheTokenAndRetryOnlyDuringAFailover(t *testing.T) {
 	require.ErrorContains(t, err, "query-1")
 }
 
+func TestAttemptsOfOneCallShareAnIdempotencyKey(t *testing.T) {
+	keys := make(chan string, 3)
+	respond := func(ctx context.Context, callNumber int32, _ any) (*seguepb.ClusterStatus, error) {
+		keys <- metadata.ValueFromIncomingContext(ctx, "idempotency-key")[0]
+		if callNumber == 1 {
+			return nil, status.Error(codes.Unavailable, "no leader")
+		}
+		return &seguepb.ClusterStatus{}, nil
+	}
+	client := dialScriptedServer(t, Config{}, respond)
+	for range 2 {
+		_, err := client.GetStatus(t.Context())
+		require.NoError(t, err)
+	}
+	firstKey := <-keys
+	require.Equal(t, firstKey, <-keys)
+	require.NotEqual(t, firstKey, <-keys)
+}
+
 func TestRetriesEndAfterTheRetryTimeout(t *testing.T) {
 	client := dialScriptedServer(t, Config{RetryTimeout: time.Millisecond}, func(context.Context, int32, any) (*seguepb.ClusterStatus, error) {
 		return nil, status.Error(codes.Unavailable, "no leader")

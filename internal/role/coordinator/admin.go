@@ -96,7 +96,14 @@ func getSnapshotTarget(request *seguepb.SnapshotRequest) callTarget {
 func (c *coordinator) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
 	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.SnapshotList, error) {
 		// The creation waits for a flush, so only its admission holds the slot.
-		if err := t.editor.runCall(ctx, getSnapshotTarget(request), func(context.Context) error { return nil }); err != nil {
+		target := getSnapshotTarget(request)
+		err := t.editor.runCall(ctx, target, func(ctx context.Context) error {
+			if t.mirror.GetDirectory().GetSnapshots()[request.GetName()].GetComplete() {
+				return nil
+			}
+			return t.editor.history.beginChange(ctx, 0, target.name)
+		})
+		if err != nil {
 			return nil, err
 		}
 		return t.maintainer.CreateSnapshot(ctx, request)
@@ -116,7 +123,13 @@ func (c *coordinator) ListSnapshots(ctx context.Context, request *seguepb.Snapsh
 // DropSnapshot implements seguepb.AdminServer.
 func (c *coordinator) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
 	return callLeader(ctx, c, func(ctx context.Context, t *term) (list *seguepb.SnapshotList, err error) {
-		err = t.editor.runCall(ctx, getSnapshotTarget(request), func(ctx context.Context) (err error) {
+		target := getSnapshotTarget(request)
+		err = t.editor.runCall(ctx, target, func(ctx context.Context) (err error) {
+			if t.mirror.GetDirectory().GetSnapshots()[request.GetName()] != nil {
+				if err := t.editor.history.beginChange(ctx, 0, target.name); err != nil {
+					return err
+				}
+			}
 			list, err = t.maintainer.DropSnapshot(ctx, request)
 			return err
 		})
@@ -140,8 +153,14 @@ func (c *coordinator) RestoreSnapshot(ctx context.Context, request *seguepb.Snap
 			if err := cmp.Or(catalog.CheckNameIsFree(directory, target.name, 0), sizeError); err != nil {
 				return err
 			}
+			if err := t.editor.prepareCreation(ctx, target.name); err != nil {
+				return err
+			}
+			if err := t.editor.history.beginChange(ctx, 0, target.name); err != nil {
+				return err
+			}
 			removeRestore = t.editor.restores.addRestore(target.name, record)
-			return t.editor.prepareCreation(ctx, target.name)
+			return nil
 		})
 		if err == nil {
 			list, err = t.maintainer.RestoreSnapshot(ctx, request)

@@ -49,6 +49,11 @@ func parseEditToken(text string) (t editToken) {
 	return t
 }
 
+// getEditToken returns the token of an incoming call.
+func getEditToken(ctx context.Context) editToken {
+	return parseEditToken(precondition.GetValue(ctx, precondition.TokenKey))
+}
+
 // nameHistory summarizes the admitted calls on one name, including those that have changed nothing.
 type nameHistory struct {
 	// maxStartTime is the highest startTime of those calls.
@@ -132,7 +137,7 @@ func (o *callOrder) admitCall(ctx context.Context, names []string, directoryRevi
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	now := o.advanceTimeLocked()
-	token := parseEditToken(precondition.GetValue(ctx, precondition.TokenKey))
+	token := getEditToken(ctx)
 	if token.nonce == 0 {
 		token.startTime, token.issueTime = now, now
 	}

@@ -96,6 +96,7 @@ func callLeader[Response any](ctx context.Context, c *coordinator, call func(con
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
+	defer t.editor.history.finishCall(ctx)
 	response, err := call(callContext, t)
 	switch _, hasStatus := status.FromError(err); {
 	case err == nil:

@@ -36,6 +36,8 @@ func withEditToken[Client, Request, Response any](
 ) leaderMethod[Client, Request, Response] {
 	return func(client Client, ctx context.Context, request Request, _ ...grpc.CallOption) (*Response, error) {
 		ctx = precondition.AppendValue(ctx, precondition.AttemptedTokenKey, tokens.attempted)
+		call := getClientCall(ctx)
+		ctx, call.isSent = precondition.AppendCall(ctx, call.Call), true
 		for {
 			var trailer metadata.MD
 			token := cmp.Or(tokens.current, precondition.PlaceholderToken)
@@ -44,6 +46,7 @@ func withEditToken[Client, Request, Response any](
 				tokenContext = precondition.AppendValue(tokenContext, precondition.StallDurationKey, time.Since(stallTime).String())
 			}
 			response, err := method(client, tokenContext, request, grpc.Trailer(&trailer))
+			call.equalCallIDs = precondition.DecodeEqualCalls(trailer)
 			if err == nil {
 				// The request's next catalog call must not count this one as a later call.
 				clearStallTime(ctx)

@@ -17,6 +17,7 @@ const (
 	DirectoryKey      = "directory"
 	AutoIDKey         = "auto-id"
 	NameHistoryKey    = "name-history"
+	CallHistoryKey    = "call-history"
 	LogsPrefix        = "logs/"
 	CollectionsPrefix = "collections/"
 	// ShadowsPrefix precedes the key of a record in the key of its shadow, a second copy for repairs.

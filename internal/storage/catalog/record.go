@@ -46,6 +46,8 @@ func newRecord(kind format.Kind) Record {
 		return &seguepb.CounterRecord{}
 	case format.KindNameHistory:
 		return &seguepb.NameHistory{}
+	case format.KindCallHistory:
+		return &seguepb.CallHistory{}
 	}
 	return nil
 }

@@ -58,14 +58,14 @@ type session struct {
 	resetTimers map[uint32]*time.Timer
 	// unacknowledgedBytes have been received since the last update of the session's window.
 	unacknowledgedBytes uint32
-	// handlerState belongs to GetConnectionState.
-	handlerState any
+	// handlerStates belongs to GetConnectionState.
+	handlerStates []any
 	output
 	lifetime
 	confirmations
 }
 
-// GetConnectionState returns a value that the calls of one connection share. A server's handlers use one State type.
+// GetConnectionState returns a value that the calls of one connection share. Each State type has its own.
 // For a call of another server, it returns a new value.
 func GetConnectionState[State any](ctx context.Context) *State {
 	call, isCall := ctx.Value(callKey{}).(*Call)
@@ -75,10 +75,14 @@ func GetConnectionState[State any](ctx context.Context) *State {
 	s := call.session
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.handlerState == nil {
-		s.handlerState = new(State)
+	for _, candidate := range s.handlerStates {
+		if state, hasType := candidate.(*State); hasType {
+			return state
+		}
 	}
-	return s.handlerState.(*State)
+	state := new(State)
+	s.handlerStates = append(s.handlerStates, state)
+	return state
 }
 
 // HasPushSetting reports whether the peer of the call of ctx has sent SETTINGS_ENABLE_PUSH, which grpc-go never does.

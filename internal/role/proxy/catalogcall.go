@@ -1,0 +1,131 @@
+package proxy
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/transport/precondition"
+	"github.com/segue-db/segue/internal/transport/unary"
+)
+
+// The leader refuses a catalog call that may be the resend of a recorded one. This file identifies each gRPC call for
+// it, and reports which calls no client can resend.
+
+// maxAnsweredHashCount bounds answeredCalls. A missing entry can only cause a refusal.
+const maxAnsweredHashCount = 1024
+
+// clientCall is a client's gRPC call that may change the catalog.
+type clientCall struct {
+	precondition.Call
+	headers milvusapi.ResendHeaders
+	// isSent is set once the leader may have recorded the call.
+	isSent bool
+	// equalCallIDs has the earlier calls that the leader has named in its last response.
+	equalCallIDs []uint64
+}
+
+type clientCallKey struct{}
+
+// getClientCall returns a call without an ID for a REST request.
+func getClientCall(ctx context.Context) *clientCall {
+	if call, isGRPC := ctx.Value(clientCallKey{}).(*clientCall); isGRPC {
+		return call
+	}
+	return &clientCall{}
+}
+
+// interceptCatalogCalls returns the interceptor of config, with a clientCall for each method that is not short.
+// sendNotice tells the leader that a call will not be resent, and may block.
+func interceptCatalogCalls(config unary.Config, sendNotice func(callID uint64)) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		if config.MethodTraits[info.FullMethod].IsShort {
+			return config.Interceptor(ctx, request, info, handler)
+		}
+		call, err := newClientCall(ctx, info.FullMethod, request.(proto.Message))
+		if err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "encode the request: %v", err)
+		}
+		answered := unary.GetConnectionState[answeredCalls](ctx)
+		if endedID := answered.beginCall(call); endedID != 0 {
+			go sendNotice(endedID)
+		}
+		response, err := config.Interceptor(context.WithValue(ctx, clientCallKey{}, call), request, info, handler)
+		// The SDKs resend a call after UNAVAILABLE unless they have abandoned it. A key counts for any connection.
+		mayBeResent := status.Code(err) == codes.Unavailable && ctx.Err() == nil || call.headers.IdempotencyKey != ""
+		if !call.isSent || mayBeResent {
+			return response, err
+		}
+		answered.recordAnswer(call)
+		// The hash of a Node call matches no new call, so it stays recorded, in case a load balancer sends the ACK.
+		if callID := call.ID; call.headers.NodeCallKey == "" {
+			unary.RunAfterDelivery(ctx, func() { sendNotice(callID) })
+		}
+		return response, err
+	}
+}
+
+func newClientCall(ctx context.Context, method string, request proto.Message) (*clientCall, error) {
+	headers := milvusapi.ParseResendHeaders(ctx)
+	prefix := fmt.Appendf(nil, "%s %q %q ", method, headers.IdempotencyKey, headers.NodeCallKey)
+	content, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(prefix, request)
+	digest := sha256.Sum256(content)
+	return &clientCall{headers: headers, Call: precondition.Call{
+		ID: rand.Uint64() | 1, RequestHash: binary.LittleEndian.Uint64(digest[:]), IsFirstAttempt: headers.IsFirstAttempt,
+	}}, err
+}
+
+// answeredCalls is the state of one connection, on which a client resends a call only after UNAVAILABLE.
+type answeredCalls struct {
+	mutex sync.Mutex
+	// equalCallIDs has, by request hash, the calls of any connection for which this one has answered an equal call.
+	equalCallIDs map[uint64][]uint64
+	// lastOwnIDs has, by request hash, the last answered call of this connection. Its notice may be in transit.
+	lastOwnIDs map[uint64]uint64
+	// lastNodeCall is the last answered call with a NodeCallKey, or nil.
+	lastNodeCall *clientCall
+}
+
+// beginCall sets call.AnsweredIDs. If another call of Node with the same millisecond has been answered, that client's
+// clock may be frozen, so that new calls have old hashes. It then returns the ID of that call, which needs a notice.
+func (a *answeredCalls) beginCall(call *clientCall) (endedID uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	call.AnsweredIDs = slices.Clone(a.equalCallIDs[call.RequestHash])
+	if ownID := a.lastOwnIDs[call.RequestHash]; ownID != 0 {
+		call.AnsweredIDs = append(call.AnsweredIDs, ownID)
+	}
+	last := a.lastNodeCall
+	if last == nil || last.headers.NodeCallKey != call.headers.NodeCallKey || last.RequestHash == call.RequestHash {
+		return 0
+	}
+	a.lastNodeCall = nil
+	return last.ID
+}
+
+// recordAnswer exempts the later equal calls of the connection from the calls that call may have repeated.
+func (a *answeredCalls) recordAnswer(call *clientCall) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.lastOwnIDs == nil || max(len(a.lastOwnIDs), len(a.equalCallIDs)) >= maxAnsweredHashCount {
+		a.equalCallIDs, a.lastOwnIDs = map[uint64][]uint64{}, map[uint64]uint64{}
+	}
+	if len(call.equalCallIDs) > 0 {
+		a.equalCallIDs[call.RequestHash] = append(a.equalCallIDs[call.RequestHash], call.equalCallIDs...)
+	}
+	if call.headers.NodeCallKey == "" {
+		a.lastOwnIDs[call.RequestHash] = call.ID
+	} else {
+		a.lastNodeCall = call
+	}
+}
