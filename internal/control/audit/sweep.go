@@ -59,7 +59,8 @@ func (a *Auditor) sweepBucket(ctx context.Context) error {
 		a.cluster.IsReconciled = true
 		return true, nil
 	})
-	return errors.Join(clusterError, err, a.purgeInterruptedCreations(ctx))
+	return errors.Join(clusterError, err, a.purgeInterruptedCreations(ctx),
+		a.cluster.Mirror.QuarantineUnlistedCollections(ctx))
 }
 
 // purgeInterruptedCreations flushes each collection first. A client can write as soon as the directory lists it, and

@@ -2,14 +2,13 @@ package catalog
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -38,8 +37,8 @@ func createUnlistedCollection(t *testing.T, recordKey string, isIDAllocated bool
 	return store
 }
 
-func readQuarantinedFiles(t *testing.T, store objstore.Store) (contents []string) {
-	objects, err := objstore.List(t.Context(), store, quarantinePrefix+FormatDataPrefix(1), "", 0)
+func readQuarantinedFiles(t *testing.T, store objstore.Store, prefix string) (contents []string) {
+	objects, err := objstore.List(t.Context(), store, prefix+FormatDataPrefix(1), "", 0)
 	require.NoError(t, err)
 	for _, object := range objects {
 		contents = append(contents, string(readObject(t, store, object.Key)))
@@ -52,7 +51,7 @@ func TestCollectionWithoutEntryAndRecordIsQuarantined(t *testing.T) {
 		store := createUnlistedCollection(t, recordKey, false)
 		mirror := loadMirror(t, store, 2)
 		require.NoError(t, mirror.ReconcileDirectory(t.Context()))
-		require.Equal(t, lostFileKeys, readQuarantinedFiles(t, store), recordKey)
+		require.Equal(t, lostFileKeys, readQuarantinedFiles(t, store, quarantinePrefix), recordKey)
 		require.Equal(t, []uint64{1}, mirror.GetDirectory().GetDroppedCollectionIds())
 	}
 }
@@ -73,16 +72,50 @@ func TestFailedQuarantinePreventsThePurgeAndResumes(t *testing.T) {
 	require.Empty(t, mirror.GetDirectory().GetDroppedCollectionIds())
 	rejectCopy(lostFileKeys[0])
 	require.NoError(t, mirror.ReconcileDirectory(t.Context()))
-	require.Equal(t, lostFileKeys, readQuarantinedFiles(t, store))
+	require.Equal(t, lostFileKeys, readQuarantinedFiles(t, store, quarantinePrefix))
 }
 
-func TestKnownBugCollectionWithAllocatedIDAndNoRecordIsPurged(t *testing.T) {
-	store := createUnlistedCollection(t, FormatCollectionKey(1), true)
-	mirror := loadMirror(t, store, 2)
-	require.NoError(t, mirror.ReconcileDirectory(t.Context()))
-	var violation error
-	if slices.Contains(mirror.GetDirectory().GetDroppedCollectionIds(), 1) && len(readQuarantinedFiles(t, store)) == 0 {
-		violation = errors.New("collection 1 has data files and was never dropped, but is listed for a purge without a copy")
+func TestCollectionWithAllocatedIDAndNoRecordIsPurgedOnlyAfterItsCopy(t *testing.T) {
+	for _, recordKey := range []string{FormatCollectionKey(1), FormatManifestKey(1, 0)} {
+		store := createUnlistedCollection(t, recordKey, true)
+		mirror := loadMirror(t, store, 2)
+		store.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			if request.Method == "PUT" && strings.HasPrefix(request.Key, expiringPrefix+lostFileKeys[1]) {
+				return objstore.ErrRejected
+			}
+			return apply()
+		})
+		require.NoError(t, commitCreation(t.Context(), beginCreation(t, mirror), "other"), "a creation needs no copy")
+		require.ErrorIs(t, mirror.QuarantineUnlistedCollections(t.Context()), objstore.ErrRejected)
+		require.Empty(t, mirror.GetDirectory().GetDroppedCollectionIds())
+
+		store.SetInterceptor(nil)
+		require.NoError(t, mirror.QuarantineUnlistedCollections(t.Context()))
+		require.Equal(t, lostFileKeys, readQuarantinedFiles(t, store, expiringPrefix), recordKey)
+		require.Equal(t, []uint64{1}, mirror.GetDirectory().GetDroppedCollectionIds())
 	}
-	knownbug.ExpectFailure(t, "BUG-878", violation)
+}
+
+func TestOnlyTheCopyOfAnAllocatedIDExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := createUnlistedCollection(t, FormatCollectionKey(1), false)
+		mirror := loadMirror(t, store, 2)
+		require.NoError(t, mirror.ReconcileDirectory(t.Context()))
+		lateKeys := []string{FormatDataKey(1, "1-b", "first"), FormatDataKey(1, "1-b", "second")}
+		for _, key := range lateKeys {
+			require.NoError(t, mirror.DeleteCollection(t.Context(), 1))
+			replaceObject(t, store, key, []byte(key))
+			require.NoError(t, mirror.ReconcileDirectory(t.Context()))
+			require.NoError(t, mirror.QuarantineUnlistedCollections(t.Context()))
+			time.Sleep(time.Hour)
+		}
+		require.NoError(t, mirror.DeleteExpiredCopies(t.Context(), time.Hour))
+		require.Equal(t, lateKeys, readQuarantinedFiles(t, store, expiringPrefix))
+
+		require.NoError(t, mirror.DeleteExpiredCopies(t.Context(), time.Hour-time.Second))
+		remaining, err := objstore.List(t.Context(), store, expiringPrefix, "", 0)
+		require.NoError(t, err)
+		require.Empty(t, remaining)
+		require.Equal(t, lostFileKeys, readQuarantinedFiles(t, store, quarantinePrefix))
+	})
 }

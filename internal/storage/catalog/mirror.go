@@ -43,6 +43,8 @@ type Mirror struct {
 	creations       map[uint64]*Creation
 	subscribers     []func(collectionID uint64)
 	outdatedShadows map[location]bool
+	// unlistedIDs awaits QuarantineUnlistedCollections. It is replaced, never modified.
+	unlistedIDs []uint64
 	// By log: the highest stored trim point, and a bound of every trim that is planned.
 	trimPoints, trimLimits map[uint32]uint64
 }

@@ -16,7 +16,8 @@ const listingPageSize = 1000
 // ReconcileDirectory adds the collections that have objects and no entry to the directory. An outdated directory
 // looks like an interrupted creation, so one with complete records gets a reserved name, which keeps it until an
 // operator decides. So does a dropped one whose record has the undrop mark. The others become dropped, after a
-// copy to quarantinePrefix if the directory has lost the allocation of their ID.
+// copy to quarantinePrefix if the directory has lost the allocation of their ID. If it has that allocation, one with
+// data files stays unlisted until QuarantineUnlistedCollections, so that its copy delays no creation.
 func (m *Mirror) ReconcileDirectory(ctx context.Context) error {
 	if err := m.ClaimDirectory(ctx); err != nil {
 		return err
@@ -34,21 +35,43 @@ func (m *Mirror) ReconcileDirectory(ctx context.Context) error {
 	storedIDs = slices.DeleteFunc(storedIDs, func(collectionID uint64) bool {
 		return slices.Contains(knownIDs, collectionID)
 	})
+	var addedIDs, unlistedIDs []uint64
 	for _, collectionID := range storedIDs {
-		if err := m.ClaimCollection(ctx, collectionID); err != nil {
+		if isReady, err := m.prepareEntry(ctx, collectionID); err != nil {
 			return err
-		}
-		// The ID of an interrupted creation, or of a late upload after a purge, is at most LastCollectionId.
-		if collectionID > m.GetDirectory().GetLastCollectionId() && !m.hasCompleteRecords(collectionID) {
-			if err := m.catalog.quarantineCollection(ctx, collectionID); err != nil {
-				return err
-			}
+		} else if isReady {
+			addedIDs = append(addedIDs, collectionID)
+		} else {
+			unlistedIDs = append(unlistedIDs, collectionID)
 		}
 	}
-	_, err = m.UpdateDirectory(ctx, func(directory *seguepb.Directory) error { return m.addEntries(directory, storedIDs) })
-	if err == nil {
-		m.isReconciled.Store(true)
+	if err := m.storeEntries(ctx, addedIDs); err != nil {
+		return err
 	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.unlistedIDs = unlistedIDs
+	m.isReconciled.Store(true)
+	return nil
+}
+
+// prepareEntry claims an unlisted collection, and reports whether it can be listed without the loss of a data file.
+func (m *Mirror) prepareEntry(ctx context.Context, collectionID uint64) (isReady bool, err error) {
+	if err := m.ClaimCollection(ctx, collectionID); err != nil || m.hasCompleteRecords(collectionID) {
+		return true, err
+	}
+	// The ID of an interrupted creation, or of a late upload after a purge, is at most LastCollectionId.
+	if collectionID > m.GetDirectory().GetLastCollectionId() {
+		return true, m.catalog.quarantineCollection(ctx, collectionID, quarantinePrefix)
+	}
+	files, err := objstore.List(ctx, m.catalog.store, FormatDataPrefix(collectionID), "", 1)
+	return len(files) == 0, err
+}
+
+func (m *Mirror) storeEntries(ctx context.Context, storedIDs []uint64) error {
+	_, err := m.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
+		return m.addEntries(directory, storedIDs)
+	})
 	return err
 }
 
