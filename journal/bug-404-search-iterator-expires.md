@@ -26,8 +26,7 @@ that token, would silently continue on the current rows.
 A page from the copy takes three or four scans. None of that was measured.
 
 **Remaining.** An iterator that has lost both views still expires if a flush or a compaction has dropped one of its rows, which steady upserts make likely.
-`TestKnownBugRestartedReplicaCannotRestoreAViewAfterACompaction` shows it. The Go SDK and the first iterator protocol carry no sequences, so they expire with both views after any change of the matching keys or vectors
-(`TestKnownBugIteratorOfTheGoSDKSurvivesALostView`).
+`TestKnownBugRestartedReplicaCannotRestoreAViewAfterACompaction` shows it. The first iterator protocol carries no sequences, so it expires with both views after any change of the matching keys or vectors.
 
 **Keeping a view through compaction.** We tried this only in the test fixture of the shard package, with real files and replicas, but without a coordinator or a worker.
 
@@ -43,4 +42,4 @@ replaced rows would stay for 10 minutes after each page, and 1.5 of them per liv
 
 **A longer token for the Go SDK.** We looked for one that a3fa6a5 still understands. Its `findHandle` passes all text after the prefix to `strconv.ParseUint`, which admits only leading zeros and the
 letter case beside the 64 bits. That cannot hold a sequence for each shard. Issuing the long token only while `Routing.proxy_features` shows no released proxy would still give an iterator other rows,
-instead of an error, if a rollback began between its pages. Neither was built.
+instead of an error, if a rollback began between its pages. Neither was built. Once a3fa6a5 could no longer run beside this release, Go got the long token (`TestIteratorOfTheGoSDKSurvivesALostView`).

@@ -1,4 +1,4 @@
-# BUG-734: a search iterator and a search give one row different scores (open for Node)
+# BUG-734: a search iterator and a search give one row different scores
 
 **Finder.** An independent tester (a model) of leases.
 
@@ -28,6 +28,10 @@ Each returned every row once, or expired in the rollback.
 **Withdrawn for Node.** Its iterator took that expiry for the end, and omitted the remaining rows. It stays in float32, as does an iterator whose caller sets `guarantee_timestamp`.
 Float64 is safe for them only under a generation that excludes both releases.
 
-**Tests.** `test_search_iterators_have_the_scores_of_a_search`, `TestIteratorPageSelectsRowsOfEqualScoreByKey` and `iterator_precision_test.go`, which has the expected failure for Node.
+**Node and own timestamps.** Since only d58eb88 may run beside this release, every iterator begins in float64, and the cursor is the last score again. We meant to delete float32 pages too. But d58eb88 begins Node's iterators in float32, so
+a rolling restart would make them expire, which Node 2.6.17 takes for the end. A handle without the constant therefore still continues in float32, and `TestSearchIteratorMovesToAndFromAPreviousRelease` fails without that.
+An iterator of the first protocol with its own `guarantee_timestamp` has no handle. Between a proxy of d58eb88 and a newer one its precision changes, which can move a row of almost equal score across its cursor.
 
-**Cost.** A rollback ends the open iterators. One that began before the upgrade scans twice for each page. Neither that nor the float64 scan was timed.
+**Tests.** `test_search_iterators_have_the_scores_of_a_search`, `TestIteratorPageSelectsRowsOfEqualScoreByKey` and `iterator_precision_test.go`.
+
+**Cost.** An iterator of Node that began before the upgrade scans twice for each page. Neither that nor the float64 scan was timed.

@@ -1,4 +1,4 @@
-# BUG-788: a released proxy ignores the token of a search iterator (partly open)
+# BUG-788: a released proxy ignores the token of a search iterator
 
 **Finder.** A developer (a model), while fixing [BUG-734](bug-734-iterator-and-search-scores-differ.md).
 
@@ -17,3 +17,5 @@ BUG-734 it compares float32 distances with a float64 cursor. No response can mak
 **Tests.** `TestTokenOfNodeHasViewsOnlyIfEveryProxyParsesThem`, and the two expected failures in `iterator_rollback_test.go`.
 
 **Cost.** Beside a released proxy, a Node iterator that has lost both views ends if its rows have changed, as in a3fa6a5.
+
+**Closed.** Neither fe14de3 nor a3fa6a5 can run beside this release any more, and d58eb88 parses the long token. The short token and the tests above are deleted.

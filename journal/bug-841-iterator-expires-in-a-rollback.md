@@ -1,4 +1,4 @@
-# BUG-841: a search iterator expires in a rollback (open)
+# BUG-841: a search iterator expires in a rollback
 
 **Finder.** A developer (a model), while fixing [BUG-734](bug-734-iterator-and-search-scores-differ.md).
 
@@ -12,3 +12,5 @@ A repeated row is worse than an error. Float32 pages for every iterator would re
 **Test.** `TestKnownBugFloat64IteratorExpiresInARollback`.
 
 **Cost.** None, since no code has changed.
+
+**Closed.** A rollback now goes only to d58eb88, which continues a float64 iterator. `TestSearchIteratorMovesToAndFromAPreviousRelease` replaces the expected failure.

@@ -10,7 +10,7 @@ page, so neither can carry the last key. A page that ends among rows of equal sc
 | Option | Result |
 | --- | --- |
 | Keep the last key in the proxy, by token | It is lost at a restart, and the next page may reach another proxy. |
-| Put the last key in the token | The Go and Node clients would send it back, but pymilvus does not. |
+| Put the last key in the token | The Go and Node clients would send it back, but pymilvus does not. [Node now gets it](#a-limit-among-equal-scores). |
 | Never divide a group of equal scores | Chosen. The page ends before the group, or is the whole group. |
 
 One extra row shows whether the last group continues. Only a group that fills a whole page costs further searches.
@@ -18,6 +18,21 @@ One extra row shows whether the last group continues. Only a group that fills a 
 Pages are exact scans. With an approximate search, a row in a list that a page did not probe is behind the cursor for
 good, and a conversion changes which lists are probed. A page therefore costs a scan of all matching vectors. Using the
 int8 rows of format 2 would read a quarter of the bytes, but their error bound fails once in 30,000 rows near the cutoff.
+
+## A limit among equal scores
+
+Node asks for at most the rest of its `limit`, and discards a page that exceeds it. With 8 rows for each vector, the limits 5, 10 and 100 gave 0, 8 and 96 rows. Node returns the token of each page (read in 2.6.17 and 3.0.6),
+so a group that exceeds a whole page is now divided for it, and the token has the last key. The next page searches that one distance with `key > LAST_KEY`, on the same view. The limits now give 5, 10 and 100 rows.
+
+A proxy of d58eb88 knows no key, and no value of the last score makes it continue within a group.
+
+| Option | Result |
+| --- | --- |
+| Divide every group at the page's end | Full pages, but most pages of such a collection could not move to d58eb88. |
+| Divide only while every proxy knows the key | The bug stays during a rolling restart, and a rollback between two pages skips rows without an error. |
+| Divide only a group that exceeds the page, and change the token's output fingerprint | Chosen. d58eb88 reports an expiry for that token, which Node 2.6.17 logs and takes for the end. Every other token works there. |
+
+`TestPagesOfNodeReturnEachRowOnceAndNeverExceedTheirLimit` and `TestSearchIteratorMovesToAndFromAPreviousRelease` cover it.
 
 ## Rows that are replaced during an iteration
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/feature"
-	"github.com/segue-db/segue/internal/search/filter"
 )
 
 // iterationHandle is what every client of a search iterator keeps for the server, apart from its last score. It
@@ -23,6 +22,9 @@ const (
 	iterationIDCount = feature.IterationIDCount
 	// maxIDAttempts bounds the IDs that one first page tries.
 	maxIDAttempts = 16
+	// float64FingerprintSalt is added to the fingerprint of a page with float64 distances, so that the handle records
+	// the precision of the cursor.
+	float64FingerprintSalt = 0x9e3779b9
 )
 
 // idRange is the IDs from which a first page draws its own.
@@ -54,8 +56,8 @@ type iteration struct {
 	canRestart bool
 	// usesFloat32 is set once the first page is known to have float32 distances.
 	usesFloat32 bool
-	// proxyFeatures is Routing.proxy_features.
-	proxyFeatures feature.Set
+	// rowFilter selects the rows of the views. It lacks the conditions that belong to the cursor.
+	rowFilter *seguepb.Expression
 }
 
 func newIteration(backend DataBackend, collection *Collection, token iterationToken) *iteration {
@@ -113,11 +115,6 @@ func (i *iteration) searchFirstPage(ctx context.Context, search SearchRequest) (
 	i.id = i.candidateIDs.drawID()
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := i.searchViews(ctx, search, views)
-		if err == nil && result.Views == nil && i.candidateIDs != defaultIDs {
-			// A node that describes no view answers a first page from any view with its ID, so all bits must be random.
-			i.candidateIDs, i.fingerprintOffset, i.id, views = defaultIDs, 0, defaultIDs.drawID(), nil
-			continue
-		}
 		if err != nil || result.Fingerprint == nil {
 			return result, err
 		}
@@ -166,15 +163,29 @@ func (i *iteration) computeFingerprintOffset(result SearchResult) uint32 {
 func (i *iteration) searchViews(
 	ctx context.Context, search SearchRequest, views []*seguepb.IterationView,
 ) (SearchResult, error) {
-	// The first protocol adds the keys that it has returned to the filter of each page.
-	rowFilter := filter.RemoveKeyExclusions(getSchema(i.collection), search.Filter)
-	search.Iteration = &seguepb.Iteration{Id: iterationIDCount + uint64(i.id), Filter: rowFilter, Views: views}
+	search.Iteration = &seguepb.Iteration{Id: iterationIDCount + uint64(i.id), Filter: i.rowFilter, Views: views}
 	search.IsContinuation, search.UsesFloat32 = i.handle != 0, i.usesFloat32
 	result, err := i.backend.Search(ctx, i.collection, &search)
 	if result.HasFloat64Distances && result.Fingerprint != nil {
 		result.Fingerprint = new(*result.Fingerprint + float64FingerprintSalt)
 	}
 	return result, err
+}
+
+// searchAtFirstPagePrecision is searchViews, which it repeats in float32 if the handle matches only without
+// float64FingerprintSalt. A proxy of d58eb88 begins Node's iterators in float32, and Node takes an expiry for the end.
+func (i *iteration) searchAtFirstPagePrecision(
+	ctx context.Context, search SearchRequest, views []*seguepb.IterationView,
+) (SearchResult, error) {
+	result, err := i.searchViews(ctx, search, views)
+	if err != nil || result.Fingerprint == nil || !result.HasFloat64Distances {
+		return result, err
+	}
+	if !i.hasSameRows(SearchResult{Fingerprint: new(*result.Fingerprint - float64FingerprintSalt), Views: result.Views}) {
+		return result, nil
+	}
+	i.usesFloat32 = true
+	return i.searchViews(ctx, search, views)
 }
 
 // hasSameRows reports whether the views of result have the rows of the first page.

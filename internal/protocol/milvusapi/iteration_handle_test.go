@@ -2,6 +2,7 @@ package milvusapi
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -18,15 +19,12 @@ type idBackend struct {
 	iterations []*seguepb.Iteration
 	// The first usedIDCount searches find their ID in use.
 	usedIDCount int
-	// isReleased makes the backend describe no view.
-	isReleased bool
 }
 
 func (b *idBackend) Search(ctx context.Context, collection *Collection, request *SearchRequest) (SearchResult, error) {
 	result, err := b.viewBackend.Search(ctx, collection, request)
 	b.iterations = append(b.iterations, request.Iteration)
-	if err != nil || b.isReleased {
-		result.Views = nil
+	if err != nil {
 		return result, err
 	}
 	result.Views[0].IsIdInUse = len(b.iterations) <= b.usedIDCount
@@ -62,7 +60,8 @@ func newHandleClient(t *testing.T, parameters ...string) *handleClient {
 func (c *handleClient) readPage() error {
 	response, err := NewServer(c.backend).Search(c.ctx, c.request)
 	if err == nil && c.request.GuaranteeTimestamp == 0 {
-		token := response.GetResults().GetSearchIteratorV2Results().GetToken()
+		// A proxy of d58eb88 shortens the token of the Go SDK like this.
+		token, _, _ := strings.Cut(response.GetResults().GetSearchIteratorV2Results().GetToken(), ".")
 		c.request.SearchParams = append(c.request.SearchParams, makePairs("search_iter_id", token)...)
 		c.request.GuaranteeTimestamp = response.GetSessionTs()
 	}
@@ -101,15 +100,6 @@ func TestFirstPageReplacesAViewIfItFindsNoFreeID(t *testing.T) {
 	last := client.backend.iterations[maxIDAttempts]
 	require.Equal(t, client.request.GuaranteeTimestamp>>fingerprintBits, last.GetId())
 	require.Len(t, last.GetViews(), 1)
-}
-
-func TestIteratorSurvivesTheUpgradeOfItsQueryNode(t *testing.T) {
-	for name, parameters := range handleClientParameters {
-		client := newHandleClient(t, parameters...)
-		for _, client.backend.isReleased = range []bool{true, true, false} {
-			require.NoError(t, client.readPage(), name)
-		}
-	}
 }
 
 // The low 16 bits of the radius are an offset of the fingerprint, so only the ID reveals a difference that small.

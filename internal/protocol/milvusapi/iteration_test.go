@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
@@ -170,12 +169,12 @@ func TestOnlyAnAcceptedPageRenewsTheCopyOfItsView(t *testing.T) {
 	}
 }
 
-func TestKnownBugIteratorOfTheGoSDKSurvivesALostView(t *testing.T) {
+func TestIteratorOfTheGoSDKSurvivesALostView(t *testing.T) {
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "grpc-go/1.71.0"))
 	backend, request := startIterator(ctx, t)
 	backend.fingerprint, backend.canRestore = 1, true
 	_, err := NewServer(backend).Search(ctx, request)
-	knownbug.ExpectFailure(t, "BUG-404", err)
+	require.NoError(t, err)
 }
 
 func TestIteratorsWithTheSameRadiusHaveTheirOwnIDs(t *testing.T) {

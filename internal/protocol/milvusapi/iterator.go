@@ -1,7 +1,6 @@
 package milvusapi
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"strconv"
@@ -11,7 +10,8 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
-	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
 )
 
 // maxTieRows bounds the rows of equal distance that one page of a search iterator can hold.
@@ -100,81 +100,114 @@ func (i *iteration) searchPage(
 	}
 	// An exact search uses no quantized distance, so its pages do not depend on the format version.
 	search.Strong, search.Exact, search.MinDistance = true, true, &minDistance
+	// The first protocol adds the keys that it has returned to the filter of each page.
+	i.rowFilter = filter.RemoveKeyExclusions(getSchema(i.collection), search.Filter)
 	if !iterator.hasBoundCursor {
 		page, err := i.searchRangePage(ctx, search, parameters.roundDecimal)
 		return page, nil, err
 	}
-	cursor := &schemapb.SearchIteratorV2Results{LastBound: convertScore(-math.MaxFloat32, search.Metric)}
-	if iterator.lastBound != nil {
-		cursor.LastBound = *iterator.lastBound
-		lastDistance := convertScore(cursor.LastBound, search.Metric)
-		if minDistance = max(minDistance, getNextDistance(lastDistance)); minDistance == lastDistance {
-			// No distance follows infinity, so this range is empty.
-			search.MaxDistance = &minDistance
-		}
-	}
 	i.canRestart = iterator.lastBound == nil && iterator.token == ""
-	// Released proxies cannot parse a token with views. They use the timestamp instead, which the Go SDK omits.
-	omitsViews := strings.Contains(getHeader(ctx, userAgentHeader), "grpc-go")
-	if omitsViews {
+	if strings.Contains(getHeader(ctx, userAgentHeader), "grpc-go") {
 		// The Go SDK stores the cursor in the caller's option, and begins each iterator with a search for one row.
 		if i.hasMultirowPages && search.Limit == 1 {
 			return SearchResult{}, nil, newInvalidError("the search iterator's option has the cursor of an earlier " +
 				"iterator; create a new option for each iterator, and do not lower its batch size to 1")
 		}
+		// A proxy of d58eb88 removes the output fingerprint from the tokens of Go, so the handle must include it.
 		i.candidateIDs, i.hasMultirowPages = fullFingerprintIDs, search.Limit > 1
 	}
-	// Node omits it too. It takes an expiry for the end, so it gets the views whenever every proxy can parse them.
-	if isNodeSDK(getHeader(ctx, userAgentHeader)) && !i.proxyFeatures.Contains(feature.IterationRestore) {
-		omitsViews = true
-	}
-	page, nextDistance, err := i.searchWholeTies(ctx, search, min(maxRowCount, maxTieRows))
-	if omitsViews {
-		i.views = nil
+	cursor := &schemapb.SearchIteratorV2Results{LastBound: convertScore(-math.MaxFloat32, search.Metric)}
+	var page SearchResult
+	var err error
+	if iterator.lastBound == nil {
+		page, err = i.searchNextGroups(ctx, search, maxRowCount)
+	} else {
+		cursor.LastBound = *iterator.lastBound
+		page, err = i.searchAfterCursor(ctx, search, convertScore(cursor.LastBound, search.Metric), maxRowCount)
 	}
 	cursor.Token = i.formatToken()
 	if len(page.Distances) > 0 {
-		distance := page.Distances[len(page.Distances)-1]
-		if page.HasFloat64Distances {
-			distance = computeCursorDistance(distance, nextDistance)
-		}
-		cursor.LastBound = convertScore(distance, search.Metric)
+		cursor.LastBound = convertScore(page.Distances[len(page.Distances)-1], search.Metric)
 	}
 	return page, cursor, err
 }
 
-// searchWholeTies never ends a page between two rows of equal distance, since the cursor has no key. The page
-// ends before such a group, or consists of the whole group if that exceeds search.Limit. It also returns a lower bound
-// of the distances of the later pages.
-func (i *iteration) searchWholeTies(
-	ctx context.Context, search SearchRequest, maxRowCount int,
-) (SearchResult, float32, error) {
+// searchAfterCursor returns the rows that follow lastDistance and lastKey.
+func (i *iteration) searchAfterCursor(
+	ctx context.Context, search SearchRequest, lastDistance float32, maxRowCount int,
+) (SearchResult, error) {
+	if i.lastKey != nil {
+		if page, err := i.searchRestOfGroup(ctx, search, lastDistance); err != nil || len(page.Distances) > 0 {
+			return page, err
+		}
+	}
+	search.MinDistance = new(max(*search.MinDistance, getNextDistance(lastDistance)))
+	if *search.MinDistance == lastDistance {
+		// No distance follows infinity, so this range is empty.
+		search.MaxDistance = search.MinDistance
+	}
+	return i.searchNextGroups(ctx, search, maxRowCount)
+}
+
+// searchRestOfGroup returns the next rows of distance whose keys follow lastKey.
+func (i *iteration) searchRestOfGroup(ctx context.Context, search SearchRequest, distance float32) (SearchResult, error) {
+	keyField := schema.FindPrimaryKey(getSchema(i.collection))
+	if width := schema.NewColumn(keyField).Width; width != 0 && width != len(i.lastKey) {
+		return SearchResult{}, newInvalidError("the key in search_iter_id has %d bytes, expected %d", len(i.lastKey), width)
+	}
+	rest := restrictToDistance(search, distance)
+	rest.Filter, rest.Limit = filter.And(search.Filter, filter.MatchGreater(keyField, i.lastKey)), search.Limit+1
+	page, err := i.runSearch(ctx, rest)
+	if i.lastKey = nil; err != nil || len(page.Distances) <= search.Limit {
+		return page, err
+	}
+	return i.divideGroup(page, search.Limit), nil
+}
+
+// divideGroup keeps the first rowCount rows of page, and makes the last one's key a part of the cursor.
+func (i *iteration) divideGroup(page SearchResult, rowCount int) SearchResult {
+	i.lastKey = append([]byte{}, page.Rows.Keys().Bytes(rowCount-1)...)
+	return truncateResult(page, rowCount)
+}
+
+// searchNextGroups ends a page before a group of rows of equal distance that it cannot hold. If that is its first
+// group, the page has all of it, since most SDKs return only the first token. Node returns each one, and discards a
+// page that exceeds the iterator's limit, so its group is divided.
+func (i *iteration) searchNextGroups(ctx context.Context, search SearchRequest, maxRowCount int) (SearchResult, error) {
+	maxRowCount, i.lastKey = min(maxRowCount, maxTieRows), nil
 	for {
 		// One more row shows whether the last group continues.
 		extended := search
 		extended.Limit++
 		page, err := i.runSearch(ctx, extended)
 		if err != nil || len(page.Distances) <= search.Limit {
-			return page, *cmp.Or(search.MaxDistance, new(float32(math.MaxFloat32))), err
+			return page, err
 		}
 		rowCount, tiedDistance := search.Limit, page.Distances[search.Limit]
 		for rowCount > 0 && page.Distances[rowCount-1] == tiedDistance {
 			rowCount--
 		}
-		if rowCount > 0 {
-			return truncateResult(page, rowCount), tiedDistance, nil
-		}
-		if search.Limit >= maxRowCount {
-			return SearchResult{}, 0, newInvalidError("search iterator: more than %d rows have the score %v; narrow the filter or name fewer output_fields",
+		switch {
+		case rowCount > 0:
+			return truncateResult(page, rowCount), nil
+		case isNodeSDK(getHeader(ctx, userAgentHeader)):
+			return i.divideGroup(page, search.Limit), nil
+		case search.Limit >= maxRowCount:
+			return SearchResult{}, newInvalidError("search iterator: more than %d rows have the score %v; narrow the filter or name fewer output_fields",
 				maxRowCount, convertScore(tiedDistance, search.Metric))
 		}
-		group := search
-		group.Limit = min(max(16*search.Limit, 1024), maxRowCount)
-		if nextDistance := getNextDistance(tiedDistance); nextDistance > tiedDistance {
-			group.MaxDistance = &nextDistance
-		}
-		search = group
+		search = restrictToDistance(search, tiedDistance)
+		search.Limit = min(max(16*search.Limit, 1024), maxRowCount)
 	}
+}
+
+// restrictToDistance returns search for only the rows of distance, which is within its range.
+func restrictToDistance(search SearchRequest, distance float32) SearchRequest {
+	search.MinDistance = &distance
+	if nextDistance := getNextDistance(distance); nextDistance > distance {
+		search.MaxDistance = &nextDistance
+	}
+	return search
 }
 
 // truncateResult keeps the first rowCount hits of a search for one vector.
@@ -184,10 +217,7 @@ func truncateResult(result SearchResult, rowCount int) SearchResult {
 	for index := range rows {
 		rows[index] = result.Rows[index].Select(rowIndexes)
 	}
-	return SearchResult{
-		Rows: rows, Distances: result.Distances[:rowCount], HitCounts: []uint32{uint32(rowCount)},
-		HasFloat64Distances: result.HasFloat64Distances,
-	}
+	return SearchResult{Rows: rows, Distances: result.Distances[:rowCount], HitCounts: []uint32{uint32(rowCount)}}
 }
 
 func listRowIndexes(rowCount int) []uint32 {

@@ -2,14 +2,10 @@ package milvusapi
 
 import (
 	"context"
-	"fmt"
-	"math"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 // precisionBackend is an idBackend whose float32 distances exceed the float64 ones by one unit in the last place.
@@ -71,43 +67,12 @@ func TestIteratorKeepsThePrecisionOfItsFirstPageOrExpires(t *testing.T) {
 	}
 }
 
-func TestIteratorOfTheFirstReleaseContinuesInFloat32(t *testing.T) {
-	rangeClient := newHandleClient(t)
-	rangeClient.request.GuaranteeTimestamp = getCurrentTimestamp()
-	for _, client := range []*handleClient{rangeClient, newHandleClient(t, "search_iter_v2", "True", "search_iter_id", "segue")} {
+func TestEveryIteratorHasTheScoresOfASearch(t *testing.T) {
+	nodeClient, timestampClient := newHandleClient(t, "search_iter_v2", "True"), newHandleClient(t)
+	nodeClient.ctx, timestampClient.request.GuaranteeTimestamp = newNodeSDKContext(t), getCurrentTimestamp()
+	for _, client := range []*handleClient{nodeClient, timestampClient} {
 		for range 2 {
-			client.requireFirstScore(t, true, getNextDistance(1))
-		}
-	}
-}
-
-func TestIteratorOfNodeDoesNotExpireInARollback(t *testing.T) {
-	client := newHandleClient(t, "search_iter_v2", "True")
-	client.ctx = newNodeSDKContext(t)
-	expected, err := client.readFirstScore(true)
-	require.NoError(t, err)
-	client.requireFirstScore(t, false, expected)
-}
-
-func TestKnownBugIteratorOfNodeHasOtherScoresThanASearch(t *testing.T) {
-	client := newHandleClient(t, "search_iter_v2", "True")
-	client.ctx = newNodeSDKContext(t)
-	score, err := client.readFirstScore(true)
-	require.NoError(t, err)
-	var violation error
-	if score != 1 {
-		violation = fmt.Errorf("the score is %v, expected 1", score)
-	}
-	knownbug.ExpectFailure(t, "BUG-734", violation)
-}
-
-func TestCursorDistanceSeparatesAnyTwoDistances(t *testing.T) {
-	infinity := float32(math.Inf(1))
-	distances := []float32{-infinity, -1, 0, math.SmallestNonzeroFloat32, 1, getNextDistance(1), math.MaxFloat32, infinity}
-	for index, last := range distances {
-		for _, next := range append([]float32{getNextDistance(last)}, distances[index+1:]...) {
-			cursor := computeCursorDistance(last, next)
-			require.True(t, cursor == last || last < cursor && cursor < next, "%v is outside [%v, %v)", cursor, last, next)
+			client.requireFirstScore(t, true, 1)
 		}
 	}
 }

@@ -6,11 +6,15 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
@@ -69,4 +73,78 @@ func TestSearchIteratorRefusesMoreTiesThanAPageHolds(t *testing.T) {
 	_, backend := newTestServer(t, makeSchema())
 	_, err := NewServer(sortedBackend{backend, make([]float32, maxTieRows+1)}).Search(t.Context(), makePageRequest(t, "L2", 10, ""))
 	require.ErrorContains(t, err, "more than 262143 rows have the score 0")
+}
+
+func newNodeSDKContext(t *testing.T) context.Context {
+	return metadata.NewIncomingContext(t.Context(), metadata.Pairs(userAgentHeader, "grpc-node-js/1.14.0"))
+}
+
+// readPageOfNode returns the keys and the cursor of the page that follows cursor.
+func readPageOfNode(
+	t *testing.T, backend Backend, metric string, batchSize int, cursor *schemapb.SearchIteratorV2Results,
+) ([]int64, *schemapb.SearchIteratorV2Results, error) {
+	request := makePageRequest(t, metric, batchSize, "")
+	if cursor != nil {
+		request = makePageRequest(t, metric, batchSize, fmt.Sprint(cursor.GetLastBound()))
+		request.SearchParams = append(request.SearchParams, makePairs("search_iter_id", cursor.GetToken())...)
+	}
+	response, err := NewServer(backend).Search(newNodeSDKContext(t), request)
+	results := response.GetResults()
+	return results.GetIds().GetIntId().GetData(), results.GetSearchIteratorV2Results(), err
+}
+
+func TestPagesOfNodeReturnEachRowOnceAndNeverExceedTheirLimit(t *testing.T) {
+	_, rows := newTestServer(t, makeSchema())
+	random, infinity := rand.New(rand.NewPCG(1, 2)), float32(math.Inf(1))
+	for trial := range 100 {
+		backend := &idBackend{viewBackend: &viewBackend{sortedBackend: sortedBackend{memoryBackend: rows}}}
+		for _, distance := range []float32{-infinity, -1, 0, math.SmallestNonzeroFloat32, 1, getNextDistance(1), infinity} {
+			backend.distances = append(backend.distances, slices.Repeat([]float32{distance}, random.IntN(20))...)
+		}
+		var cursor *schemapb.SearchIteratorV2Results
+		for rowCount := 0; ; {
+			batchSize := 1 + random.IntN(8)
+			keys, nextCursor, err := readPageOfNode(t, backend, []string{"L2", "IP"}[trial%2], batchSize, cursor)
+			require.NoError(t, err)
+			require.LessOrEqual(t, len(keys), batchSize)
+			if cursor = nextCursor; len(keys) == 0 {
+				require.Len(t, backend.distances, rowCount)
+				break
+			}
+			for _, key := range keys {
+				require.EqualValues(t, rowCount, key)
+				rowCount++
+			}
+		}
+		for _, iteration := range backend.iterations {
+			require.Nil(t, iteration.GetFilter(), "the last key must not select another view")
+		}
+	}
+}
+
+func TestTokenWithALastKeyFailsUnlessThatKeyIsRead(t *testing.T) {
+	_, rows := newTestServer(t, makeSchema())
+	backend := &viewBackend{sortedBackend: sortedBackend{rows, []float32{1, 1, 1}}}
+	_, cursor, err := readPageOfNode(t, backend, "L2", 1, nil)
+	require.NoError(t, err)
+	token := cursor.GetToken()
+	for changedToken, expectedError := range map[string]string{
+		// This is how a proxy of d58eb88 reads the token.
+		strings.Replace(token, "k", "", 1): "the search iterator has expired",
+		token + "x":                        "the search iterator has expired",
+		token + "00":                       "the key in search_iter_id has 9 bytes, expected 8",
+	} {
+		cursor.Token = changedToken
+		_, _, err = readPageOfNode(t, backend, "L2", 1, cursor)
+		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestTokenKeepsAnyStringKey(t *testing.T) {
+	for _, key := range [][]byte{nil, {}, []byte("a.0.0.k/é")} {
+		token := iterationToken{handle: handleMarker, views: []*seguepb.IterationView{{}}, lastKey: key}
+		parsed := parseToken(token.formatToken(), 0)
+		require.Equal(t, key, parsed.lastKey)
+		require.Equal(t, token.formatToken(), parsed.formatToken())
+	}
 }

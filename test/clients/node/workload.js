@@ -69,6 +69,10 @@ async function runStep() {
   const batchSize = Math.ceil(expected.length / 4);
   assert.deepEqual(await collectKeys(client.queryIterator({ collection_name, batchSize, output_fields: ["id"] })), expected);
   assert.deepEqual(await collectKeys(client.searchIterator({ ...search, batchSize })), expected);
+  // These limits end within the first and the second group of equal scores.
+  for (const limit of [2, 4]) {
+    assert.deepEqual(await collectKeys(client.searchIterator({ ...search, batchSize: 2, limit })), expected.slice(0, limit));
+  }
 }
 
 async function checkCatalogCalls() {
