@@ -32,3 +32,30 @@ same bytes as a later row that omits the nullable field on purpose, and no schem
 
 **Proof.** In the client 2.6.2, `Upsert` takes the cached schema, builds the request, and only then do its interceptors add the identifier and the time. A goroutine can pause before that step for any duration, while another reloads the schema.
 Its request then equals, with every header, that of a row which omits the field after the reload. One must fail and the other must apply, so no server is right in both cases.
+
+## The directory revision in the identifier
+
+The proof shows that no server is right for both requests of one client. It leaves refusing both, if another client can still omit the field. The Go SDK
+fills its cache only after `Connect`, and sends the identifier from `Connect` with each call. That identifier now has the directory's revision, and the
+record has the name's *schema revision*: the revision since which each collection of the name has had the added fields. An omission is accepted only
+if the first is at least the second. The reload markers in the log, the 190 ms window and the detection of balancers by `SETTINGS_ENABLE_PUSH` are deleted,
+so the fixes above for concurrent writes, and those of [BUG-801](bug-801-go-reload-behind-balancer.md) and BUG-816, no longer exist.
+
+| Choice | Rejected | Why |
+| --- | --- | --- |
+| The leader stores the schema revision after the swap, and the name's version invalidates it before. | Storing "current revision + 1" before the swap | Snapshots and restores swap the directory outside the editor's slot, so a client could connect at that revision and still see the earlier collection. |
+| The leader fills in missing schema revisions every 2 s. | Each proxy notes when it first saw the name | A proxy's restart would refuse every long-lived client. The previous release's leader stores none, so without this, its moves would refuse omissions for ever. |
+| `DescribeCollection` is at least as new as the caller's identifier, and reads the bucket if needed. | Nothing | Before the barrier, one proxy can answer `Connect` with the new revision and another describe the earlier collection. |
+| An alias change without a further added field inherits the schema revision. | A new one at each move | Added fields are inherited for ever, so a nightly alias change would refuse omissions until each client's restart. The name history does not say which collection had a name last, so other moves get a new one. |
+| The identifier has the revision's bit length, and random bits in the rest. | Fixed widths | A repaired directory has a revision of 41 bits. A proxy of the previous release keys its markers by the identifier, so identifiers must stay distinct. |
+
+A restore stored the added fields only after the collection had its name, so a write in between was not checked. They are now in its first record.
+
+**Tests.** `TestRequestFromTheSchemaOfAnEarlierCollectionIsRefused` repeats the omission after a reload, which was the expected failure.
+Also `TestGoClientMayOmitAFieldUntilItsAliasHasHadACollectionWithoutIt`, `TestGoIdentifierHoldsOnEveryProxyAndAfterAFailover`,
+`TestDescriptionIsAsNewAsTheConnectOfAGoClientOnAnotherProxy` and `TestMoveByAnEarlierReleaseInvalidatesTheSchemaRevisionUntilTheLeaderStoresOne`.
+
+**Cost.** An intended omission needs a new client or columns. A move with added fields costs two more swaps, and a Go `Connect` one read index; neither was timed.
+
+**Remains.** `UseDatabase` replaces the identifier, so a request that was built before it can get the new one. The identifier has no epoch, so it is too high after a restore of the whole
+bucket. A proxy of the previous release keeps its own rule.

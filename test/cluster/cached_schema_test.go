@@ -2,8 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
-	"net"
 	"strconv"
 	"testing"
 
@@ -11,13 +9,10 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/net/http2"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/transport/security"
 )
@@ -25,10 +20,14 @@ import (
 const schemaMismatchCode = 109
 
 // cachingClient sends the requests of an SDK whose cached schema has only the key "id" and the field "vector".
-type cachingClient struct{ *collection }
+type cachingClient struct {
+	*collection
+	// ctx has the headers of the Go SDK.
+	ctx context.Context
+}
 
 func newCachingClient(c *testCluster) cachingClient {
-	return cachingClient{c.createCollection("unused", 1)}
+	return cachingClient{c.createCollection("unused", 1), c.ctx}.connectAsGoSDK()
 }
 
 // createVersion creates a collection whose schema is the cached one, or has the key "sku" and a nullable "price".
@@ -60,23 +59,36 @@ func (c cachingClient) requireRefusals(name string) {
 	require.NoError(c.t, err)
 	require.EqualValues(c.t, schemaMismatchCode, rows.GetStatus().GetCode(), name)
 
-	for _, expectedCode := range []int32{schemaMismatchCode, 0} {
-		c.reloadSchema(name)
-		for range 2 {
-			require.Equal(c.t, expectedCode, c.sendUpsertWithoutPrice(name), name)
-		}
-	}
+	c.requireOmissionOnlyFromNewClient(name)
 }
 
-func (c cachingClient) newIdentifiedContext() context.Context {
-	if headers, _ := metadata.FromOutgoingContext(c.ctx); headers.Get("identifier") != nil {
-		return c.ctx
+// connectAsGoSDK returns a client that sends the identifier of a new Connect, as the Go SDK does.
+func (c cachingClient) connectAsGoSDK() cachingClient {
+	response, err := c.client.Connect(c.setIdentifier("").ctx, &milvuspb.ConnectRequest{})
+	require.NoError(c.t, err)
+	return c.setIdentifier(strconv.FormatInt(response.GetIdentifier(), 10))
+}
+
+func (c cachingClient) setIdentifier(identifier string) cachingClient {
+	c.ctx = metadata.NewOutgoingContext(c.ctx, metadata.Pairs("identifier", identifier, "client-request-unixmsec", "1"))
+	return c
+}
+
+// requireOmissionOnlyFromNewClient expects that c has connected before name passed to a collection with "price".
+func (c cachingClient) requireOmissionOnlyFromNewClient(name string) {
+	// The second client has DisableConn, and the third has the highest identifier of an earlier release.
+	for _, client := range []cachingClient{c, c.setIdentifier(""), c.setIdentifier("9007199254740991")} {
+		// Another goroutine can have built the second write from the earlier schema, at any time before the reload.
+		for range 2 {
+			require.EqualValues(c.t, schemaMismatchCode, client.sendUpsertWithoutPrice(name), name)
+			client.reloadSchema(name)
+		}
 	}
-	return metadata.AppendToOutgoingContext(c.ctx, "identifier", "7")
+	require.Zero(c.t, c.connectAsGoSDK().sendUpsertWithoutPrice(name), name)
 }
 
 func (c cachingClient) reloadSchema(name string) {
-	_, err := c.client.DescribeCollection(c.newIdentifiedContext(), &milvuspb.DescribeCollectionRequest{CollectionName: name})
+	_, err := c.client.DescribeCollection(c.ctx, &milvuspb.DescribeCollectionRequest{CollectionName: name})
 	require.NoError(c.t, err)
 }
 
@@ -85,7 +97,7 @@ func (c cachingClient) sendUpsertWithoutPrice(name string) (code int32) {
 	require.NoError(c.t, prototext.Unmarshal([]byte(`collection_name: "`+name+`" num_rows: 1
 		fields_data {field_name: "sku" scalars {long_data {data: 1}}}
 		fields_data {field_name: "vector" vectors {dim: 2 float_vector {data: [1, 2]}}}`), upsert))
-	result, err := c.client.Upsert(c.newIdentifiedContext(), upsert)
+	result, err := c.client.Upsert(c.ctx, upsert)
 	require.NoError(c.t, err)
 	return result.GetStatus().GetCode()
 }
@@ -139,140 +151,48 @@ func TestEarlierSchemaIsKnownAfterAPurgeAndAFailover(t *testing.T) {
 	}
 }
 
-func TestGoWriteThatIsOvertakenByTheSchemaReloadIsRefused(t *testing.T) {
-	t.Parallel()
-	c := newCachingClient(startCluster(t, makeMinimalConfig()))
-	ctx := c.ctx
-	setClientTime := func(unixMs int) {
-		c.ctx = metadata.AppendToOutgoingContext(ctx, "client-request-unixmsec", strconv.Itoa(unixMs))
-	}
-	for name, test := range map[string]struct{ reloadUnixMs, staleUnixMs, retryUnixMs int }{
-		"slow_build":   {1010, 1189, 1200},
-		"slow_network": {2500, 2499, 2500},
-	} {
-		c.recreateWithPrice(name)
-		setClientTime(1000)
-		require.EqualValues(t, schemaMismatchCode, c.sendUpsertWithoutPrice(name), name)
-		setClientTime(test.reloadUnixMs)
-		c.reloadSchema(name)
-		setClientTime(test.staleUnixMs)
-		require.EqualValues(t, schemaMismatchCode, c.sendUpsertWithoutPrice(name), name)
-		// The second refusal causes another reload, which overtakes the retry of the first write.
-		setClientTime(3000)
-		c.reloadSchema(name)
-		setClientTime(test.retryUnixMs)
-		require.Zero(t, c.sendUpsertWithoutPrice(name), name)
-	}
-}
-
-func (c cachingClient) requireReloadBeforeOmission(name string) {
-	require.EqualValues(c.t, schemaMismatchCode, c.sendUpsertWithoutPrice(name))
-	c.reloadSchema(name)
-	require.Zero(c.t, c.sendUpsertWithoutPrice(name))
-}
-
-func TestGoClientReloadsTheSchemaEachTimeAnAliasReturns(t *testing.T) {
+func TestGoClientMayOmitAFieldUntilItsAliasHasHadACollectionWithoutIt(t *testing.T) {
 	t.Parallel()
 	c := newCachingClient(startCluster(t, makeMinimalConfig()))
 	c.createVersion("first", false)
 	c.createVersion("second", true)
+	c.createVersion("third", true)
 	c.requireSuccess(c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "live", CollectionName: "first"}))
 	moveAlias := func(target string) {
 		c.requireSuccess(c.client.AlterAlias(c.ctx, &milvuspb.AlterAliasRequest{Alias: "live", CollectionName: target}))
 	}
-	for range 3 {
+	for range 2 {
 		moveAlias("second")
-		c.requireReloadBeforeOmission("live")
-		moveAlias("second")
-		require.Zero(t, c.sendUpsertWithoutPrice("live"), "the alias has not moved")
+		c.requireOmissionOnlyFromNewClient("live")
+		earlierClient := c
+		c = c.connectAsGoSDK()
+		for _, target := range []string{"second", "third", "second"} {
+			moveAlias(target)
+			require.Zero(t, c.sendUpsertWithoutPrice("live"), target)
+			require.EqualValues(t, schemaMismatchCode, earlierClient.sendUpsertWithoutPrice("live"), target)
+		}
 		moveAlias("first")
 	}
 }
 
-func (c cachingClient) recreateWithPrice(name string) {
-	c.name = name
-	c.createVersion(name, false)
-	c.drop()
-	c.createVersion(name, true)
-}
-
-func TestGoClientWithoutAnIdentifierReloadsTheSchemaOnEachConnection(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, makeMinimalConfig())
-	c := newCachingClient(cluster)
-	c.recreateWithPrice("items")
-	c.ctx = metadata.AppendToOutgoingContext(c.ctx, "identifier", "", "client-request-unixmsec", "0")
-	for range 2 {
-		c.client = milvuspb.NewMilvusServiceClient(cluster.dial(cluster.readState().Proxies[0], "", security.TLSFiles{}))
-		c.requireReloadBeforeOmission("items")
-	}
-}
-
-func TestSchemaReloadOfAGoClientCountsOnEveryProxy(t *testing.T) {
+func TestGoIdentifierHoldsOnEveryProxyAndAfterAFailover(t *testing.T) {
 	t.Parallel()
 	config := makeMinimalConfig()
-	config.ProxyCount = 3
+	config.ProxyCount = 2
 	cluster := startCluster(t, config)
-	c := newCachingClient(cluster)
-	c.recreateWithPrice("items")
-	selectProxy := func(index int) {
-		c.client = milvuspb.NewMilvusServiceClient(cluster.dial(cluster.readState().Proxies[index], "", security.TLSFiles{}))
-		// This write makes the proxy learn of the new collection, and connect to its log.
-		require.Zero(t, c.sendDelete("items", "sku in [1]"))
+	earlierClient := newCachingClient(cluster)
+	earlierClient.name = "items"
+	earlierClient.createVersion("items", false)
+	earlierClient.drop()
+	earlierClient.createVersion("items", true)
+	laterClient := earlierClient.connectAsGoSDK()
+	cluster.restartNodes(localcluster.RoleCoordinator)
+	earlierClient.createVersion("unrelated", true)
+	for _, address := range cluster.readState().Proxies {
+		service := milvuspb.NewMilvusServiceClient(cluster.dial(address, "", security.TLSFiles{}))
+		// Both clients share the collection, and so its connection.
+		earlierClient.client = service
+		earlierClient.requireOmissionOnlyFromNewClient("items")
+		require.Zero(t, laterClient.sendUpsertWithoutPrice("items"), address)
 	}
-	selectProxy(0)
-	require.EqualValues(t, schemaMismatchCode, c.sendUpsertWithoutPrice("items"))
-	selectProxy(1)
-	c.reloadSchema("items")
-	for _, index := range []int{2, 0} {
-		selectProxy(index)
-		require.Zero(t, c.sendUpsertWithoutPrice("items"), index)
-	}
-}
-
-// balancerConnection begins with SETTINGS_ENABLE_PUSH, as nginx and HAProxy do.
-type balancerConnection struct{ net.Conn }
-
-func (c balancerConnection) Write(data []byte) (int, error) {
-	byteCount, err := c.Conn.Write(data)
-	if err == nil && string(data) == http2.ClientPreface {
-		err = http2.NewFramer(c.Conn, nil).WriteSettings(http2.Setting{ID: http2.SettingEnablePush})
-	}
-	return byteCount, err
-}
-
-func TestGoClientWithoutAnIdentifierReloadsTheSchemaAcrossTheConnectionsOfABalancer(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, makeMinimalConfig())
-	c := newCachingClient(cluster)
-	c.recreateWithPrice("items")
-	c.ctx = metadata.AppendToOutgoingContext(c.ctx, "identifier", "", "client-request-unixmsec", "0")
-	dialer := grpc.WithContextDialer(func(_ context.Context, address string) (net.Conn, error) {
-		connection, err := net.Dial("tcp", address)
-		return balancerConnection{connection}, err
-	})
-	openConnection := func() cachingClient {
-		c.client = milvuspb.NewMilvusServiceClient(cluster.dial(cluster.readState().Proxies[0], "", security.TLSFiles{}, dialer))
-		return c
-	}
-	require.EqualValues(t, schemaMismatchCode, openConnection().sendUpsertWithoutPrice("items"))
-	openConnection().reloadSchema("items")
-	require.Zero(t, openConnection().sendUpsertWithoutPrice("items"))
-}
-
-func TestKnownBugGoWriteBuiltBeforeTheSchemaReloadIsAccepted(t *testing.T) {
-	t.Parallel()
-	c := newCachingClient(startCluster(t, makeMinimalConfig()))
-	c.name = "items"
-	c.createVersion(c.name, false)
-	c.drop()
-	c.createVersion(c.name, true)
-	// Two goroutines have built their writes from the cached schema. The first one causes the reload.
-	require.EqualValues(t, schemaMismatchCode, c.sendUpsertWithoutPrice(c.name))
-	c.reloadSchema(c.name)
-	var violation error
-	if c.sendUpsertWithoutPrice(c.name) == 0 {
-		violation = errors.New("a write from the earlier schema has stored null in the added field")
-	}
-	knownbug.ExpectFailure(t, "BUG-119", violation)
 }

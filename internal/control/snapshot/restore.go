@@ -95,6 +95,12 @@ func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 		contents := contentsByShard[shard.GetId()]
 		contents.FlushSequence = max(contents.GetFlushSequence(), readIndex)
 	}
+	predecessors, err := s.cluster.Mirror.ListPredecessors(ctx, name)
+	if err != nil {
+		return err
+	}
+	// The collection is writable as soon as it has the name.
+	_ = catalog.AddPredecessors(record, name, predecessors)
 	return creation.Commit(ctx, name, record, contentsByShard)
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -17,12 +16,6 @@ import (
 
 // An SDK builds some requests from a cached schema, and sends no schema timestamp with them. These checks refuse
 // such a request if the schema of an earlier collection of its name would have produced it too.
-
-// getClientIdentifier returns the value that an SDK has received from Connect, or 0 for any other client.
-func getClientIdentifier(ctx context.Context) int64 {
-	identifier, _ := strconv.ParseInt(getHeader(ctx, "identifier"), 10, 64)
-	return identifier
-}
 
 // keyListPattern matches one list of numbers or strings.
 var keyListPattern = regexp.MustCompile(`(?s)^\[(?:[^]"']|"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*')*]$`)
@@ -42,8 +35,9 @@ func checkKeyFilter(ctx context.Context, collection *Collection, text string) er
 }
 
 // checkOmittedFields refuses a row-based write of the Go client that omits a field which an earlier collection
-// lacked, since that client discards the values of unknown fields. The client then describes the collection and
-// builds the request again, and its omissions are accepted from then on.
+// lacked, since that client discards the values of unknown fields. The client then reloads the schema and builds the
+// request again. An intended omission equals a request that was built before that reload, so it is accepted only from
+// a client that has never had the earlier schema.
 func (s *Server) checkOmittedFields(ctx context.Context, collection *Collection, request putRequest) error {
 	name := GetRequestedName(collection)
 	omittedNames := slices.DeleteFunc(catalog.ListAddedFields(collection.GetCollection(), name), func(name string) bool {
@@ -60,13 +54,13 @@ func (s *Server) checkOmittedFields(ctx context.Context, collection *Collection,
 	if schema.FindDynamicField(getSchema(collection)) == nil && slices.ContainsFunc(request.GetFieldsData(), isRemoved) {
 		return nil
 	}
-	refresh := s.findSchemaRefresh(ctx, collection)
-	if refresh == nil || refresh.precedesRequest(ctx) {
+	revision, isFound := catalog.FindSchemaRevision(collection.GetCollection(), name)
+	if !isGoSDKCall(ctx) || isFound && getConnectRevision(ctx) >= revision {
 		return nil
 	}
-	refresh.recordRefusal(ctx)
-	return NewError(ErrSchemaMismatch, "the request omits the fields %q, which an earlier collection named %q lacked; "+
-		"describe the collection and repeat the call", omittedNames, name)
+	return NewError(ErrSchemaMismatch, "the request omits the fields %q, which an earlier collection named %q lacked, "+
+		"and the client may have cached that schema. To omit them, create a new client without DisableConn, or use a "+
+		"column-based write", omittedNames, name)
 }
 
 // hasUndeclaredValue reports whether data has a field or a dynamic key that is no field of collectionSchema.
@@ -90,14 +84,4 @@ func isEmptyDynamicColumn(data *schemapb.FieldData) bool {
 	objects := data.GetScalars().GetJsonData().GetData()
 	hasKeys := func(object []byte) bool { return string(object) != "{}" }
 	return data.GetIsDynamic() && len(objects) > 0 && !slices.ContainsFunc(objects, hasKeys)
-}
-
-// recordDescription is called when a client has described collection.
-func (s *Server) recordDescription(ctx context.Context, collection *Collection) {
-	if len(catalog.ListAddedFields(collection.GetCollection(), GetRequestedName(collection))) == 0 {
-		return
-	}
-	if refresh := s.findSchemaRefresh(ctx, collection); refresh != nil {
-		refresh.recordDescription(ctx)
-	}
 }

@@ -30,8 +30,6 @@ type connectionHistory struct {
 	// answeredHashes has the content hashes of the writes that were answered as possible resends.
 	answeredHashes map[uint64]bool
 	unmarkedResends
-	// connectionIdentifier is 0 until getConnectionIdentifier.
-	connectionIdentifier int64
 
 	// nodeCallKey is that of the latest write of the Node SDK. The next fields describe the writes that share it.
 	nodeCallKey string
@@ -43,16 +41,6 @@ type connectionHistory struct {
 
 func getConnectionHistory(ctx context.Context) *connectionHistory {
 	return unary.GetConnectionState[connectionHistory](ctx)
-}
-
-// getConnectionIdentifier returns a substitute for the identifier of a client that has none.
-func (h *connectionHistory) getConnectionIdentifier() int64 {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.connectionIdentifier == 0 {
-		h.connectionIdentifier = newClientIdentifier()
-	}
-	return h.connectionIdentifier
 }
 
 // recordCall tells a new pymilvus client from one that reconnects, as it does before each resend. Both call Connect,

@@ -21,8 +21,7 @@ const (
 // Server implements the Milvus service on a Backend.
 type Server struct {
 	milvuspb.UnimplementedMilvusServiceServer
-	backend         Backend
-	schemaRefreshes schemaRefreshes
+	backend Backend
 }
 
 // NewServer returns a Server. A gRPC server that registers it needs NewTransportConfig.
@@ -61,9 +60,13 @@ func checkPartitions(names ...string) error {
 
 // Connect identifies the server to a new client.
 func (s *Server) Connect(ctx context.Context, _ *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
+	identifier := getConnectionHistory(ctx).issueIdentifier()
+	if isGoSDKCall(ctx) {
+		identifier = s.issueGoIdentifier(ctx)
+	}
 	return &milvuspb.ConnectResponse{
 		Status:     newSuccess(),
-		Identifier: getConnectionHistory(ctx).issueIdentifier(),
+		Identifier: identifier,
 		ServerInfo: &commonpb.ServerInfo{BuildTags: protocolVersion, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},
 	}, nil
 }

@@ -183,9 +183,7 @@ func (e *catalogEditor) confirmRestore(ctx context.Context, name string) error {
 		if err := e.mirror.CompleteCreation(ctx, name); err != nil {
 			return err
 		}
-		if err := e.storePredecessors(ctx, collectionID, name); err != nil {
-			return err
-		}
+		e.storeSchemaRevision(ctx, name)
 		return e.publishSettings(ctx, collectionID)
 	})
 	if err != nil {

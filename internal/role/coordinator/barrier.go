@@ -36,7 +36,13 @@ func (e *catalogEditor) runCallWithBarrier(
 	var changeNumber uint64
 	err := e.runCall(ctx, target, func(ctx context.Context) error {
 		defer func() { changeNumber = e.lastNameChange }()
-		return change(ctx)
+		if err := change(ctx); err != nil {
+			return err
+		}
+		for _, name := range target.listNames(e.mirror.GetDirectory()) {
+			e.storeSchemaRevision(ctx, name)
+		}
+		return nil
 	})
 	if err != nil {
 		return err
@@ -64,6 +70,9 @@ func (e *catalogEditor) runMissingBarriers(ctx context.Context) {
 	for syncutil.Sleep(ctx, barrierCheckInterval) {
 		// changeNumber is one interval old, so a call that succeeds has usually run its own barrier.
 		err := e.confirmChanges(ctx, changeNumber)
+		if err == nil {
+			err = e.storeMissingSchemaRevisions(ctx)
+		}
 		if err == nil {
 			changeNumber, err = e.publishLossMarks(ctx)
 		}

@@ -100,6 +100,17 @@ func (m *Mirror) ListNameReleases(ctx context.Context, name string) (records []*
 	return records, err
 }
 
+// ListPredecessors returns the records of the collections that are known to have had name.
+func (m *Mirror) ListPredecessors(ctx context.Context, name string) ([]*seguepb.CollectionRecord, error) {
+	records, err := m.ListNameReleases(ctx, name)
+	for _, dropped := range ListDroppedCollections(m.GetDirectory()) {
+		if record := m.GetCollection(dropped.ID); dropped.Name == name && record != nil {
+			records = append(records, record)
+		}
+	}
+	return records, err
+}
+
 // ReadPurgedCollection returns the record of a collection that was purged soon after its drop, or objstore.ErrNotFound.
 func (c *Catalog) ReadPurgedCollection(ctx context.Context, collectionID uint64) (*seguepb.CollectionRecord, error) {
 	stored, err := c.loadNameHistory(ctx)

@@ -30,15 +30,17 @@ func ListAddedFields(record *seguepb.CollectionRecord, name string) []string {
 	return strings.Fields(string(record.GetAttributes()[addedFieldsPrefix+name]))
 }
 
-// GetNameVersion returns a number that increases whenever name passes to the collection of record with added fields.
-func GetNameVersion(record *seguepb.CollectionRecord, name string) uint64 {
+// getNameVersion returns a number that increases whenever name passes to the collection of record with added fields.
+func getNameVersion(record *seguepb.CollectionRecord, name string) uint64 {
 	version, _ := strconv.ParseUint(string(record.GetAttributes()[nameVersionPrefix+name]), 10, 64)
 	return version
 }
 
 // IsAttributeOfOtherName reports whether attribute describes the earlier collections of a name other than name.
 func IsAttributeOfOtherName(attribute, name string) bool {
-	for _, prefix := range []string{previousKeysPrefix, addedFieldsPrefix, nameVersionPrefix, formerTargetsPrefix} {
+	for _, prefix := range []string{
+		previousKeysPrefix, addedFieldsPrefix, nameVersionPrefix, formerTargetsPrefix, schemaRevisionPrefix,
+	} {
 		if describedName, hasPrefix := strings.CutPrefix(attribute, prefix); hasPrefix {
 			return describedName != name
 		}
@@ -67,7 +69,7 @@ func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors
 	extendFieldList(record, addedFieldsPrefix+name, addedNames)
 	hasAddedFields := len(ListAddedFields(record, name)) > 0
 	if hasAddedFields {
-		record.Attributes[nameVersionPrefix+name] = strconv.AppendUint(nil, GetNameVersion(record, name)+1, 10)
+		record.Attributes[nameVersionPrefix+name] = strconv.AppendUint(nil, getNameVersion(record, name)+1, 10)
 	}
 	hasNewTarget := setFormerTargets(record, name, predecessors)
 	if !hasNewKey && !hasAddedFields && !hasNewTarget {

@@ -50,8 +50,6 @@ type session struct {
 	calls       map[uint32]*Call
 	hasSettings bool
 	isClosed    bool
-	// hasPushSetting describes the first SETTINGS frame.
-	hasPushSetting bool
 	// Frames can still arrive for a stream that the server has reset. highestResetID is the highest such stream.
 	lastStreamID, highestResetID uint32
 	// resetTimers has the timers of scheduleReset, by stream ID.
@@ -83,12 +81,6 @@ func GetConnectionState[State any](ctx context.Context) *State {
 	state := new(State)
 	s.handlerStates = append(s.handlerStates, state)
 	return state
-}
-
-// HasPushSetting reports whether the peer of the call of ctx has sent SETTINGS_ENABLE_PUSH, which grpc-go never does.
-func HasPushSetting(ctx context.Context) bool {
-	call, isCall := ctx.Value(callKey{}).(*Call)
-	return isCall && call.session.hasPushSetting
 }
 
 func newSession(server *Server, socket Socket, stream net.Conn) *session {
@@ -255,7 +247,6 @@ func (s *session) processSettings(frame *http2.SettingsFrame) error {
 	}
 	if !s.hasSettings {
 		s.isPeerNginx = hasNginxSettings(frame)
-		_, s.hasPushSetting = frame.Value(http2.SettingEnablePush)
 	}
 	s.hasSettings, s.hasSendableData = true, len(s.blocked) > 0
 	return s.framer.WriteSettingsAck()
