@@ -22,7 +22,7 @@
 a margin of 1 to 2 deviations lost whole groups. It assumes that a list's yield falls with its rank, which a correlated filter or uneven list radii break. And the
 calibration's queries are rows, so it knows nothing of a query outside the clusters.
 
-`premises.go` now tests the premises after the last round, and `verify.go` searches again if one is in doubt: see [the manual](../docs/index.md#verification). The second pass
+Until [the effort](search-effort.md) replaced them, `premises.go` tested the premises after the last round, and `verify.go` searched again if one was in doubt. The second pass
 models a row's cosine as normally distributed. It measures the deviation for each query, on a sample of codes and on the tail of the best rows. It only adds hits.
 Training is unchanged: the search detects a calibration that does not apply, which also covers released codebooks.
 
@@ -59,7 +59,7 @@ This benchmark has no proxy, so it lacks the repeated searches. By calculation, 
 
 ## Tests
 
-`recall_correlation_test.go` in `internal/query/executor`, and `TestSearchIsRepeatedInFullIfItsBestHitsAreOnFewNodes` in `internal/role/proxy`. Each failed without the fix.
+`correlation_test.go` in `test/recall`, and `TestSearchIsRepeatedInFullIfItsBestHitsAreOnFewNodes` in `internal/role/proxy`. Each failed without the fix.
 
 ## Float32 rounding
 

@@ -11,7 +11,7 @@ nothing about a row that is much larger than its centroid.
 **Choice.** A node derives *regions* from the float32 vectors: small in-memory indexes with their own mean. A wrapper calls the
 ordinary search once per region and merges the hits, so the loop knows little about them. Training also drops rare outliers.
 
-The figures are recall@10 and the kB of codes and vectors read per search, from `internal/query/executor/recall_test.go`: 100,000
+The figures are recall@10 and the kB of codes and vectors read per search, from `test/recall/recall_test.go`: 100,000
 32-d rows, 2% of them unflushed. Ordinary rows take about 100 kB.
 
 | Rows | Before | After | By |

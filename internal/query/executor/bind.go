@@ -123,6 +123,3 @@ func (s *source) RecordRead(row uint32, data []byte) {
 		part.RecordRead(&s.executor.readLog, data, &s.executor.checkpoint)
 	}
 }
-
-// VerifyReads implements ivf.ReadRecorder.
-func (s *source) VerifyReads() { s.executor.readLog.VerifyReads() }

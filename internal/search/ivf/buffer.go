@@ -20,8 +20,6 @@ type Buffer struct {
 	lists    []atomic.Pointer[bufferList]
 	// rowLists holds the list of each row.
 	rowLists atomic.Pointer[[]uint32]
-	// rowScales holds the code scale of each row.
-	rowScales atomic.Pointer[[]float32]
 	// largeRows is the only region of a buffer.
 	largeRows atomic.Pointer[[]uint32]
 
@@ -89,7 +87,6 @@ const (
 func NewBuffer(codebook *Codebook) *Buffer {
 	b := &Buffer{codebook: codebook, lists: make([]atomic.Pointer[bufferList], codebook.ListCount()), encoder: rabitq.NewRowEncoder(codebook.Codebook)}
 	b.rowLists.Store(new([]uint32))
-	b.rowScales.Store(new([]float32))
 	b.largeRows.Store(new([]uint32))
 	return b
 }
@@ -116,8 +113,6 @@ func (b *Buffer) Append(vectors column.Vectors, rowCount int) {
 	}
 	rowLists := slices.Grow(*b.rowLists.Load(), rowCount-firstRow)[:rowCount]
 	added := rowLists[firstRow:]
-	// No search reads the scale of a row before rowLists has that row.
-	b.rowScales.Store(new(slices.Grow(*b.rowScales.Load(), len(added))[:rowCount]))
 	// Searches keep at least half of the processors.
 	workerCount := min(len(added)*vectors.Dimension/minValuesPerWorker, runtime.GOMAXPROCS(0)/2, maxAppendWorkers)
 	if workerCount <= 1 {
@@ -146,7 +141,6 @@ func runWorkers(workerCount int, run func(worker int)) {
 
 // encodeRows adds the rows of every workerCount-th list, so that each list has one writer.
 func (b *Buffer) encodeRows(encoder *rabitq.RowEncoder, vectors column.Vectors, firstRow int, lists []uint32, worker, workerCount int) {
-	scales, rowSize := (*b.rowScales.Load())[firstRow:], rabitq.GetCodeRowSize(b.codebook.CodeDimension)
 	for index, listNumber := range lists {
 		if int(listNumber)%workerCount != worker {
 			continue
@@ -158,7 +152,6 @@ func (b *Buffer) encodeRows(encoder *rabitq.RowEncoder, vectors column.Vectors, 
 		}
 		count := list.rowCount.Load()
 		encoder.EncodeRow(vectors.Row(firstRow+index), listNumber, list.getCodes(), count)
-		scales[index] = simd.GetRowCode(list.getCodes(), rowSize, count).GetScale()
 		list.getRows()[count] = uint32(firstRow + index)
 		list.rowCount.Store(count + 1)
 	}

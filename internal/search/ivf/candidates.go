@@ -119,7 +119,7 @@ func (s *Searcher) prefetchFilter(entry *candidate) {
 }
 
 // acceptCandidate tests a candidate against its source's filter.
-func (s *Searcher) acceptCandidate(p *plan, hit hitEntry, list uint32) bool {
+func (s *Searcher) acceptCandidate(hit hitEntry) bool {
 	source := &s.sources[hit.Source]
 	if int(hit.Row) >= source.RowCount || source.isLargeRow(hit.Row) || s.isLosingDuplicate(hit) {
 		return false
@@ -128,7 +128,6 @@ func (s *Searcher) acceptCandidate(p *plan, hit hitEntry, list uint32) bool {
 		return true
 	}
 	isMatch := source.Filter.Matches(hit.Row)
-	p.testedRows = append(p.testedRows, testedRow{hit.codeBound, s.states[hit.Source].matchShare, list, isMatch})
 	if !isMatch {
 		s.rejectedCount++
 	}
@@ -174,7 +173,7 @@ func (s *Searcher) rerankCandidates(p *plan, rowLimit int) {
 		}
 		source := &s.sources[entry.source]
 		hit := hitEntry{Hit{Source: entry.source, Row: source.getCandidateRow(entry)}, entry.bound}
-		if !s.acceptCandidate(p, hit, entry.list) {
+		if !s.acceptCandidate(hit) {
 			continue
 		}
 		// Only its distance shows whether a row within the threshold is below MinDistance.

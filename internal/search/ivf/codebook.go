@@ -19,8 +19,6 @@ type Codebook struct {
 	ranking scoreBiases
 	// A list's score is its squared centroid distance, plus its rank offset, less the squared query norm.
 	rankOffsets []float32
-	// normTerms has the squared norm of each centroid before centering. It is nil except under the inner product.
-	normTerms []float32
 	// getUnresolvedClusters caches findUnresolvedClusters.
 	getUnresolvedClusters func() [][]uint32
 }
@@ -48,26 +46,11 @@ func (c *Codebook) setRankBiases(biases []float32) {
 	c.rankOffsets = slices.Clone(biases)
 	if c.Metric() == seguepb.Metric_METRIC_INNER_PRODUCT {
 		negatedMean := c.getNegatedMean()
-		squaredMeanNorm := simd.Dot(negatedMean, negatedMean)
-		c.normTerms = make([]float32, c.ListCount())
 		for list, scale := range c.Parameters.CentroidScales {
-			c.normTerms[list] = c.computeCentroidDistance(negatedMean, squaredMeanNorm, uint32(list))
 			c.rankOffsets[list] += 2*scale*simd.DotInt8(negatedMean, c.GetCentroidCodes(uint32(list))) - c.squaredNorms[list]
 		}
 	}
 	c.ranking = c.shiftBiases(c.rankOffsets)
-}
-
-// getCentroidNormTerm returns what the estimate-space distance of a row at the centroid of list subtracts.
-func (c *Codebook) getCentroidNormTerm(list uint32) float32 {
-	switch c.Metric() {
-	case seguepb.Metric_METRIC_INNER_PRODUCT:
-		return c.normTerms[list]
-	case seguepb.Metric_METRIC_COSINE:
-		return c.CosineNormTerm
-	default:
-		return 0
-	}
 }
 
 func (c *Codebook) prefetchCentroid(list uint32) {

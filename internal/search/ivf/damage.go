@@ -12,8 +12,6 @@ import (
 type ReadRecorder interface {
 	// RecordRead gets data that is in the files of the segment of row, or on the heap.
 	RecordRead(row uint32, data []byte)
-	// VerifyReads verifies the recorded bytes at once.
-	VerifyReads()
 }
 
 // DependsOnVectors reports whether NewIndex has read float32 vectors.
@@ -55,16 +53,4 @@ func (s *Searcher) recordSlices(p *plan) {
 	for index := 0; recordsCodes && index < s.sliceCount; index++ {
 		s.sources[s.slices[index].Source].recordCodes(s.slices[index].GetRange())
 	}
-}
-
-// verifyScaleRanges checks the codes from which the index has measured its scale ranges, before a search uses those.
-// Concurrent searches do not wait for each other, because the Recorder may yield.
-func (s *Source) verifyScaleRanges() {
-	if !s.recordsCodes() || s.Index.hasVerifiedScales.Load() {
-		return
-	}
-	s.Index.getScaleRanges()
-	s.recordCodes(0, uint32(s.Index.RowCount()))
-	s.Recorder.VerifyReads()
-	s.Index.hasVerifiedScales.Store(true)
 }

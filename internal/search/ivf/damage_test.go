@@ -17,7 +17,6 @@ import (
 type recordedReads [][]byte
 
 func (r *recordedReads) RecordRead(_ uint32, data []byte) { *r = append(*r, data) }
-func (r *recordedReads) VerifyReads()                     {}
 
 // getByteOffset returns len(data) or more if part is not in data.
 func getByteOffset(data, part []byte) uintptr {
@@ -40,7 +39,7 @@ func TestHitsDependOnlyOnRecordedBytes(t *testing.T) {
 	data := newSynthetic(dimension)
 	rows := dataset.GetRows(data, 0, rowCount)
 	codebook := trainCodebook(t, rows, dimension, metricL2)
-	// The negated queries are unlike the rows, so their searches read the radii of every list.
+	// The negated queries are unlike the rows, so their searches have many rounds.
 	queries := getQueries(data, 20)
 	for _, vector := range queries[10:] {
 		for index := range vector {

@@ -2,8 +2,6 @@ package ivf
 
 import (
 	"math/bits"
-	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/segue-db/segue/internal/base/simd"
@@ -21,11 +19,6 @@ type Index struct {
 	// groups and filledLists map a position to its list. filledLists has the lists that hold a row.
 	groups      []positionGroup
 	filledLists []uint32
-	// bucketRowCounts has the rows in the lists of each bucket of a matchCounter.
-	bucketRowCounts [matchBucketCount]uint32
-	// getScaleRanges caches measureScaleRanges.
-	getScaleRanges    func() []scaleRange
-	hasVerifiedScales *atomic.Bool
 	regionSet
 }
 
@@ -49,11 +42,9 @@ func NewIndex(codebook *Codebook, stored *rabitq.Index, vectors column.Vectors) 
 
 func newIndex(codebook *Codebook, layout rabitq.Layout, refiner rabitq.Refiner) *Index {
 	x := &Index{codebook: codebook, layout: layout, refiner: refiner, groups: make([]positionGroup, layout.RowCount()/32+1)}
-	x.getScaleRanges, x.hasVerifiedScales = sync.OnceValue(x.measureScaleRanges), new(atomic.Bool)
 	for index, end := range layout.Offsets[1:] {
 		if start := layout.Offsets[index]; start < end {
 			x.groups[start/32].starts |= 1 << (start % 32)
-			x.bucketRowCounts[(layout.FirstList+uint32(index))%matchBucketCount] += end - start
 			x.filledLists = append(x.filledLists, layout.FirstList+uint32(index))
 		}
 	}

@@ -132,14 +132,6 @@ func (p *plan) resetLevels() {
 	}
 }
 
-// coverAllLevels makes findLevel use levels as they are. They need not be levels of scores, so each list below
-// maxLevel must have its distance.
-func (p *plan) coverAllLevels() {
-	p.coveredLevels = append(p.coveredLevels[:0], p.levels...)
-	p.coveredGroupCount, p.coveredListCount = p.codebook.getGroupCount(), p.codebook.ListCount()
-	p.convertedGroups = len(p.groups)
-}
-
 // convertScores sets the levels of the groups that were scored since its last call.
 func (p *plan) convertScores() {
 	for _, group := range p.groups[p.convertedGroups:] {

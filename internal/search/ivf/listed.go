@@ -23,7 +23,6 @@ func (s *Searcher) listCandidates(p *plan, probed *probedSource) {
 	if index := s.sources[probed.source].Index; index != nil {
 		index.prefetchLists(lists)
 		index.convertToLists(lists)
-		p.countListedRows(index, lists)
 	} else {
 		probed.buffer.convertToLists(lists)
 	}

@@ -34,9 +34,7 @@ func (s *Searcher) collectMaskedRows(p *plan, probed *probedSource, slice *listS
 		copy(s.states[slice.source].masks[first/64:], masks)
 		masks[0] &= ^uint64(0) << (start % 64)
 		masks[len(masks)-1] &= ^uint64(0) >> (-end % 64)
-		passedCount := countBits(masks)
-		p.countMaskedRows(slice.list, passedCount, float32(end-start)*probed.maskedCount/probed.rowCount)
-		if denseRatio*passedCount >= int(end-start) {
+		if denseRatio*countBits(masks) >= int(end-start) {
 			slice.start, slice.end = start, end
 			s.addSlice(p, slice)
 		} else {

@@ -146,8 +146,6 @@ func MergeIndexes(inputs []MergeInput, checkpoint *preempt.Checkpoint) *Index {
 	}
 	merged := newIndex(codebook, layout, nil)
 	merged.origins = origins
-	// No search has to wait for this pass over the codes.
-	merged.getScaleRanges()
 	if slices.ContainsFunc(inputs, func(input MergeInput) bool { return input.Index.CountRegionRows() > 0 }) {
 		merged.mergeRegions(inputs)
 	}

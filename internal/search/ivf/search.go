@@ -18,9 +18,12 @@ type Searcher struct {
 	hitCount int
 	// isSearching stays set after a panic, which leaves rows and pointers of that search in the scratch memory.
 	isSearching bool
+	// hasMaxMargin replaces the error margin of the effort with maxCodeDeviations.
+	hasMaxMargin bool
 	collector
-	// statistics counts the work of the current searchSources, and total that of the whole search.
-	statistics, total Statistics
+	statistics Statistics
+	// earlierCodeCount is statistics.ScannedCodes at the start of runRounds.
+	earlierCodeCount int
 
 	// plans has one entry per codebook of the sources.
 	plans []plan
@@ -36,9 +39,6 @@ type Searcher struct {
 	// keptCount is the number of candidates that the last rerank has left.
 	keptCount int
 	listedScratch
-	// In a verification, scaleRanges has an entry for each list, and cosines for each of the best rows.
-	scaleRanges []scaleRange
-	cosines     []float64
 	// maskBuffers holds the memory of each source's masks.
 	maskBuffers           [][]uint64
 	candidates, reordered []candidate
@@ -54,13 +54,6 @@ type Statistics struct {
 	ProbedLists, ScannedCodes, RefinedRows, ExactRows int
 }
 
-func (s *Statistics) add(other Statistics) {
-	s.ProbedLists += other.ProbedLists
-	s.ScannedCodes += other.ScannedCodes
-	s.RefinedRows += other.RefinedRows
-	s.ExactRows += other.ExactRows
-}
-
 var searcherPool = sync.Pool{New: func() any { return new(Searcher) }}
 
 // AcquireSearcher returns a pooled Searcher.
@@ -74,13 +67,13 @@ func (s *Searcher) Release() {
 }
 
 // GetStatistics describes the last search.
-func (s *Searcher) GetStatistics() Statistics { return s.total }
+func (s *Searcher) GetStatistics() Statistics { return s.statistics }
 
 // Search returns min(query.K, matching rows) hits with exact distances, sorted by distance and then
 // by tie order. With MaxDistance or ReturnsShare, an approximate search may return fewer.
 // The hits are valid until the next call or Release.
 func (s *Searcher) Search(query *Query, sources []Source) []Hit {
-	s.total, s.results = Statistics{}, s.results[:0]
+	s.statistics, s.results = Statistics{}, s.results[:0]
 	if query.K <= 0 {
 		return s.results
 	}
@@ -121,34 +114,49 @@ func (s *Searcher) getResultLimit(query *Query, pruneCount int) float32 {
 
 // searchSources adds the best rows of the sources' lists to results.
 func (s *Searcher) searchSources(query *Query, sources []Source) {
-	s.query, s.sources, s.statistics = *query, sources, Statistics{}
+	s.query, s.sources = *query, sources
 	if !(query.HashFraction > 0 && query.HashFraction < 1) {
 		s.query.HashFraction = 1
 	}
 	if query.ProbeCount > 0 {
 		s.query.Effort = BaseEffort
 	}
+	s.hasMaxMargin = s.query.Effort == ReferenceEffort
+	for hitCount := s.hitCount; !s.runRounds(); {
+		s.hasMaxMargin, s.hitCount = true, hitCount
+	}
+	s.mergeHits()
+	s.dropReferences()
+}
+
+// runRounds fills the collector. It gives up if the search needs maxCodeDeviations, which must also apply to the
+// lists that are already probed.
+func (s *Searcher) runRounds() (isComplete bool) {
 	s.listedRows, s.listedLists = s.listedRows[:0], s.listedLists[:0]
 	s.candidates, s.keptCount, s.rejectedCount = s.candidates[:0], 0, 0
-	pruneCount := s.hitCount
+	s.earlierCodeCount = s.statistics.ScannedCodes
+	query, pruneCount := &s.query, s.hitCount
 	if s.planSearch() {
 		pruneCount = GetShareCount(query.K, query.HashFraction)
 		if query.ReturnsShare {
 			s.hitCount = pruneCount
 		}
 	}
-	s.resetCollector(&s.query, s.hitCount, pruneCount, s.getResultLimit(query, pruneCount))
+	s.resetCollector(query, s.hitCount, pruneCount, s.getResultLimit(query, pruneCount))
 	s.scanExactSources()
-	for s.probeLists() && !s.isStopped() && s.widenPlans() {
+	for s.probeLists() && !s.isStopped() {
+		if s.adaptToDependence() && !s.hasMaxMargin {
+			return false
+		}
+		if !s.widenPlans() {
+			break
+		}
 		if s.abandonProbing() {
-			s.resetCollector(&s.query, s.hitCount, s.hitCount, s.getResultLimit(query, s.hitCount))
+			s.resetCollector(query, s.hitCount, s.hitCount, s.getResultLimit(query, s.hitCount))
 			s.scanExactSources()
 		}
 	}
-	s.mergeHits()
-	s.verifyPlans()
-	s.total.add(s.statistics)
-	s.dropReferences()
+	return true
 }
 
 // mergeHits adds the hits of the collector to results.
@@ -157,7 +165,7 @@ func (s *Searcher) mergeHits() {
 	if len(s.overestimated) > 0 {
 		s.addOverestimated()
 	}
-	// Regions overlap and a verification repeats lists, so a row can be found twice.
+	// Regions overlap, so a row can be found twice.
 	s.results = slices.Compact(s.hits.appendSorted(s.results))
 	s.results = s.results[:min(len(s.results), s.hitCount)]
 }

@@ -1,4 +1,4 @@
-package executor_test
+package recall
 
 import (
 	"fmt"
@@ -38,7 +38,9 @@ func drawRows(centerCount int) (vectors [][]float32, centers []int64, queries []
 
 func assertRecall(t *testing.T, result measurement, name string) {
 	t.Helper()
-	t.Logf("%s: recall %.3f, lowest %.1f, %.0f kB", name, result.recall, result.minRecall, result.readBytes/1000)
+	t.Logf("%s: recall %.3f, lowest %.1f, %.0f kB; %.3f at the base effort",
+		name, result.recall, result.minRecall, result.readBytes/1000, result.baseRecall)
+	assert.GreaterOrEqual(t, result.baseRecall, 0.95, "%s, at the base effort", name)
 	assert.GreaterOrEqual(t, result.recall, 0.95, name)
 	assert.Positive(t, result.minRecall, name)
 }
@@ -293,7 +295,7 @@ func TestOnlyAFixedProbeCountLowersRecall(t *testing.T) {
 	config, queries := newOrdinaryConfig(t, metricL2, 50, 1)
 	c := newCollection(t, config)
 	measure := func(adjust func(*seguepb.Search)) measurement {
-		return c.measureSearches(queries, searchCase{adjust: adjust})
+		return c.measureOneEffort(queries, searchCase{adjust: adjust})
 	}
 	calibrated := measure(nil)
 	assert.Equal(t, calibrated, measure(func(search *seguepb.Search) { search.MinProbeCount = 2 }))
@@ -313,7 +315,7 @@ func TestAHigherEffortReadsMoreAndFindsMore(t *testing.T) {
 	config, queries := newOrdinaryConfig(t, metricL2, 50, 1)
 	c := newCollection(t, config)
 	measureEffort := func(effort ivf.Effort) measurement {
-		return c.measureSearches(queries, searchCase{adjust: func(search *seguepb.Search) { search.Effort = uint32(effort) }})
+		return c.measureOneEffort(queries, searchCase{effort: effort})
 	}
 	assert.Equal(t, measureEffort(ivf.DefaultEffort), measureEffort(0))
 	var previous measurement

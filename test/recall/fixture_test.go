@@ -1,4 +1,4 @@
-package executor_test
+package recall
 
 import (
 	"cmp"
@@ -228,6 +228,7 @@ func (c *collection) loadShard(collectionRecord *seguepb.CollectionRecord, loade
 type searchCase struct {
 	filter     string
 	matchesTag func(tag int64) bool
+	effort     ivf.Effort
 	// adjust modifies each search before its lists are ranked.
 	adjust func(search *seguepb.Search)
 }
@@ -235,6 +236,8 @@ type searchCase struct {
 // measurement describes the results and the work of several searches.
 type measurement struct {
 	recall, minRecall float64
+	// baseRecall is the mean recall at ivf.BaseEffort, which audits of easier queries may have selected.
+	baseRecall float64
 	// readBytes is the mean size of the codes and vectors that a search reads.
 	readBytes float64
 }
@@ -310,8 +313,15 @@ func (c *collection) countReadBytes() (byteCount int) {
 	return byteCount
 }
 
-// measureSearches also requires that each result consists of distinct, live and matching rows.
 func (c *collection) measureSearches(queries [][]float32, s searchCase) measurement {
+	result := c.measureOneEffort(queries, s)
+	s.effort = ivf.BaseEffort
+	result.baseRecall = c.measureOneEffort(queries, s).recall
+	return result
+}
+
+// measureOneEffort also requires that each result consists of distinct, live and matching rows.
+func (c *collection) measureOneEffort(queries [][]float32, s searchCase) measurement {
 	expression, err := filter.Parse(c.schema, s.filter, nil)
 	require.NoError(c.t, err)
 	var matchingRows []int
@@ -320,14 +330,19 @@ func (c *collection) measureSearches(queries [][]float32, s searchCase) measurem
 			matchingRows = append(matchingRows, row)
 		}
 	}
+	adjust := func(search *seguepb.Search) {
+		if search.Effort = uint32(s.effort); s.adjust != nil {
+			s.adjust(search)
+		}
+	}
 	// The first search names the columns that the merged indexes need.
-	c.searchShards(queries[0], expression, s.adjust)
+	c.searchShards(queries[0], expression, adjust)
 	for position, index := range c.indexes {
 		require.NoError(c.t, index.Update(c.t.Context(), c.replicas[position]))
 	}
 	result, earlierBytes := measurement{minRecall: 1}, c.countReadBytes()
 	for _, query := range queries {
-		rows := c.searchShards(query, expression, s.adjust)
+		rows := c.searchShards(query, expression, adjust)
 		require.GreaterOrEqual(c.t, len(rows), resultCount)
 		require.Len(c.t, slices.Compact(slices.Sorted(slices.Values(rows))), len(rows), "a row is repeated")
 		key := distanceLimitKey{&query[0], s.filter}

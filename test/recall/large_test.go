@@ -1,6 +1,6 @@
 //go:build !race
 
-package executor_test
+package recall
 
 import (
 	"slices"
@@ -17,7 +17,7 @@ func TestRecallOutsideLooseGroupsInAMillionRows(t *testing.T) {
 	c := newCollection(t, collectionConfig{metric: metricL2, vectors: vectors, tags: groups})
 	result := c.measureSearches(queries, searchCase{})
 	t.Logf("%+v", result)
-	assert.GreaterOrEqual(t, result.recall, 0.95)
+	assert.GreaterOrEqual(t, min(result.recall, result.baseRecall), 0.95)
 }
 
 // The codebook is trained on three quarters of the rows.
@@ -30,4 +30,6 @@ func TestRecallOutsideLooseGroupsAfterGrowth(t *testing.T) {
 	result := c.measureSearches(queries, searchCase{})
 	t.Logf("%+v", result)
 	assert.GreaterOrEqual(t, result.recall, 0.95)
+	// This is the hardest known shape for a lowered effort, whose recall is 0.95.
+	assert.GreaterOrEqual(t, result.baseRecall, 0.935)
 }

@@ -1,0 +1,68 @@
+package ivf
+
+// getGrowth returns the factor by which the next round multiplies the probe count of p, which is 1 if p is done.
+func (s *Searcher) getGrowth(p *plan) float32 {
+	switch {
+	case max(s.foundCount, len(s.results)) < s.hitCount && !s.hasMaxDistance:
+		return maxGrowth
+	case s.query.ProbeCount > 0:
+		return 1
+	case !p.bestRows.isFull():
+		return maxGrowth
+	default:
+		return s.measureProgress(p).computeGrowth(s.query.Effort)
+	}
+}
+
+// widenPlans raises the target count of each plan that needs another round, and reports whether it raised any.
+func (s *Searcher) widenPlans() (isWidened bool) {
+	for index := range s.plans {
+		p := &s.plans[index]
+		if len(p.sources) == 0 || p.probedCount >= p.codebook.ListCount() || p.isExtended {
+			continue
+		}
+		p.setTargetCount(s.getGrowth(p) * float32(p.probedCount))
+		if p.targetCount <= p.probedCount && s.query.Effort == ReferenceEffort {
+			minCount := minReferenceRows * s.query.HashFraction * float32(p.codebook.ListCount()) / p.totalRowCount
+			p.targetCount, p.isExtended = p.limitCount(max(referenceGrowth*float32(p.probedCount), minCount)), true
+		}
+		isWidened = isWidened || p.targetCount > p.probedCount
+	}
+	return isWidened
+}
+
+// setTargetCount ends the next round at count lists, or with the ranked ones if that postpones more ranking.
+func (p *plan) setTargetCount(count float32) {
+	p.targetCount = p.limitCount(count)
+	if p.probedCount < p.sortedCount && float32(p.targetCount) <= maxGrowth*float32(p.sortedCount) {
+		p.targetCount = min(p.targetCount, p.sortedCount)
+	}
+}
+
+// abandonProbing moves every source to exactSources if that costs less than the next round.
+func (s *Searcher) abandonProbing() bool {
+	var exactCost, probeCost float32
+	// The next round tests about the same share of its rows as the earlier rounds did.
+	testedShare := float32(s.rejectedCount) / float32(max(s.statistics.ScannedCodes-s.earlierCodeCount, 1))
+	for index := range s.plans {
+		p := &s.plans[index]
+		listShare := float32(p.targetCount) / float32(p.codebook.ListCount())
+		for _, probed := range p.sources {
+			exactCost += probed.exactCost + probed.appendCost
+			if probed.method != scanSlices {
+				_, cost := s.selectMethod(p, &probed, float32(p.targetCount))
+				probeCost += cost
+				continue
+			}
+			probeCost += listShare * (float32(probed.listCount)*sliceCost +
+				probed.rowCount*(p.getCodeCost()+testedShare*filterCallCost))
+		}
+	}
+	if exactCost > probeCost {
+		return false
+	}
+	for index := range s.plans {
+		s.moveToExact(&s.plans[index])
+	}
+	return true
+}
