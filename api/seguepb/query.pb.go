@@ -172,7 +172,7 @@ type ReadRequest struct {
 	// For a strong read: read indexes that were requested after it arrived, by log number; 0 is absent. A
 	// replica that has applied its log's needs no read index of its own.
 	ReadIndexes []uint64 `protobuf:"varint,11,rep,packed,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty"`
-	// A random number that all requests of one read share. An overloaded node prefers the highest.
+	// A random number that all requests of one read share. An overloaded node of d58eb88 prefers the highest.
 	Rank uint32 `protobuf:"varint,12,opt,name=rank,proto3" json:"rank,omitempty"`
 	// Stops the request of this connection that has the same request_id. It has no response of its own.
 	Cancel bool `protobuf:"varint,13,opt,name=cancel,proto3" json:"cancel,omitempty"`
@@ -642,6 +642,10 @@ type ReadResponse struct {
 	Count     uint64   `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"`
 	// The time spent executing the request and waiting for its read index, without any time in a queue.
 	ExecutionUs uint32 `protobuf:"varint,9,opt,name=execution_us,json=executionUs,proto3" json:"execution_us,omitempty"`
+	// The time for which the request has waited for a processor. A node that predates it reports 0.
+	QueueWaitMs uint32 `protobuf:"varint,12,opt,name=queue_wait_ms,json=queueWaitMs,proto3" json:"queue_wait_ms,omitempty"`
+	// The processor time per core that the queue of the request's collection and class has used since it was last empty.
+	BacklogAgeMs uint32 `protobuf:"varint,13,opt,name=backlog_age_ms,json=backlogAgeMs,proto3" json:"backlog_age_ms,omitempty"`
 	// For an iteration: the sum of the hashes of the keys and vectors that match Iteration.filter.
 	// It includes each output_fingerprint if feature.HasFullFingerprint is true for Iteration.id.
 	Fingerprint *uint32 `protobuf:"varint,16,opt,name=fingerprint,proto3,oneof" json:"fingerprint,omitempty"`
@@ -742,6 +746,20 @@ func (x *ReadResponse) GetCount() uint64 {
 func (x *ReadResponse) GetExecutionUs() uint32 {
 	if x != nil {
 		return x.ExecutionUs
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetQueueWaitMs() uint32 {
+	if x != nil {
+		return x.QueueWaitMs
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetBacklogAgeMs() uint32 {
+	if x != nil {
+		return x.BacklogAgeMs
 	}
 	return 0
 }
@@ -916,7 +934,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\rreturns_share\x18\r \x01(\bR\freturnsShare\x12\x16\n" +
 	"\x06effort\x18\x0e \x01(\rR\x06effortB\x0f\n" +
 	"\r_min_distanceB\x0f\n" +
-	"\r_max_distance\"\xec\x03\n" +
+	"\r_max_distance\"\xb6\x04\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -928,7 +946,9 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
 	"hit_counts\x18\a \x03(\rR\thitCounts\x12\x14\n" +
 	"\x05count\x18\b \x01(\x04R\x05count\x12!\n" +
-	"\fexecution_us\x18\t \x01(\rR\vexecutionUs\x12%\n" +
+	"\fexecution_us\x18\t \x01(\rR\vexecutionUs\x12\"\n" +
+	"\rqueue_wait_ms\x18\f \x01(\rR\vqueueWaitMs\x12$\n" +
+	"\x0ebacklog_age_ms\x18\r \x01(\rR\fbacklogAgeMs\x12%\n" +
 	"\vfingerprint\x18\x10 \x01(\rH\x00R\vfingerprint\x88\x01\x01\x12=\n" +
 	"\x0fiteration_views\x18\x11 \x03(\v2\x14.segue.IterationViewR\x0eiterationViews\x12-\n" +
 	"\x12distance_residuals\x18\x0e \x03(\x02R\x11distanceResidualsB\x0e\n" +

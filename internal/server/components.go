@@ -14,7 +14,7 @@ import (
 func (o *options) addComponentFlags(flags *pflag.FlagSet) {
 	if o.hasCapability(node.CapabilityProxy) {
 		flags.StringVar(&o.proxy.PublicListenAddress, "public-listen", "127.0.0.1:19530", "address of the port for clients and seguectl")
-		flags.IntVar(&o.proxy.MaxConcurrentReads, "max-concurrent-reads", 0, "reads in progress above which more are refused (default 8192)")
+		flags.IntVar(&o.proxy.MaxConcurrentReads, "max-concurrent-reads", 0, "reads in progress above which more are refused (default 32768)")
 		flags.IntVar(&o.proxy.MaxWriteBytes, "max-write-bytes", 0, "bytes of writes in progress above which more are refused (default 256 MiB)")
 		flags.IntVar(&o.proxy.MaxRequestMemoryBytes, "max-request-memory-bytes", 0, "memory of requests in progress above which more are refused unread (default 512 MiB)")
 		flags.DurationVar(&o.proxy.MaxBatchDelay, "max-batch-delay", 0, "time for which a read may wait to be sent with others; negative for none (default 4ms)")

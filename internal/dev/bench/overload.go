@@ -13,7 +13,7 @@ const (
 	// The searches of the overloaded collection scan many lists, so that the query nodes are the bottleneck.
 	overloadParameters = `{"probe_count": 1000}`
 	scanParameters     = `{"exact": true}`
-	// capacityClientCount closed-loop clients saturate the query nodes with a queue that is too short to be shed.
+	// capacityClientCount closed-loop clients saturate the query nodes without a refusal.
 	capacityClientCount = 64
 	scanClientCount     = 64
 	// The surge and the recovery offer these multiples of the capacity.

@@ -27,7 +27,7 @@ type collectionQueue struct {
 	taskCount int
 
 	waiting [classCount]waitQueue
-	// suspended is served in turns, and is never refused.
+	// suspended is served in turns.
 	suspended       []*Task
 	suspendedCounts [classCount]int
 	laneTimes       [suspendedLane + 1]time.Duration
@@ -36,13 +36,17 @@ type collectionQueue struct {
 
 // account names the lane that a running task was taken from.
 type account struct {
-	collection *collectionQueue
-	lane       Class
+	collection  *collectionQueue
+	lane, class Class
+	// cost is the processor time of the task so far.
+	cost time.Duration
 }
 
 // chargeTime limits duration, because a task yields within about one slice unless its thread was descheduled.
-func (a account) chargeTime(duration time.Duration) {
+func (a *account) chargeTime(duration time.Duration) {
 	duration = min(duration, 4*timeSlice)
+	a.cost += duration
+	a.collection.waiting[a.class].backlogAge += duration
 	a.collection.usedTime += duration
 	a.collection.laneTimes[a.lane] += duration
 }
@@ -75,7 +79,7 @@ func (c *collectionQueue) hasRunnableTask(maxSuspendedCount int) bool {
 }
 
 // takeTask requires hasRunnableTask.
-func (c *collectionQueue) takeTask(now time.Duration, maxSuspendedCount int) (task *Task) {
+func (c *collectionQueue) takeTask(maxSuspendedCount int) (task *Task) {
 	lane, _ := c.findNextLane(maxSuspendedCount)
 	c.fairQueue.startTurn(&c.laneTimes[lane])
 	if lane == suspendedLane {
@@ -83,34 +87,16 @@ func (c *collectionQueue) takeTask(now time.Duration, maxSuspendedCount int) (ta
 		c.suspended = slices.Delete(c.suspended, 0, 1)
 		c.suspendedCounts[task.Class]--
 	} else {
-		task = c.waiting[lane].takeTask(now)
+		task = c.waiting[lane].takeTask()
 	}
-	task.account = account{collection: c, lane: lane}
+	task.account.collection, task.account.lane, task.account.class = c, lane, task.Class
 	return task
-}
-
-func (c *collectionQueue) shedTasks(refused []*Task, now time.Duration) []*Task {
-	earlierCount := len(refused)
-	for class := range c.waiting {
-		refused = c.waiting[class].shedTasks(refused, now)
-	}
-	c.taskCount -= len(refused) - earlierCount
-	return refused
-}
-
-func (c *collectionQueue) isIdle(now time.Duration) bool {
-	for class := range c.waiting {
-		if c.waiting[class].isShedding(now) {
-			return false
-		}
-	}
-	return c.taskCount == 0
 }
 
 func (c *collectionQueue) resetUsage() {
 	c.usedTime, c.fairQueue = 0, fairQueue{}
 	for class := range c.waiting {
-		c.waiting[class].trendEnd = 0
+		c.waiting[class].meanCost = 0
 	}
 	clear(c.laneTimes[:])
 }

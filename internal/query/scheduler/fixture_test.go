@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// taskTimeout is the time from a task's arrival to its deadline.
+const taskTimeout = 2 * time.Second
+
 type nopFlusher struct{}
 
 func (nopFlusher) Flush() {}
@@ -20,8 +23,6 @@ func (w funcWork) Execute() {
 	w.finish(false)
 }
 
-func (w funcWork) Refuse() { w.finish(true) }
-
 // submitTask queues a task that takes cost, and that yields every 100 µs.
 func submitTask(node *Scheduler, task *Task, cost time.Duration, finish func(isRefused bool)) {
 	task.Output = nopFlusher{}
@@ -33,7 +34,10 @@ func submitTask(node *Scheduler, task *Task, cost time.Duration, finish func(isR
 		}
 		time.Sleep(cost)
 	}}
-	node.Submit(task, node.ReadClock())
+	task.Deadline = node.ReadClock() + taskTimeout
+	if !node.Submit(task, node.ReadClock()) {
+		finish(true)
+	}
 }
 
 // closedLoop is a group of clients that each send the next read when one has ended, or 10 ms after a refusal.

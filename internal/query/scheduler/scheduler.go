@@ -1,5 +1,5 @@
 // Package scheduler shares the processors of a query node. Collections get equal time, a read that exceeds its time
-// slice is preempted, a backlog that does not drain is refused, and background work yields to reads.
+// slice is preempted, a read is refused only on arrival, and background work yields to reads.
 // docs/read-path.md has the rules, and journal/read-scheduler.md the reasons.
 package scheduler
 
@@ -23,13 +23,8 @@ const (
 	classCount
 )
 
-// Work is a read. The scheduler calls exactly one of its methods, after which it does not use the Task.
-type Work interface {
-	// Execute may call Task.Yield.
-	Execute()
-	// Refuse reports an overload.
-	Refuse()
-}
+// Work is a read. The scheduler does not use the Task after Execute, which may call Task.Yield.
+type Work interface{ Execute() }
 
 // Flusher sends the responses that Work has queued.
 type Flusher interface{ Flush() }
@@ -41,10 +36,11 @@ type Task struct {
 	Output       Flusher
 	CollectionID uint64
 	Class        Class
-	// Rank orders the reads of a shedding queue, highest first. A read has the same rank on every node, so that all
-	// shards answer the same subset of an overload.
-	Rank uint32
+	// Deadline is a time of the scheduler's clock.
+	Deadline time.Duration
 
+	// backlogAge is that of the task's queue when the task started.
+	arrivalTime, backlogAge time.Duration
 	// account is charged for the task's processor time.
 	account account
 	// worker is nil until the task has started.
@@ -63,7 +59,7 @@ type Scheduler struct {
 	runningCount int
 	// idleTime is idleTimeout after the end of the last read.
 	idleTime time.Duration
-	// collections has those with an unfinished task or a recent refusal. spareCollection saves an allocation.
+	// collections has those with an unfinished task. spareCollection saves an allocation.
 	collections     []*collectionQueue
 	spareCollection *collectionQueue
 	fairQueue       fairQueue
@@ -75,12 +71,18 @@ func New(slotCount int) *Scheduler { return &Scheduler{slotCount: slotCount, clo
 // ReadClock returns the scheduler's monotonic time.
 func (s *Scheduler) ReadClock() time.Duration { return time.Since(s.clockOrigin) }
 
-// Submit queues task at the time now. The caller must then call Worker.RunInline or StartWorkers.
-func (s *Scheduler) Submit(task *Task, now time.Duration) {
+// Submit queues task at the time now, unless the work that waits in its queue would take half of the time until its
+// deadline. The caller must then call Worker.RunInline or StartWorkers.
+func (s *Scheduler) Submit(task *Task, now time.Duration) (isQueued bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	task.worker = nil
-	s.findCollectionLocked(task.CollectionID).addTask(task, now)
+	collection := s.findCollectionLocked(task.CollectionID)
+	if collection.waiting[task.Class].isFull(max(task.Deadline-now, 0) / 2 * time.Duration(s.slotCount)) {
+		return false
+	}
+	task.worker, task.account = nil, account{}
+	collection.addTask(task, now)
+	return true
 }
 
 func (s *Scheduler) findCollectionLocked(collectionID uint64) *collectionQueue {
@@ -100,11 +102,10 @@ func (s *Scheduler) findCollectionLocked(collectionID uint64) *collectionQueue {
 
 // StartWorkers gives each free slot a task, and returns the number of slots that stay free.
 func (s *Scheduler) StartWorkers() (freeSlotCount int) {
-	now := s.ReadClock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.runningCount < s.slotCount {
-		task := s.takeTaskLocked(now)
+		task := s.takeTaskLocked()
 		if task == nil {
 			break
 		}
@@ -124,7 +125,7 @@ func (s *Scheduler) transferSlot(task *Task) {
 }
 
 // takeTaskLocked returns the next task of the collection that has used the least time, or nil.
-func (s *Scheduler) takeTaskLocked(now time.Duration) *Task {
+func (s *Scheduler) takeTaskLocked() *Task {
 	maxSuspendedCount := suspendedTasksPerSlot * s.slotCount
 	var next *collectionQueue
 	for _, collection := range s.collections {
@@ -136,21 +137,17 @@ func (s *Scheduler) takeTaskLocked(now time.Duration) *Task {
 		return nil
 	}
 	s.fairQueue.startTurn(&next.usedTime)
-	return next.takeTask(now, maxSuspendedCount)
+	return next.takeTask(maxSuspendedCount)
 }
 
-// shedTasksLocked appends the tasks to refuse, and forgets the idle collections. A node with a free slot refuses none.
-func (s *Scheduler) shedTasksLocked(refused []*Task, now time.Duration) []*Task {
-	s.collections = slices.DeleteFunc(s.collections, func(collection *collectionQueue) bool {
-		if s.runningCount == s.slotCount {
-			refused = collection.shedTasks(refused, now)
-		}
-		if !collection.isIdle(now) {
-			return false
-		}
-		collection.resetUsage()
-		s.spareCollection = collection
-		return true
-	})
-	return refused
+// finishTaskLocked records the end of a task, and forgets its collection if that has no other.
+func (s *Scheduler) finishTaskLocked(finished account) {
+	collection := finished.collection
+	collection.waiting[finished.class].recordCost(finished.cost)
+	if collection.taskCount--; collection.taskCount > 0 {
+		return
+	}
+	s.collections = slices.DeleteFunc(s.collections, func(other *collectionQueue) bool { return other == collection })
+	collection.resetUsage()
+	s.spareCollection = collection
 }

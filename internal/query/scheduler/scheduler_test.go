@@ -64,7 +64,7 @@ func TestLongReadsDelayALightReadByAtMostTwoSlices(t *testing.T) {
 				assert.False(t, runTask(node, Task{}, 100*time.Microsecond), name)
 				assert.LessOrEqual(t, time.Since(startTime), 2*timeSlice, name)
 			}
-			assert.Positive(t, clients.refusedCount.Load(), "%s are shed", name)
+			assert.Positive(t, clients.refusedCount.Load(), "%s are refused", name)
 			capacity := 2 * node.ReadClock() / (50 * time.Millisecond)
 			assert.Greater(t, clients.completedCount.Load(), int64(capacity*9/10), name)
 			clients.stopClients()
@@ -99,13 +99,13 @@ func TestEveryTaskEndsOnceAndNoneIsRefusedWhileASlotIsFree(t *testing.T) {
 		for range 40 {
 			interval := time.Duration(100+random.IntN(3000)) * time.Microsecond
 			for range time.Duration(random.IntN(2000)) * time.Millisecond / interval {
-				task := &Task{CollectionID: random.Uint64N(3), Class: Class(random.IntN(3)), Rank: random.Uint32()}
+				task := &Task{CollectionID: random.Uint64N(3), Class: Class(random.IntN(3))}
 				arrivalTime, openAtArrival := time.Now(), openCount.Add(1)
 				submitTask(node, task, time.Duration(random.ExpFloat64()*2e6), func(isRefused bool) {
 					if isRefused {
 						refusedCount.Add(1)
 						assert.Greater(t, openAtArrival, int64(slotCount), "the node was idle at the arrival")
-						assert.GreaterOrEqual(t, time.Since(arrivalTime), targetDelay)
+						assert.Zero(t, time.Since(arrivalTime), "a task is refused only on arrival")
 					}
 					openCount.Add(-1)
 				})
@@ -117,6 +117,84 @@ func TestEveryTaskEndsOnceAndNoneIsRefusedWhileASlotIsFree(t *testing.T) {
 		assert.Positive(t, refusedCount.Load())
 		assert.Zero(t, openCount.Load())
 		assert.Equal(t, slotCount, node.StartWorkers())
+		assert.Empty(t, node.collections, "no state outlives the backlog")
+	})
+}
+
+func TestDescheduledNodeRefusesNoTask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := New(1)
+		var tasks sync.WaitGroup
+		for index := range 10_000 {
+			tasks.Add(1)
+			task := &Task{}
+			submitTask(node, task, 100*time.Microsecond, func(isRefused bool) {
+				assert.False(t, isRefused)
+				if index%1000 == 0 {
+					// The worker loses its processor.
+					time.Sleep(800 * time.Millisecond)
+				}
+				tasks.Done()
+			})
+			node.StartWorkers()
+			time.Sleep(time.Millisecond)
+		}
+		tasks.Wait()
+	})
+}
+
+func TestTaskIsRefusedOnArrivalIfTheQueuedWorkTakesHalfOfItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, slotCount = 50 * time.Millisecond, 2
+		node := New(slotCount)
+		var answeredCount atomic.Int64
+		// The tasks arrive at 3 times the capacity.
+		for node.ReadClock() < 20*time.Second {
+			task := &Task{Class: Scan}
+			submitTask(node, task, cost, func(isRefused bool) {
+				if !isRefused {
+					assert.Less(t, node.ReadClock(), task.Deadline-taskTimeout/4)
+					answeredCount.Add(1)
+				}
+			})
+			node.StartWorkers()
+			time.Sleep(cost / slotCount / 3)
+		}
+		assert.InEpsilon(t, int64(slotCount*node.ReadClock()/cost), answeredCount.Load(), 0.02)
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestQueueOfTasksWithoutAMeasuredCostIsBounded(t *testing.T) {
+	node := New(1)
+	for range maxWaitingCount {
+		require.True(t, node.Submit(&Task{}, 0))
+	}
+	assert.False(t, node.Submit(&Task{}, 0))
+	assert.True(t, node.Submit(&Task{Class: Strong}, 0))
+	assert.True(t, node.Submit(&Task{CollectionID: 1}, 0))
+}
+
+func TestBacklogAgeStartsWhenTheQueueWasLastEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, queueTimes := New(1), make(chan [2]time.Duration, 4)
+		// Each task takes 10 ms without a Yield, like a descheduled one, and so is charged for 4 ms.
+		// The third arrives while the second waits, and the fourth while none does.
+		for _, arrivalTime := range []time.Duration{0, 2, 5, 24} {
+			time.Sleep(arrivalTime*time.Millisecond - node.ReadClock())
+			task := &Task{Output: nopFlusher{}, Deadline: time.Hour}
+			task.Work = funcWork{finish: func(bool) {}, execute: func() {
+				waitTime, backlogAge := task.GetQueueTimes()
+				queueTimes <- [2]time.Duration{waitTime / time.Millisecond, backlogAge / time.Millisecond}
+				time.Sleep(10 * time.Millisecond)
+			}}
+			node.Submit(task, node.ReadClock())
+			node.StartWorkers()
+		}
+		for _, expected := range [][2]time.Duration{{0, 0}, {8, 4}, {15, 8}, {6, 4}} {
+			assert.Equal(t, expected, <-queueTimes)
+		}
+		time.Sleep(time.Second)
 	})
 }
 

@@ -20,7 +20,6 @@ type Worker struct {
 	// chargeStart is when the current task started or was last charged.
 	sliceStart, chargeStart time.Duration
 	unflushed               []Flusher
-	refused                 []*Task
 }
 
 // NewWorker returns a worker for the calling goroutine. detach is called at most once, if RunInline would keep that
@@ -36,7 +35,7 @@ func (w *Worker) RunInline(now time.Duration) (isDetached bool) {
 	var task *Task
 	s.mutex.Lock()
 	if s.runningCount < s.slotCount {
-		task = s.takeTaskLocked(now)
+		task = s.takeTaskLocked()
 	}
 	if task != nil {
 		s.runningCount++
@@ -73,20 +72,24 @@ func (w *Worker) finishTask(now time.Duration) *Task {
 	s := w.scheduler
 	s.mutex.Lock()
 	w.account.chargeTime(now - w.chargeStart)
-	w.account.collection.taskCount--
+	s.finishTaskLocked(w.account)
 	s.idleTime = now + idleTimeout
-	next := s.takeTaskLocked(now)
+	next := s.takeTaskLocked()
 	if next == nil {
 		s.runningCount--
 	}
-	w.refused = s.shedTasksLocked(w.refused, now)
 	s.mutex.Unlock()
-	w.refuseTasks()
 	return next
 }
 
 // GetStartTime returns the time at which Execute was called. It is valid until the first Yield.
 func (t *Task) GetStartTime() time.Duration { return t.worker.chargeStart }
+
+// GetQueueTimes returns how long the task has waited, and the processor time per slot that its queue has used since it
+// was last empty. It is valid until the first Yield.
+func (t *Task) GetQueueTimes() (waitTime, backlogAge time.Duration) {
+	return max(t.GetStartTime()-t.arrivalTime, 0), t.backlogAge / time.Duration(t.worker.scheduler.slotCount)
+}
 
 // Yield lets other tasks use the slot if the time slice has ended, and returns the current time.
 func (t *Task) Yield() (now time.Duration) {
@@ -99,11 +102,10 @@ func (t *Task) Yield() (now time.Duration) {
 	now = w.endSlice()
 	s.mutex.Lock()
 	w.account.chargeTime(usedTime)
+	t.account = w.account
 	w.account.collection.suspendTask(t)
-	next := s.takeTaskLocked(now)
-	w.refused = s.shedTasksLocked(w.refused, now)
+	next := s.takeTaskLocked()
 	s.mutex.Unlock()
-	w.refuseTasks()
 	w.flushOutputs()
 	if next != t {
 		s.transferSlot(next)
@@ -126,15 +128,6 @@ func (w *Worker) endSlice() time.Duration {
 	}
 	w.sliceStart = w.scheduler.ReadClock()
 	return w.sliceStart
-}
-
-func (w *Worker) refuseTasks() {
-	for _, task := range w.refused {
-		w.addOutput(task.Output)
-		task.Work.Refuse()
-	}
-	clear(w.refused)
-	w.refused = w.refused[:0]
 }
 
 func (w *Worker) addOutput(output Flusher) {

@@ -10,8 +10,8 @@ import (
 type Config struct {
 	// PublicListenAddress is the port for clients and operators. The default is 127.0.0.1:19530.
 	PublicListenAddress string
-	// MaxConcurrentReads bounds the reads in progress. A read counts once, and once more for each 128 KiB
-	// that its request and result can occupy. One collection gets at most 3/4 of them. The default is 8,192.
+	// MaxConcurrentReads bounds the reads in progress. A read counts once, and once more for each 32 KiB
+	// that its request and result can occupy. One collection gets at most 3/4 of them. The default is 32,768.
 	MaxConcurrentReads int
 	// MaxWriteBytes bounds the column data of the writes in progress. The default is 256 MiB.
 	MaxWriteBytes int
@@ -37,7 +37,7 @@ func (c Config) applyDefaults() (Config, error) {
 		return c, fmt.Errorf("proxy configuration has a negative limit or duration: %+v", c)
 	}
 	c.PublicListenAddress = cmp.Or(c.PublicListenAddress, "127.0.0.1:19530")
-	c.MaxConcurrentReads = cmp.Or(c.MaxConcurrentReads, 8192)
+	c.MaxConcurrentReads = cmp.Or(c.MaxConcurrentReads, 32768)
 	c.MaxWriteBytes = cmp.Or(c.MaxWriteBytes, 256<<20)
 	c.MaxRequestMemoryBytes = cmp.Or(c.MaxRequestMemoryBytes, 512<<20)
 	c.ReadTimeout = cmp.Or(c.ReadTimeout, 30*time.Second)

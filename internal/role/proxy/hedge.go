@@ -28,6 +28,9 @@ const (
 	maxSavedHedges = 256
 	// A call to a node that has been silent for minSilence is hedged even without budget.
 	minSilence = 15 * time.Millisecond
+	// While reads queue, only a node that has been silent for twice backlogHedgeDelay is hedged. That exceeds the time for
+	// which a saturated host deschedules a process.
+	backlogHedgeDelay = 125 * time.Millisecond
 )
 
 // getMaxHedgeDelay returns the delay of a class before any measurement, and its upper bound.

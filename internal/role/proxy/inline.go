@@ -41,16 +41,19 @@ func (b backend) StartSearch(
 		return true
 	}
 	r.loop, r.caller = b.slots, caller
-	if b.cpuQueue.mustQueue(r.rank) {
+	switch isWaiting, err := r.enterQueue(); {
+	case err != nil:
+		r.finishSearch(err).Flush()
+	case isWaiting:
 		go r.startCallsInTurn()
-	} else {
+	default:
 		r.startInlineCalls()
 	}
 	return true
 }
 
 func (r *read) startCallsInTurn() {
-	if err := r.waitForTurn(); err != nil {
+	if err := r.waitForTurn(r.caller.GetContext()); err != nil {
 		r.finishSearch(err).Flush()
 	} else {
 		r.startInlineCalls()

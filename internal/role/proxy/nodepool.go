@@ -93,7 +93,6 @@ func (p *nodePool) sweepNodes() {
 	defer p.mutex.Unlock()
 	for address, entry := range p.entries {
 		entry.node.expireCalls(readClock())
-		entry.node.refusals.expireEntries(readClock())
 		if !entry.unlistedSince.IsZero() && time.Since(entry.unlistedSince) > unlistedRetention && entry.node.callCount.Load() == 0 {
 			entry.stop()
 			delete(p.entries, address)

@@ -223,7 +223,7 @@ func TestFilterQueryIsChargedForItsResultInsteadOfItsLimit(t *testing.T) {
 	expression, err := filter.Parse(makeSchema(), "id >= 0", nil)
 	require.NoError(t, err)
 	const limit = 1<<20 + 1
-	for matchCount, expectedMaxWeight := range map[int]int64{1: 9, 200_000: 65} {
+	for matchCount, expectedMaxWeight := range map[int]int64{1: 33, 200_000: 257} {
 		var maxWeight atomic.Int64
 		nodes[0].setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
 			maxWeight.Store(r.inFlight.used.Load())

@@ -38,13 +38,31 @@ func (c *component) admitRead(r *read, now time.Duration) (isRefused bool) {
 	if r.request.GetStrong() && !r.hasAppliedReadIndexes() {
 		return c.startStrongRead(r)
 	}
-	c.scheduler.Submit(&r.task, now)
+	return !r.submitTask(now)
+}
+
+// submitTask queues the read's task, or else its refusal.
+func (r *read) submitTask(now time.Duration) (isQueued bool) {
+	if r.connection.component.scheduler.Submit(&r.task, now) {
+		return true
+	}
+	r.queueError(seguepb.ReadError_READ_ERROR_OVERLOADED, "the collection's queue is full; retry after a backoff")
 	return false
+}
+
+// runAfterWait submits a read that has waited on a goroutine of its own, and runs tasks there if a slot is free.
+func (r *read) runAfterWait() {
+	output, tasks := r.connection, r.connection.component.scheduler
+	if now := tasks.ReadClock(); r.submitTask(now) {
+		tasks.NewWorker(nil).RunInline(now)
+	} else {
+		output.Flush()
+	}
 }
 
 func (r *read) resetTask() {
 	r.task = scheduler.Task{
-		Work: r, Output: r.connection.responder, CollectionID: r.request.GetCollectionId(), Rank: r.request.GetRank(),
+		Work: r, Output: r.connection.responder, CollectionID: r.request.GetCollectionId(), Deadline: r.deadline,
 		Class: r.classifyRequest(),
 	}
 }
@@ -96,10 +114,8 @@ func (c *component) startStrongRead(r *read) (isRefused bool) {
 			output.Flush()
 			return
 		}
-		now := c.scheduler.ReadClock()
-		r.readIndexWait = now - startTime
-		c.scheduler.Submit(&r.task, now)
-		c.scheduler.NewWorker(nil).RunInline(now)
+		r.readIndexWait = c.scheduler.ReadClock() - startTime
+		r.runAfterWait()
 	}()
 	return false
 }

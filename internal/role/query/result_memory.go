@@ -76,9 +76,7 @@ func (r *read) resubmitWithMemory() {
 	}
 	r.reservedBytes = byteCount
 	r.resetTask()
-	now := tasks.ReadClock()
-	tasks.Submit(&r.task, now)
-	tasks.NewWorker(nil).RunInline(now)
+	r.runAfterWait()
 }
 
 // releaseAfterSending frees the result memory of a queued response.

@@ -32,6 +32,8 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 	buffer = appendPackedField(buffer, 7, r.HitCounts)
 	buffer = appendVarintField(buffer, 8, r.Count)
 	buffer = appendVarintField(buffer, 9, uint64(r.ExecutionUs))
+	buffer = appendVarintField(buffer, 12, uint64(r.QueueWaitMs))
+	buffer = appendVarintField(buffer, 13, uint64(r.BacklogAgeMs))
 	buffer = appendBytesField(buffer, 14, column.Cast[byte](r.DistanceResiduals))
 	if r.Fingerprint != nil {
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 16, protowire.VarintType), uint64(*r.Fingerprint))
@@ -102,6 +104,10 @@ func (d *ResponseDecoder) DecodeResponse(encoded []byte) error {
 			response.HitCounts = r.appendPackedValues(response.HitCounts)
 		case r.tag == 9<<3|varintType:
 			response.ExecutionUs = uint32(r.value)
+		case r.tag == 12<<3|varintType:
+			response.QueueWaitMs = uint32(r.value)
+		case r.tag == 13<<3|varintType:
+			response.BacklogAgeMs = uint32(r.value)
 		default:
 			r.mergeField(response)
 		}

@@ -1,0 +1,245 @@
+package proxy
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+)
+
+// assertGoodput requires 90% of the capacity.
+func assertGoodput(t *testing.T, s *simulation, period *simulatedPeriod, duration time.Duration) {
+	t.Helper()
+	assert.Greater(t, float64(period.answerCount)/duration.Seconds()/s.capacity, 0.9, "capacity %g", s.capacity)
+}
+
+func TestSurgeOverSixShardsKeepsItsGoodputAndLatencyFromItsStart(t *testing.T) {
+	for _, capacity := range []float64{5000, 20_000} {
+		s := newSimulation(t, 2, 6, capacity)
+		s.runFor(time.Second, 0.4)
+		onset := s.runFor(100*time.Millisecond, 3)
+		surge := s.runFor(10*time.Second, 3)
+		s.runFor(100*time.Millisecond, 0.5)
+		assert.Zero(t, s.runFor(time.Second, 0.5).refusalCount)
+		assertGoodput(t, s, surge, 10*time.Second)
+		assert.Less(t, surge.getLatency(0.99), 50*time.Millisecond)
+		assert.Less(t, onset.getLatency(1), 250*time.Millisecond)
+	}
+}
+
+func TestGoodputHoldsWhateverTheCostTheNetworkAndTheNumberOfProxies(t *testing.T) {
+	for _, testCase := range []struct {
+		proxyCount, nodeCount int
+		capacity              float64
+		roundTripTime         time.Duration
+	}{{1, 2, 100, time.Millisecond}, {1, 2, 20_000, 40 * time.Millisecond}, {20, 15, 5000, 4 * time.Millisecond}} {
+		for _, loadFactor := range []float64{1.3, 3} {
+			s := newSimulation(t, testCase.proxyCount, testCase.nodeCount, testCase.capacity)
+			s.roundTripTime, s.hasRetries = testCase.roundTripTime, true
+			s.runFor(2*time.Second, loadFactor)
+			duration := time.Duration(40_000/s.capacity) * time.Second
+			assertGoodput(t, s, s.runFor(duration, loadFactor), duration)
+		}
+	}
+}
+
+func TestDescheduledNodesKeepTheGoodput(t *testing.T) {
+	for _, period := range []time.Duration{60 * time.Millisecond, 200 * time.Millisecond} {
+		for _, loadFactor := range []float64{1.2, 3} {
+			s := newSimulation(t, 2, 15, 2000)
+			s.descheduleNodes(period)
+			assertGoodput(t, s, s.runFor(10*time.Second, loadFactor), 10*time.Second)
+		}
+	}
+}
+
+func TestStallOrBurstOfSecondsRefusesNoRead(t *testing.T) {
+	s := newSimulation(t, 2, 6, 2000)
+	periods := []*simulatedPeriod{s.runFor(time.Second, 0.8), s.runFor(4*time.Second, 1.5), s.runFor(12*time.Second, 0.8)}
+	for _, stall := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second} {
+		s.getSpeed = func(int) float64 { return 0 }
+		periods = append(periods, s.runFor(stall, 0.8))
+		s.getSpeed = func(int) float64 { return 1 }
+		periods = append(periods, s.runFor(5*stall, 0.8))
+	}
+	// A descheduled client sends the reads of one second at once.
+	periods = append(periods, s.runFor(time.Second, 0), s.runFor(simulationStep, 800), s.runFor(5*time.Second, 0.8))
+	s.runFor(time.Second, 0)
+	for index, period := range periods {
+		assert.Zero(t, period.refusalCount+period.failureCount, "period %d", index)
+	}
+}
+
+// If the retries counted as new reads, the surge would last as long as the slight overload.
+func TestSlightOverloadAfterASurgeFailsNoRetriedRead(t *testing.T) {
+	s := newSimulation(t, 2, 6, 2000)
+	s.hasRetries = true
+	s.descheduleNodes(60 * time.Millisecond)
+	s.runFor(time.Second, 0.5)
+	surge, overload := s.runFor(time.Second, 3), s.runFor(10*time.Second, 1.1)
+	s.runFor(10*time.Second, 0.5)
+	assert.Positive(t, surge.refusalCount)
+	assert.Zero(t, surge.failureCount+overload.failureCount)
+}
+
+// The new proxy's first reads wait behind those of the other, so it answers far fewer reads than it gets.
+func TestProxyThatStartsDuringABacklogRefusesNoRead(t *testing.T) {
+	s := newSimulation(t, 2, 6, 2000)
+	s.activeProxyCount = 1
+	s.runFor(4*time.Second, 1.5)
+	s.activeProxyCount = 2
+	assert.Zero(t, s.runFor(5*time.Second, 1).refusalCount)
+}
+
+func TestLastingOverloadQueuesNoReadUntilItsTimeout(t *testing.T) {
+	for _, loadFactor := range []float64{1.2, 1.7, 10} {
+		s := newSimulation(t, 2, 2, 500)
+		overload := s.runFor(time.Minute, loadFactor)
+		s.runFor(simulatedTimeout, 0)
+		assert.Positive(t, overload.refusalCount)
+		assert.Equal(t, overload.refusalCount, overload.failureCount, "each admitted read is answered")
+		assert.Less(t, overload.getLatency(0.99), simulatedTimeout*3/4)
+		assertGoodput(t, s, overload, time.Minute)
+	}
+}
+
+func TestProxiesConvergeToEqualLimits(t *testing.T) {
+	s := newSimulation(t, 2, 2, 10_000)
+	s.proxies[0].queue.limit.offset, s.proxies[1].queue.limit.offset = 500, minReadLimit-defaultReadLimit
+	s.runFor(5*time.Second, 3)
+	assert.InEpsilon(t, s.proxies[0].queue.limit.getCount(), s.proxies[1].queue.limit.getCount(), 0.3)
+}
+
+func TestLimitReturnsToItsDefaultInABusyProxyOrWithoutDemand(t *testing.T) {
+	busy, unused, lowered := concurrencyLimit{500}, concurrencyLimit{500}, concurrencyLimit{-50}
+	for range 5000 {
+		busy.update(nodeLoad{}, true, busy.getCount(), 100)
+		unused.update(nodeLoad{}, false, 1, 0)
+		lowered.update(nodeLoad{}, false, 1, 0)
+	}
+	for _, limit := range []concurrencyLimit{busy, unused, lowered} {
+		assert.InDelta(t, defaultReadLimit, limit.getCount(), 1)
+	}
+}
+
+// holdResponses makes the nodes answer only after release has been called.
+func holdResponses(nodes []*mockNode) (release func()) {
+	released := make(chan struct{})
+	for _, mock := range nodes {
+		mock.setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
+			<-released
+			return response
+		})
+	}
+	return sync.OnceFunc(func() { close(released) })
+}
+
+func TestReadsAboveTheLimitWaitInTheProxyAndDelayNoOtherQueue(t *testing.T) {
+	const waitingCount = waitingReadsPerTurn - 2
+	nodes := startNodes(t, 2)
+	collection, other := makeCollection(nodes[:1]), makeCollection(nodes[1:])
+	other.Name, other.Collection.Id = "other", 2
+	r := newTestReader(t, Config{}, collection)
+	r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection, other}}, 1)
+	queue := &r.router.table.Load().byID[1].queues[lightRead]
+	// These turns never end, so the test does not depend on when a silent node counts as unresponsive.
+	turns := make([]queueTicket, defaultReadLimit)
+	for index := range turns {
+		isWaiting, err := queue.addRead(&turns[index], false, readClock(), readClock()+time.Hour)
+		require.NoError(t, err)
+		require.False(t, isWaiting)
+	}
+	var clients sync.WaitGroup
+	for range waitingCount {
+		clients.Go(func() { requireExactCount(t, r, collection) })
+	}
+	require.Eventually(t, func() bool {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		return queue.waiting.Len() == waitingCount
+	}, testTimeout, time.Millisecond)
+	requireExactCount(t, r, other)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	_, err := r.Count(ctx, collection, milvusapi.ReadOptions{})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Zero(t, nodes[0].requestCount.Load())
+	_, err = r.Search(t.Context(), collection, makeSearch(0, maxLightRowCount+1, 3))
+	require.NoError(t, err, "a scan has its own queue")
+
+	queue.removeRead(&turns[0], unknownNodeLoad, false, readClock())
+	clients.Wait()
+	assert.False(t, queue.hasBacklog(readClock()+time.Hour))
+	assert.Equal(t, defaultReadLimit-1, queue.runningCount)
+	assert.Zero(t, queue.waiting.Len())
+}
+
+func TestReadsOfAShardWithoutReplicasHoldNoTurn(t *testing.T) {
+	const readCount = 2 * defaultReadLimit
+	nodes := startNodes(t, 1)
+	collection := makeCollection(nodes, nil)
+	r := newTestReader(t, Config{RetryTimeout: time.Minute}, collection)
+	ctx, cancel := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer cancel()
+	for range readCount {
+		clients.Go(func() { _, _ = r.Count(ctx, collection, milvusapi.ReadOptions{}) })
+	}
+	require.Eventually(t, func() bool { return nodes[0].requestCount.Load() == readCount }, testTimeout, time.Millisecond)
+}
+
+func TestBacklogOfANodeLowersTheLimit(t *testing.T) {
+	nodes := startNodes(t, 2)
+	collection := makeCollection(nodes[:1], nodes[1:])
+	r := newTestReader(t, Config{}, collection)
+	limit := &r.router.table.Load().byID[1].queues[lightRead].limit
+	for _, backlogAge := range []uint32{50, 500} {
+		require.Equal(t, defaultReadLimit, limit.getCount())
+		nodes[1].setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
+			proto.Merge(response, &seguepb.ReadResponse{QueueWaitMs: 50, BacklogAgeMs: backlogAge})
+			return response
+		})
+		for range 80 {
+			requireExactCount(t, r, collection)
+		}
+	}
+	require.Equal(t, defaultReadLimit-10, limit.getCount())
+}
+
+func TestBacklogLeavesHedgesOnlyToALongSilence(t *testing.T) {
+	const startTime = time.Minute
+	for _, testCase := range []struct {
+		hasBacklog, isHedged bool
+		silence              time.Duration
+	}{
+		{false, true, 0}, {false, true, 200 * time.Millisecond},
+		{true, false, 0}, {true, false, 200 * time.Millisecond}, {true, true, 300 * time.Millisecond},
+	} {
+		mocks := startNodes(t, 2)
+		t.Cleanup(holdResponses(mocks))
+		collection := makeCollection(mocks)
+		reader := newTestReader(t, Config{}, collection)
+		r, err := reader.admitRead(collection, &readPlan{isCount: true}, &reader.metrics.count, time.Time{})
+		require.NoError(t, err)
+		r.resetShards(r.admittedRoute)
+		slow, now := r.addCall(r.route.shards[0].nodes[0], startTime), startTime+300*time.Millisecond
+		slow.shardIndexes = append(slow.shardIndexes, 0)
+		slow.node.callCount.Store(1)
+		slow.node.progressTime.Store(int64(now - testCase.silence))
+		if testCase.hasBacklog {
+			r.getQueue().backlogStart.Store(int64(startTime))
+		}
+		_, err = r.dispatchCalls(now)
+		require.NoError(t, err)
+		assert.Equal(t, testCase.isHedged, len(r.calls) == 2, "%+v", testCase)
+	}
+}

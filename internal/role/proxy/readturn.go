@@ -1,0 +1,74 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+)
+
+func (r *read) getQueue() *readQueue { return &r.admittedRoute.queues[r.class] }
+
+// enterQueue returns true if the caller must call waitForTurn before it starts the read.
+func (r *read) enterQueue() (isWaiting bool, err error) {
+	queue := r.getQueue()
+	isRetry := queue.backlogStart.Load() != 0 && r.reader.refusedReads.takeHash(r.hashRequest())
+	r.ticket.wake = r.wake
+	isWaiting, err = queue.addRead(&r.ticket, isRetry, readClock(), r.deadline)
+	if err != nil {
+		r.reader.refusedReads.addHash(r.hashRequest())
+	}
+	r.isInQueue = err == nil
+	return isWaiting, err
+}
+
+// hashRequest returns the same value for each attempt of a read.
+func (r *read) hashRequest() uint64 {
+	if r.search != nil {
+		return xxhash.Sum64(r.search.GetVectors())
+	}
+	// After an error, the read only counts as a retry of another.
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(r.options.Filter)
+	return xxhash.Sum64(encoded)
+}
+
+func (r *read) waitForTurn(ctx context.Context) error {
+	r.timer.Reset(r.deadline - readClock())
+	defer r.timer.Stop()
+	select {
+	case <-r.wake:
+	case <-r.timer.C:
+		return fmt.Errorf("%w: the read has waited for earlier reads of collection %q",
+			errReadTimeout, r.admittedRoute.collection.GetName())
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	newest, err := r.reader.router.findRoute(r.admittedRoute.collection)
+	// A collection that has left the routing and returned has other queues and another readWeight.
+	if err == nil && newest.queues == r.admittedRoute.queues {
+		r.admittedRoute = newest
+	}
+	return err
+}
+
+// leaveQueue ends the read's wait or turn, if it has one.
+func (r *read) leaveQueue() {
+	if r.isInQueue {
+		r.isInQueue = false
+		now := readClock()
+		r.getQueue().removeRead(&r.ticket, r.getNodeLoad(), r.reader.processors.isBusy(now), now)
+	}
+}
+
+func (r *read) getNodeLoad() (load nodeLoad) {
+	if r.findOpenShard() >= 0 || !r.hasStarted {
+		load = unknownNodeLoad
+	}
+	for _, c := range r.calls {
+		if c.state == callAccepted || c.isRefused() {
+			load.addResponse(c.getResponse())
+		}
+	}
+	return load
+}
