@@ -60,7 +60,7 @@ type LogClient interface {
 	ReadTail(ctx context.Context, in *ReadTailRequest, opts ...grpc.CallOption) (*LogBatch, error)
 	// Returns when every later append and read index reflects the directory and the gate as of the call.
 	RunBarrier(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
-	// RunBarrier, except that an owner without that method only refuses the collections that are not listed.
+	// Not served: only fe14de3 calls it.
 	RefreshDirectory(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
 	// Returns when the node writes no more data to the log. The end is a lower bound, or 0.
 	WaitForRelease(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
@@ -274,7 +274,7 @@ type LogServer interface {
 	ReadTail(context.Context, *ReadTailRequest) (*LogBatch, error)
 	// Returns when every later append and read index reflects the directory and the gate as of the call.
 	RunBarrier(context.Context, *LogRequest) (*LogEnd, error)
-	// RunBarrier, except that an owner without that method only refuses the collections that are not listed.
+	// Not served: only fe14de3 calls it.
 	RefreshDirectory(context.Context, *LogRequest) (*LogEnd, error)
 	// Returns when the node writes no more data to the log. The end is a lower bound, or 0.
 	WaitForRelease(context.Context, *LogRequest) (*LogEnd, error)

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,14 +10,13 @@ import (
 
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/storage/catalog"
-	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // barrierCheckInterval is the time between two searches for a change without a barrier.
 const barrierCheckInterval = 2 * time.Second
 
 // logBarrierFunc is wal.Client.RunBarrier.
-type logBarrierFunc func(ctx context.Context, log uint32) (wal.BarrierResult, error)
+type logBarrierFunc func(ctx context.Context, log uint32) (endSequence uint64, err error)
 
 // changeNames runs a change that can take a name from a collection, and then a barrier. It does so also if
 // nothing has changed, because the call may repeat one that was interrupted before its barrier.
@@ -59,8 +57,7 @@ func (e *catalogEditor) confirmChanges(ctx context.Context, changeNumber uint64)
 	if err := e.waitForProxies(ctx); err != nil {
 		return err
 	}
-	_, err := e.runBarrier(ctx, changeNumber)
-	return err
+	return e.runBarrier(ctx, changeNumber)
 }
 
 // runMissingBarriers runs the barriers that failed calls and earlier leaders have omitted, until ctx ends. Without
@@ -82,24 +79,22 @@ func (e *catalogEditor) runMissingBarriers(ctx context.Context) {
 	}
 }
 
-// runBarrier runs a barrier on every log, after the swaps of the changes up to changeNumber. It reports whether
-// any of them was partial.
-func (e *catalogEditor) runBarrier(ctx context.Context, changeNumber uint64) (isPartial bool, err error) {
+// runBarrier runs a barrier on every log, after the swaps of the changes up to changeNumber.
+func (e *catalogEditor) runBarrier(ctx context.Context, changeNumber uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, editTimeout)
 	defer cancel()
-	results := make([]wal.BarrierResult, len(e.scheduler.logs))
 	group, ctx := errgroup.WithContext(ctx)
-	for log := range results {
-		group.Go(func() (err error) {
-			results[log], err = e.runLogBarrier(ctx, uint32(log))
+	for log := range e.scheduler.logs {
+		group.Go(func() error {
+			_, err := e.runLogBarrier(ctx, uint32(log))
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return false, status.Errorf(codes.Unavailable, "a log has not confirmed a change of names: %v", err)
+		return status.Errorf(codes.Unavailable, "a log has not confirmed a change of names: %v", err)
 	}
 	e.confirmedNameChange.Store(changeNumber)
-	return slices.ContainsFunc(results, func(result wal.BarrierResult) bool { return result.IsPartial }), nil
+	return nil
 }
 
 // finishNameChanges requires the slot. It precedes the creation of a collection, which is usable before its own
@@ -108,31 +103,12 @@ func (e *catalogEditor) finishNameChanges(ctx context.Context) error {
 	if e.confirmedNameChange.Load() == e.lastNameChange {
 		return nil
 	}
-	_, err := e.runBarrier(ctx, e.lastNameChange)
-	return err
-}
-
-// prepareNameReuse requires the slot, and precedes the assignment of a free name. An owner with a partial
-// barrier accepts writes to a dropped collection until it is purged, so beside such an owner a proxy with old
-// routing could acknowledge a write into the name's dropped collection.
-func (e *catalogEditor) prepareNameReuse(ctx context.Context, name string) error {
-	if len(e.listDropsOfName(name)) == 0 {
-		return nil
-	}
-	isPartial, err := e.runBarrier(ctx, e.confirmedNameChange.Load())
-	if err != nil || !isPartial {
-		return err
-	}
-	return status.Errorf(codes.Unavailable, "a dropped collection has the name %q, and a log owner runs the first "+
-		"release; restart the log owners, or run `seguectl collection purge %s`", name, name)
+	return e.runBarrier(ctx, e.lastNameChange)
 }
 
 // prepareCreation requires the slot. It fails unless a new collection may have name.
 func (e *catalogEditor) prepareCreation(ctx context.Context, name string) error {
 	if err := catalog.CheckNameIsFree(e.mirror.GetDirectory(), name, 0); err != nil {
-		return err
-	}
-	if err := e.prepareNameReuse(ctx, name); err != nil {
 		return err
 	}
 	return e.finishNameChanges(ctx)

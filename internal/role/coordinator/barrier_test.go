@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 var (
@@ -24,12 +23,12 @@ func (c *testCluster) takeBarrierLogs() (logs []uint32) {
 	return logs
 }
 
-// setLastLogBarrier sets the result of the barriers that the current leader runs on the last log.
-func (c *testCluster) setLastLogBarrier(result wal.BarrierResult, err error) {
+// setLastLogBarrier sets the error of the barriers that the current leader runs on the last log.
+func (c *testCluster) setLastLogBarrier(err error) {
 	current := c.getTerm()
-	current.editor.runLogBarrier = func(ctx context.Context, log uint32) (wal.BarrierResult, error) {
+	current.editor.runLogBarrier = func(ctx context.Context, log uint32) (uint64, error) {
 		if log == testLogCount-1 {
-			return result, err
+			return 0, err
 		}
 		return current.runLogBarrier(ctx, log)
 	}
@@ -58,7 +57,7 @@ func TestNameChangeReturnsAfterABarrierOnEveryLogAlsoIfItIsRepeated(t *testing.T
 			{rename, codes.OK},
 			{func() codes.Code { return c.dropCollection("second") }, codes.NotFound},
 		} {
-			c.setLastLogBarrier(wal.BarrierResult{}, errOutage)
+			c.setLastLogBarrier(errOutage)
 			require.Equal(c, codes.Unavailable, step.change(), index)
 			c.takeBarrierLogs()
 			current.editor.runLogBarrier = current.runLogBarrier
@@ -72,7 +71,7 @@ func TestNameIsNotReusedBeforeTheBarrierOfItsPreviousChange(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 2)
 		renamed, current := c.createCollection("items", 1), c.getTerm()
-		c.setLastLogBarrier(wal.BarrierResult{}, errOutage)
+		c.setLastLogBarrier(errOutage)
 		rename := &seguepb.AlterCollectionRequest{CollectionId: renamed, NewName: "previous"}
 		require.Equal(c, codes.Unavailable, getCode(current.AlterCollection(c.ctx, rename)))
 		require.Equal(c, codes.Unavailable, getCode(current.CreateCollection(c.ctx, newCreateRequest("items", 1))))
@@ -82,31 +81,5 @@ func TestNameIsNotReusedBeforeTheBarrierOfItsPreviousChange(t *testing.T) {
 		c.takeBarrierLogs()
 		require.NotEqual(c, renamed, c.createCollection("items", 1))
 		require.Equal(c, allLogsTwice, c.takeBarrierLogs(), "one barrier precedes the creation, and one follows it")
-	})
-}
-
-func TestReuseOfANameBesideAnOwnerWithoutBarriersWaitsForAnExplicitPurge(t *testing.T) {
-	runSimulation(t, Config{}, func(c *testCluster) {
-		c.startNodes(1, 2)
-		c.setLastLogBarrier(wal.BarrierResult{IsPartial: true}, nil)
-		items, other := c.createCollection("items", 1), c.createCollection("other", 1)
-		require.Equal(c, codes.OK, c.dropCollection("items"))
-		require.Equal(c, codes.OK, c.dropCollection("other"))
-		require.Equal(c, []uint64{items, other}, c.listDroppedIDs())
-
-		var purgedAtBarrier []uint64
-		current := c.getTerm()
-		current.editor.runLogBarrier = func(context.Context, uint32) (wal.BarrierResult, error) {
-			c.runLocked(func() { purgedAtBarrier = current.mirror.GetDirectory().GetDroppedCollectionIds() })
-			return wal.BarrierResult{IsPartial: true}, nil
-		}
-		c.requireAttempt(codes.Unavailable, c.createItems)
-		require.NotContains(c, current.mirror.GetDirectory().GetCollections(), "items")
-		require.Equal(c, []uint64{items, other}, c.listDroppedIDs())
-
-		require.Equal(c, codes.OK, c.purgeCollection(items))
-		c.createCollection("items", 1)
-		require.Equal(c, []uint64{other}, c.listDroppedIDs())
-		require.Equal(c, []uint64{items}, purgedAtBarrier)
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/storage/catalog"
-	"github.com/segue-db/segue/internal/storage/wal"
 	"github.com/segue-db/segue/internal/transport/precondition"
 )
 
@@ -233,7 +232,7 @@ func TestAlterationReturnsAfterANewDirectoryRevisionAndABarrier(t *testing.T) {
 		c.startNodes(1, 2)
 		release := c.newAlterCall(c.createCollection("items", 1), "", "released")
 		current, revision := c.getTerm(), c.getDirectoryRevision()
-		c.setLastLogBarrier(wal.BarrierResult{}, errOutage)
+		c.setLastLogBarrier(errOutage)
 		c.requireAttempt(codes.Unavailable, release)
 		c.requireAttempt(codes.Unavailable, release)
 		require.Greater(c, c.getDirectoryRevision(), revision)

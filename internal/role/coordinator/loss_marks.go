@@ -34,7 +34,7 @@ func (e *catalogEditor) publishLossMarks(ctx context.Context) (changeNumber uint
 func (e *catalogEditor) confirmLossMarks(ctx context.Context) error {
 	changeNumber, err := e.publishLossMarks(ctx)
 	if err == nil && e.confirmedNameChange.Load() < changeNumber {
-		_, err = e.runBarrier(ctx, changeNumber)
+		err = e.runBarrier(ctx, changeNumber)
 	}
 	return err
 }

@@ -26,7 +26,6 @@ import (
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
-	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 const (
@@ -219,9 +218,9 @@ func (c *testCluster) startNode(id string, generation format.Generation, capabil
 			}
 			return idleMaintainer{}, nil
 		}
-		member.coordinator.runLogBarrier = func(_ context.Context, log uint32) (wal.BarrierResult, error) {
+		member.coordinator.runLogBarrier = func(_ context.Context, log uint32) (uint64, error) {
 			c.runLocked(func() { c.barrierLogs = append(c.barrierLogs, log) })
-			return wal.BarrierResult{}, nil
+			return 0, nil
 		}
 	}
 	c.runLocked(func() {

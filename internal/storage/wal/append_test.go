@@ -337,7 +337,7 @@ func TestFencedOwnerDoesNotConfirmADirectoryRefresh(t *testing.T) {
 		owner := c.startOwner("a", Limits{})
 		c.putChunk(2, chunk.EncodeFence(chunk.Identity{Log: testLog, Sequence: 2}))
 		require.NotZero(c, owner.getStatedEnd(), "the lease is still valid")
-		_, err := owner.RefreshDirectory(c.ctx, &seguepb.LogRequest{Log: testLog})
+		_, err := owner.RunBarrier(c.ctx, &seguepb.LogRequest{Log: testLog})
 		require.Error(c, err)
 	})
 }

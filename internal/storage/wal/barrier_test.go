@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -17,7 +15,7 @@ import (
 
 const testAlias = "live"
 
-func (c *testCluster) runBarrier() BarrierResult {
+func (c *testCluster) runBarrier() uint64 {
 	c.Helper()
 	result, err := c.client.RunBarrier(c.ctx, testLog)
 	require.NoError(c, err)
@@ -25,8 +23,8 @@ func (c *testCluster) runBarrier() BarrierResult {
 }
 
 // startBarrier returns a channel that receives the result of a barrier.
-func (c *testCluster) startBarrier() <-chan BarrierResult {
-	results := make(chan BarrierResult, 1)
+func (c *testCluster) startBarrier() <-chan uint64 {
+	results := make(chan uint64, 1)
 	go func() {
 		if result, err := c.client.RunBarrier(c.ctx, testLog); err == nil {
 			results <- result
@@ -125,7 +123,7 @@ func TestBarrierWaitsForTheAdmittedAppends(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Empty(c, barrier)
 		unblock()
-		require.Equal(c, BarrierResult{EndSequence: 4}, <-barrier)
+		require.Equal(c, uint64(4), <-barrier)
 		require.NoError(c, <-written)
 		require.NoError(c, <-queued)
 	})
@@ -157,20 +155,6 @@ func TestOwnerReadsTheDirectoryAndTheGateAfterItsFenceAndInABarrier(t *testing.T
 		require.EqualValues(c, testCollection, c.resolveAlias(cache))
 		c.runBarrier()
 		require.Equal(c, checkCount+2, owner.gateCheckCount.Load())
-	})
-}
-
-func TestBarrierOfAnOwnerWithoutTheMethodIsPartial(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		owner := c.startOwner("a", Limits{})
-		owner.setRPCInterceptor(func(_ context.Context, method string, handle func() (any, error)) (any, error) {
-			if method == "RunBarrier" {
-				return nil, status.Error(codes.Unimplemented, method)
-			}
-			return handle()
-		})
-		require.True(c, c.runBarrier().IsPartial)
-		require.EqualValues(c, 1, owner.getCallCount("RefreshDirectory").Load())
 	})
 }
 

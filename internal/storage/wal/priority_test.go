@@ -123,9 +123,9 @@ func TestBarrierWaitsForOvertakenWrites(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		_, _, lastSequence := c.startBurst()
 		c.appendAfterConflicts(makeBlindWrite("1", "small"))
-		result, err := c.client.RunBarrier(c.ctx, testLog)
+		endSequence, err := c.client.RunBarrier(c.ctx, testLog)
 		require.NoError(c, err)
-		require.Greater(c, result.EndSequence, <-lastSequence)
+		require.Greater(c, endSequence, <-lastSequence)
 	})
 }
 
