@@ -270,7 +270,7 @@ type ValueSet struct {
 	Booleans []bool                 `protobuf:"varint,4,rep,packed,name=booleans,proto3" json:"booleans,omitempty"`
 	// JSON text.
 	Arrays [][]byte `protobuf:"bytes,5,rep,name=arrays,proto3" json:"arrays,omitempty"`
-	// Above every int64. Only for a node with the feature exact_numbers.
+	// Above every int64.
 	UnsignedIntegers []uint64 `protobuf:"varint,6,rep,packed,name=unsigned_integers,json=unsignedIntegers,proto3" json:"unsigned_integers,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -80,7 +80,7 @@ func (r typeRewriter) hasFloat(expression *seguepb.Expression) bool {
 }
 
 // rewriteTerm converts the JSON operands of arithmetic to floats if hasFloat is set. It always converts the elements
-// of a Double array, which a node without feature.ExactNumbers reads as integers if they are whole.
+// of a Double array, whose stored text can have the form of an integer.
 func (r typeRewriter) rewriteTerm(term *seguepb.Expression, hasFloat bool) *seguepb.Expression {
 	if !isArithmetic(term) {
 		return term

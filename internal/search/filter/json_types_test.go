@@ -6,9 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/segue-db/segue/internal/model/feature"
 )
 
 // checkStoredText stores each text in a row of a field, and checks the rows of each filter with and without indexes.
@@ -86,7 +83,7 @@ func TestJSONArithmeticIsInFloatsIfTheComparisonHasAFloat(t *testing.T) {
 }
 
 func TestArrayElementsHaveTheTypeOfTheField(t *testing.T) {
-	// This is the text that the first release stored for whole numbers.
+	// This is the text that fe14de3 stored for whole numbers.
 	checkStoredText(t, "sizes", []string{`[5]`, `[4]`, `[4611686018427388000]`}, map[string][]uint32{
 		`sizes[0] / 2 <= 2`:                          {1},
 		`sizes[0] * 10 > 100`:                        {2},
@@ -96,21 +93,6 @@ func TestArrayElementsHaveTheTypeOfTheField(t *testing.T) {
 		`array_contains(sizes, 4611686018427388000)`: {},
 	})
 	checkStoredText(t, "weights", []string{`[7.038531e-26]`}, map[string][]uint32{`weights[0] == {single}`: {0}})
-}
-
-func TestOnlyLargeConstantsRequireAFeature(t *testing.T) {
-	for text, expected := range map[string]feature.Set{
-		`color != "red" and not flag and color / 2 > 0.5 and sizes[0] / 2 == 1`: 0,
-		`-9223372036854775808 <= color <= 9223372036854775807 or price < 1e300`: 0,
-		`array_contains(sizes, 1) and id > 9007199254740992`:                    0,
-		`color == 9223372036854775808`:                                          feature.ExactNumbers,
-		`flag and color == [[1, 18446744073709551615]]`:                         feature.ExactNumbers,
-		`array_contains(sizes, -9007199254740992)`:                              feature.ExactNumbers,
-	} {
-		expression, err := Parse(testSchema, text, nil)
-		require.NoError(t, err)
-		assert.Equal(t, expected, GetRequiredFeatures(testSchema, expression), text)
-	}
 }
 
 func TestArraysCompareTheirObjectsByMembers(t *testing.T) {
