@@ -36,8 +36,6 @@ const (
 	AppendOutcome_APPEND_OUTCOME_INVALID               AppendOutcome = 6
 	// AppendIf: a key may have been written since the token. The write needs a new token.
 	AppendOutcome_APPEND_OUTCOME_CONFLICT AppendOutcome = 7
-	// AppendIf: only an owner of an earlier release sends it. It must be treated as CONFLICT.
-	AppendOutcome_APPEND_OUTCOME_SUPERSEDED AppendOutcome = 8
 )
 
 // Enum value maps for AppendOutcome.
@@ -51,7 +49,6 @@ var (
 		5: "APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED",
 		6: "APPEND_OUTCOME_INVALID",
 		7: "APPEND_OUTCOME_CONFLICT",
-		8: "APPEND_OUTCOME_SUPERSEDED",
 	}
 	AppendOutcome_value = map[string]int32{
 		"APPEND_OUTCOME_UNSPECIFIED":           0,
@@ -62,7 +59,6 @@ var (
 		"APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED": 5,
 		"APPEND_OUTCOME_INVALID":               6,
 		"APPEND_OUTCOME_CONFLICT":              7,
-		"APPEND_OUTCOME_SUPERSEDED":            8,
 	}
 )
 
@@ -629,7 +625,7 @@ type AppendIfRequest struct {
 	DependsOnRead bool `protobuf:"varint,6,opt,name=depends_on_read,json=dependsOnRead,proto3" json:"depends_on_read,omitempty"`
 	// A request whose ID has the same first 8 bytes is the same request.
 	MatchesIdPrefix bool `protobuf:"varint,7,opt,name=matches_id_prefix,json=matchesIdPrefix,proto3" json:"matches_id_prefix,omitempty"`
-	// An Append since the token is no conflict, although its keys are unknown.
+	// Without effect. d58eb88 sets it, and an unknown field would be refused.
 	IgnoresPlainAppends bool `protobuf:"varint,8,opt,name=ignores_plain_appends,json=ignoresPlainAppends,proto3" json:"ignores_plain_appends,omitempty"`
 	// The token is not older than the request, so the attempt queues for its keys, and reserves them after a CONFLICT.
 	CanOmitRows   bool `protobuf:"varint,9,opt,name=can_omit_rows,json=canOmitRows,proto3" json:"can_omit_rows,omitempty"`
@@ -737,8 +733,6 @@ type AppendResponse struct {
 	Outcome  AppendOutcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=segue.AppendOutcome" json:"outcome,omitempty"`
 	// Absent if the node is not the active owner.
 	Status *AppendStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
-	// SUPERSEDED: ascending indexes of key_hashes.
-	SupersededRows []uint32 `protobuf:"varint,4,rep,packed,name=superseded_rows,json=supersededRows,proto3" json:"superseded_rows,omitempty"`
 	// LOGGED, with matches_id_prefix: the ID of the request that is logged.
 	RequestId []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// CONFLICT, only if the attempt has asked for them and they are its only cause: the encoded filters of the deletes
@@ -796,13 +790,6 @@ func (x *AppendResponse) GetOutcome() AppendOutcome {
 func (x *AppendResponse) GetStatus() *AppendStatus {
 	if x != nil {
 		return x.Status
-	}
-	return nil
-}
-
-func (x *AppendResponse) GetSupersededRows() []uint32 {
-	if x != nil {
-		return x.SupersededRows
 	}
 	return nil
 }
@@ -984,9 +971,8 @@ type AppendStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	EndSequence uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// New requests must be refused. The owner still accepts those that have passed this check.
-	Backpressure bool `protobuf:"varint,2,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
-	// Absent if the owner lacks AppendIf.
-	Token *AppendToken `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	Backpressure bool         `protobuf:"varint,2,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	Token        *AppendToken `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	// Unless it is 0, the loss of this unflushed chunk causes the backpressure.
 	DamagedSequence uint64 `protobuf:"varint,10,opt,name=damaged_sequence,json=damagedSequence,proto3" json:"damaged_sequence,omitempty"`
 	// Unless it is 0, the log is busy, and the owner asks for an AppendBatch at each multiple of this Unix time.
@@ -1882,16 +1868,15 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x0fdepends_on_read\x18\x06 \x01(\bR\rdependsOnRead\x12*\n" +
 	"\x11matches_id_prefix\x18\a \x01(\bR\x0fmatchesIdPrefix\x122\n" +
 	"\x15ignores_plain_appends\x18\b \x01(\bR\x13ignoresPlainAppends\x12\"\n" +
-	"\rcan_omit_rows\x18\t \x01(\bR\vcanOmitRows\"\xa9\x02\n" +
+	"\rcan_omit_rows\x18\t \x01(\bR\vcanOmitRows\"\x86\x02\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.segue.AppendOutcomeR\aoutcome\x12+\n" +
-	"\x06status\x18\x03 \x01(\v2\x13.segue.AppendStatusR\x06status\x12'\n" +
-	"\x0fsuperseded_rows\x18\x04 \x03(\rR\x0esupersededRows\x12\x1d\n" +
+	"\x06status\x18\x03 \x01(\v2\x13.segue.AppendStatusR\x06status\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12-\n" +
 	"\x12revocation_filters\x18\x06 \x03(\fR\x11revocationFilters\x12'\n" +
-	"\x0flast_revocation\x18\a \x01(\x04R\x0elastRevocation\"H\n" +
+	"\x0flast_revocation\x18\a \x01(\x04R\x0elastRevocationJ\x04\b\x04\x10\x05\"H\n" +
 	"\x12AppendBatchRequest\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.segue.AppendIfRequestR\brequests\"q\n" +
 	"\x13AppendBatchResponse\x12+\n" +
@@ -1965,7 +1950,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x14\n" +
 	"\x05apply\x18\x02 \x01(\bR\x05apply\"<\n" +
 	"\x11RepairLogResponse\x12'\n" +
-	"\adamages\x18\x01 \x03(\v2\r.segue.DamageR\adamages*\xb2\x02\n" +
+	"\adamages\x18\x01 \x03(\v2\r.segue.DamageR\adamages*\x99\x02\n" +
 	"\rAppendOutcome\x12\x1e\n" +
 	"\x1aAPPEND_OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15APPEND_OUTCOME_LOGGED\x10\x01\x12\x1c\n" +
@@ -1974,8 +1959,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"!APPEND_OUTCOME_COLLECTION_DROPPED\x10\x04\x12(\n" +
 	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
 	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
-	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12\x1d\n" +
-	"\x19APPEND_OUTCOME_SUPERSEDED\x10\b2\xd9\x06\n" +
+	"\x17APPEND_OUTCOME_CONFLICT\x10\a\"\x04\b\b\x10\b2\xd9\x06\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x12F\n" +

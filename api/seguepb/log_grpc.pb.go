@@ -42,9 +42,10 @@ const (
 //
 // Served by nodes with the log capability. A node that does not own the log answers UNAVAILABLE.
 type LogClient interface {
-	// An error status means that the records may be logged; a refusal is an outcome in the response.
+	// Not served: only fe14de3 calls it.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
-	// Append, unless a key has been written since a token, or the collection has lost the name that the client used.
+	// Logs the records, unless a key has been written since a token, or the collection has lost the name that the client
+	// used. An error status means that the records may be logged; a refusal is an outcome in the response.
 	AppendIf(ctx context.Context, in *AppendIfRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// AppendIf for each request, with the results as they become known. A request without a result may be logged.
 	AppendBatch(ctx context.Context, in *AppendBatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AppendBatchResponse], error)
@@ -256,9 +257,10 @@ func (c *logClient) GetRequestIDs(ctx context.Context, in *LogRange, opts ...grp
 //
 // Served by nodes with the log capability. A node that does not own the log answers UNAVAILABLE.
 type LogServer interface {
-	// An error status means that the records may be logged; a refusal is an outcome in the response.
+	// Not served: only fe14de3 calls it.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
-	// Append, unless a key has been written since a token, or the collection has lost the name that the client used.
+	// Logs the records, unless a key has been written since a token, or the collection has lost the name that the client
+	// used. An error status means that the records may be logged; a refusal is an outcome in the response.
 	AppendIf(context.Context, *AppendIfRequest) (*AppendResponse, error)
 	// AppendIf for each request, with the results as they become known. A request without a result may be logged.
 	AppendBatch(*AppendBatchRequest, grpc.ServerStreamingServer[AppendBatchResponse]) error

@@ -54,14 +54,12 @@ type Generator struct {
 	*rand.Rand
 	// HasStringKeys selects the type of the key.
 	HasStringKeys bool
-	// MaxBits bounds the magnitude of generated integers to 2^MaxBits.
-	MaxBits   int
-	templates map[string]any
+	templates     map[string]any
 }
 
 // NewGenerator returns a generator of every 64-bit integer. An odd seed has string keys.
 func NewGenerator(seed uint64) *Generator {
-	return &Generator{Rand: rand.New(rand.NewPCG(seed, 0)), HasStringKeys: seed%2 == 1, MaxBits: 64}
+	return &Generator{Rand: rand.New(rand.NewPCG(seed, 0)), HasStringKeys: seed%2 == 1}
 }
 
 func pickOne[Element any](g *Generator, elements ...Element) Element {
@@ -71,7 +69,6 @@ func pickOne[Element any](g *Generator, elements ...Element) Element {
 // generateInteger returns a value in [-2^negativeBits, 2^positiveBits).
 func (g *Generator) generateInteger(negativeBits, positiveBits int) *big.Int {
 	makePower := func(exponent int) *big.Int { return new(big.Int).Lsh(big.NewInt(1), uint(exponent)) }
-	negativeBits, positiveBits = min(negativeBits, g.MaxBits), min(positiveBits, g.MaxBits)
 	for {
 		integer := big.NewInt(g.Int64N(12) - 3)
 		if g.IntN(3) == 0 {

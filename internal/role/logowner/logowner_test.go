@@ -2,6 +2,7 @@ package logowner
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"net"
 	"sync"
@@ -96,9 +97,24 @@ func startNode(t testing.TB, store objstore.Store, config Config) *testNode {
 	return &testNode{owner, env, client, stop}
 }
 
+func appendRecord(ctx context.Context, client *wal.Client, record wal.Record) (sequence uint64, err error) {
+	const keyHashBytes = 16
+	request := &wal.Request{
+		ID: wal.NewRequestID(), CollectionID: record.CollectionID, Records: []wal.Record{record},
+		KeyHashes: make([]byte, record.RowCount*keyHashBytes),
+	}
+	_, _ = rand.Read(request.KeyHashes)
+	if err := client.AcquireToken(ctx, request); err != nil {
+		return 0, err
+	}
+	return client.AppendIf(ctx, request)
+}
+
 func TestComponentServesItsLogsAndReleasesThemAtShutdown(t *testing.T) {
 	owner := startNode(t, objstore.NewMemory(), Config{})
-	sequence, err := owner.client.Append(t.Context(), 0, []wal.Record{{CollectionID: 1, Range: fullRange, RowCount: 7, Version: 1, Data: []byte("rows")}})
+	sequence, err := appendRecord(t.Context(), owner.client, wal.Record{
+		CollectionID: 1, Range: fullRange, RowCount: 7, Version: 1, Data: []byte("rows"),
+	})
 	require.NoError(t, err)
 
 	var report seguepb.NodeReport
@@ -158,7 +174,7 @@ func BenchmarkBulkAppend(b *testing.B) {
 	for writer := range writerCount {
 		writers.Go(func() {
 			for i := writer; i < b.N; i += writerCount {
-				_, err := owner.client.Append(b.Context(), 0, records)
+				_, err := appendRecord(b.Context(), owner.client, records[0])
 				assert.NoError(b, err)
 			}
 		})

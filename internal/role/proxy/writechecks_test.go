@@ -94,20 +94,6 @@ func TestWriteWithAnExcludedContentHashOfAnyLogWritesNothing(t *testing.T) {
 	assert.Equal(t, []float32{1, 1}, []float32{f.readValue(1), f.readValue(2)})
 }
 
-func TestDeleteByFilterNeverDisregardsAProxyOfTheFirstRelease(t *testing.T) {
-	f := startLogFixture(t)
-	w := f.addWriter()
-	collection, keys := f.collection.Collection, makeRows(0, 7)[:1]
-	shard := collection.Shards[findShardIndex(collection.Shards, keys.Keys().Bytes(0))]
-	err := f.writeAfterRead(w, record.Delete, func() column.Batch {
-		records := []wal.Record{{CollectionID: collection.Id, Range: shard.Range, RowCount: 1, Version: 1}}
-		_, err := w.logs.(*wal.Client).Append(t.Context(), shard.Log, records)
-		assert.NoError(t, err)
-		return keys
-	})
-	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
-}
-
 func TestKeyedDeleteFindsAFirstAttemptThatIsLoggedDuringItsRead(t *testing.T) {
 	f := startLogFixture(t)
 	w, other := f.addWriter(), f.addWriter()

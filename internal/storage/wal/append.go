@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
-	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
@@ -92,14 +90,9 @@ func (c *Client) storeStatus(route *route, response *seguepb.AppendStatus) (stat
 	return status
 }
 
-// Append logs records without a condition, atomically and at most once, and returns their chunk's
-// sequence. It retries across takeovers. Every error matches ErrNotLogged or ErrOutcomeUnknown.
-func (c *Client) Append(ctx context.Context, log uint32, records []Record) (sequence uint64, err error) {
-	return c.AppendIf(ctx, &Request{Log: log, ID: NewRequestID(), Records: records})
-}
-
-// AppendIf is Append under the condition of the request's token. It may be called again after ErrConflict,
-// which matches neither ErrNotLogged nor ErrOutcomeUnknown.
+// AppendIf logs the records of a request with a token, atomically and at most once, and returns their chunk's sequence.
+// It retries across takeovers, and may be called again after ErrConflict. Every other error matches ErrNotLogged or
+// ErrOutcomeUnknown.
 func (c *Client) AppendIf(ctx context.Context, request *Request) (sequence uint64, err error) {
 	if response := request.batchResponse; response != nil {
 		request.batchResponse = nil
@@ -144,14 +137,11 @@ func (l *logClient) sendAttempts(
 		if err != nil {
 			return nil, err
 		}
-		if request.token == nil && request.KeyHashes != nil && status.GetToken() != nil {
-			// The log has left an owner that lacks AppendIf.
-			return newConflictResponse(), nil
-		}
 		request.prepareAttempt(message, status)
 		route := l.route.Load()
 		var receiver peer.Peer
-		response, err := callOwner(request.addAttemptHeaders(ctx), l, route, timeout, sendAppend, message, grpc.Peer(&receiver))
+		response, err := callOwner(
+			request.addAttemptHeaders(ctx), l, route, timeout, seguepb.LogClient.AppendIf, message, grpc.Peer(&receiver))
 		l.storeStatus(route, response.GetStatus())
 		switch response.GetOutcome() {
 		case seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE:
@@ -177,21 +167,6 @@ func (l *logClient) sendAttempts(
 			return nil, fmt.Errorf("%w: %w", ErrNoOwner, errors.Join(ctx.Err(), err))
 		}
 	}
-}
-
-// sendAppend calls AppendIf for a request with a token, and otherwise Append.
-func sendAppend(
-	owner seguepb.LogClient, ctx context.Context, request *seguepb.AppendIfRequest, options ...grpc.CallOption,
-) (*seguepb.AppendResponse, error) {
-	if request.Token == nil {
-		return owner.Append(ctx, request.Append, options...)
-	}
-	response, err := owner.AppendIf(ctx, request, options...)
-	if grpcstatus.Code(err) == codes.Unimplemented {
-		// The token is from another owner.
-		return newConflictResponse(), nil
-	}
-	return response, err
 }
 
 // recordOverheadBytes approximates the memory of a record without its data.

@@ -87,7 +87,7 @@ func TestRetryAfterALostResponseIsAppliedOnce(t *testing.T) {
 		owner := c.startOwner("a", Limits{})
 		owner.setRPCInterceptor(func(_ context.Context, method string, handle func() (any, error)) (any, error) {
 			response, err := handle()
-			if method == "Append" && owner.getCallCount(method).Load() < 3 {
+			if method == "AppendIf" && owner.getCallCount(method).Load() < 3 {
 				return nil, errInjected
 			}
 			return response, err
@@ -182,7 +182,8 @@ func TestUnsentRequestWithAnExpiredSeenSequenceSucceeds(t *testing.T) {
 		time.Sleep(ResendWindow + 2*housekeepingInterval)
 		c.client.storeStatus(c.client.getLog(testLog).route.Load(), outdated.AppendStatus)
 		c.appendValues("x")
-		assert.EqualValues(c, 2, owner.getCallCount("Append").Load())
+		// The first attempt has an expired seen sequence, and the second an expired token.
+		assert.EqualValues(c, 3, owner.getCallCount("AppendIf").Load())
 	})
 }
 
@@ -204,7 +205,7 @@ func TestRefusalAfterAnAmbiguousAttemptIsAnUnknownOutcome(t *testing.T) {
 		owner := c.startOwner("a", Limits{})
 		owner.setRPCInterceptor(func(_ context.Context, method string, handle func() (any, error)) (any, error) {
 			switch {
-			case method != "Append":
+			case method != "AppendIf":
 				return handle()
 			case owner.getCallCount(method).Load() == 1:
 				return nil, errInjected
@@ -221,7 +222,6 @@ func TestInvalidRecordsAreRefused(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
 		for _, records := range [][]Record{
-			nil,
 			{{CollectionID: testCollection, Range: fullRange, RowCount: -1, Version: 1}},
 			{{CollectionID: testCollection, Range: fullRange, RowCount: 1<<32 + 1, Version: 1}},
 			{{CollectionID: testCollection, Range: fullRange, RowCount: 1}},
@@ -230,6 +230,8 @@ func TestInvalidRecordsAreRefused(t *testing.T) {
 			_, err := c.client.Append(c.ctx, testLog, records)
 			require.ErrorIs(c, err, ErrInvalidRecords)
 		}
+		_, err := c.client.AppendIf(c.ctx, &Request{Log: testLog, CollectionID: testCollection, Records: makeRecords("x")})
+		require.ErrorContains(c, err, "the request has no token")
 		request := makeRequest(1, 2, false)
 		request.RequestId = []byte{1}
 		response, err := owner.Append(c.ctx, request)

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
@@ -99,8 +97,7 @@ func (a *RequestArchiver) completeArchive(ctx context.Context, archive *chunk.Re
 	if archive.FirstSequence >= a.blockedEnd {
 		a.blockedEnd, a.blockedTime = trimEnd, time.Now()
 	}
-	// An owner of an earlier release lacks the method.
-	if status.Code(err) != codes.Unimplemented && time.Since(a.blockedTime) < ResendWindow {
+	if time.Since(a.blockedTime) < ResendWindow {
 		return fmt.Errorf("get the request IDs of a missing or corrupt chunk from the owner: %w", err)
 	}
 	a.logger.Warn("a trim drops the request IDs of a missing or corrupt chunk",

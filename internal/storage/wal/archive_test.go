@@ -1,14 +1,11 @@
 package wal
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -78,21 +75,6 @@ func TestUnreachableOwnerDelaysOnlyTheTrimOfAFaultyChunkForTheResendWindow(t *te
 			time.Sleep(time.Minute)
 			require.NoError(c, archiver.ArchiveRequests(c.ctx, sequence, sequence+1))
 		}
-	})
-}
-
-func TestReleasedOwnerDoesNotDelayTheTrimOfALostChunk(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		owner := c.startOwner("a", Limits{})
-		c.appendNumberedRequests(5)
-		c.replaceObject(formatTestKey(3), nil)
-		owner.setRPCInterceptor(func(context.Context, string, func() (any, error)) (any, error) {
-			return nil, status.Error(codes.Unimplemented, "unknown method")
-		})
-		c.archiveAndTrim(firstSequence, 5)
-		owner.kill()
-		c.startOwner("b", Limits{})
-		c.requireDeduplicated(2, 4)
 	})
 }
 

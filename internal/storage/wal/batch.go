@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 )
@@ -92,9 +90,9 @@ func (c *Client) prepareBatchedAttempts(requests []*Request) (attempts []batched
 	statuses := make([]*appendStatus, len(requests))
 	for index, request := range requests {
 		statuses[index] = c.getLog(request.Log).getCachedStatus()
-		// An owner without tokens lacks AppendBatch. A delay would make a write that has read conflict more often.
+		// A delay would make a write that has read conflict more often.
 		// A batch has no headers, so it cannot ask for the filters of revocations.
-		if statuses[index] == nil || request.token == nil || request.PrecedesRead() || request.MatchesFilter != nil {
+		if statuses[index] == nil || request.PrecedesRead() || request.MatchesFilter != nil {
 			return nil, 0
 		}
 		interval = max(interval, time.Duration(statuses[index].GetBatchIntervalMs())*time.Millisecond)
@@ -185,8 +183,9 @@ func (c *Client) sendBatch(key batchKey, batch *appendBatch) {
 	var failure attemptResult
 	stream, err := c.startBatchCall(ctx, key.address, batch)
 	if err == nil {
-		// Another binary may have started at the address since its owner stated the interval.
-		failure.isSent = status.Code(c.receiveResults(stream, batch)) != codes.Unimplemented
+		// AppendIf repeats each attempt without a result, and reports the error if it persists.
+		_ = c.receiveResults(stream, batch)
+		failure.isSent = true
 	}
 	for _, attempt := range batch.attempts {
 		if attempt != nil {

@@ -17,8 +17,8 @@ import (
 const (
 	// batchPartBytes keeps a response within the largest pooled buffer of gRPC.
 	batchPartBytes = 1<<20 - 1<<10
-	// These are gRPC metadata of ReadTail, because a released owner refuses unknown request fields. Such an owner
-	// returns whole batches, and so does a local one, whose records are not copied.
+	// These are gRPC metadata of ReadTail, as in d58eb88. A local owner returns whole batches, because its records
+	// are not copied.
 	acceptsPartsHeader = "segue-accepts-parts"
 	partOffsetHeader   = "segue-part-offset"
 )

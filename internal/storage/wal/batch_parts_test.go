@@ -75,7 +75,7 @@ func TestLargeChunksComeFromTheOwnerInSmallResponses(t *testing.T) {
 	})
 }
 
-func TestReleasedReaderGetsALargeChunkInOneResponse(t *testing.T) {
+func TestReaderWithoutPartsGetsALargeChunkInOneResponse(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
 		expected, end := c.appendRandomChunks([]int{2 * tailBatchBytes})
@@ -88,15 +88,15 @@ func TestReleasedReaderGetsALargeChunkInOneResponse(t *testing.T) {
 	})
 }
 
-func TestReadTailRequestHasOnlyTheFieldsThatAReleasedOwnerAccepts(t *testing.T) {
+func TestReadTailRequestHasOnlyTheFieldsThatThePreviousReleaseAccepts(t *testing.T) {
 	require.Equal(t, 4, (&seguepb.ReadTailRequest{}).ProtoReflect().Descriptor().Fields().Len())
 }
 
 func TestBatchWithAnInvalidPartComesFromTheBucket(t *testing.T) {
 	for name, changePart := range map[string]func(*seguepb.LogBatch){
-		"other term":     func(part *seguepb.LogBatch) { part.FenceSequence++ },
-		"other chunk":    func(part *seguepb.LogBatch) { part.FromSequence++ },
-		"released owner": func(part *seguepb.LogBatch) { part.DataPart = nil },
+		"other term":              func(part *seguepb.LogBatch) { part.FenceSequence++ },
+		"other chunk":             func(part *seguepb.LogBatch) { part.FromSequence++ },
+		"a response without data": func(part *seguepb.LogBatch) { part.DataPart = nil },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(c *testCluster) {

@@ -192,11 +192,6 @@ func TestBatchedRequestMayBeLoggedOnlyIfAnOwnerCanHaveReceivedIt(t *testing.T) {
 	}{
 		"killed owner": {(*testOwner).kill, false},
 		"paused owner": {(*testOwner).pause, true},
-		"first release": {func(owner *testOwner) {
-			owner.setRPCInterceptor(func(context.Context, string, func() (any, error)) (any, error) {
-				return nil, status.Error(codes.Unimplemented, "unknown method")
-			})
-		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(c *testCluster) {

@@ -35,7 +35,7 @@ func TestTakeoverOfALongLogReadsCheckpointsInsteadOfItsChunks(t *testing.T) {
 	})
 }
 
-func TestPaddingChunkOfAReleasedOwnerIsSkippedAndDeduplicated(t *testing.T) {
+func TestPaddingChunkOfAnEarlierOwnerIsSkippedAndDeduplicated(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		padding := []*seguepb.LogRecord{{Range: &seguepb.HashRange{End: 1}, RowCount: 1, Version: 1}}
 		identity := chunk.Identity{Log: testLog, Sequence: firstSequence}

@@ -185,7 +185,7 @@ type testOwner struct {
 	grpcServer *grpc.Server
 	etcdDown   atomic.Bool
 	fresh      atomic.Bool
-	// lacksHandover gives the calls to this owner the effect that they have if either node is of the first release.
+	// lacksHandover makes this owner release its log instead of handing it over.
 	lacksHandover  atomic.Bool
 	gateCheckCount atomic.Int64
 	rpcInterceptor atomic.Pointer[rpcInterceptor]

@@ -435,10 +435,7 @@ func TestRepairSavesIntactSectionsAndRecognizesAFence(t *testing.T) {
 		first.kill()
 		second := c.startOwner("b", Limits{})
 		c.appendValues("4")
-		_, err := c.client.Append(c.ctx, testLog, []Record{
-			{testCollection, fullRange, 2, 1, []byte("saved")}, {testCollection + 1, fullRange, 3, 1, []byte("lost")},
-		})
-		require.NoError(c, err)
+		second.appendMixedChunk(NewRequestID())
 		c.appendValues("6", "7", "8")
 		second.kill()
 		data := c.readObject(formatTestKey(5))

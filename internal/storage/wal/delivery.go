@@ -17,13 +17,10 @@ import (
 // It is a request ID without records, which chunks, checkpoints and archives store like any other.
 
 const (
-	// noticeHeader is the gRPC metadata of a notice. An owner of the second release ignores it, and logs the ID at once.
+	// noticeHeader is the gRPC metadata of a notice.
 	noticeHeader = "segue-delivery-notice"
-	// undeliveredHeader makes a lookup by prefix prefer a request without a notice. An owner of the second release
-	// ignores it, and returns the latest request.
+	// undeliveredHeader makes a lookup by prefix prefer a request without a notice.
 	undeliveredHeader = "segue-undelivered-lookup"
-	// maxNoticeTokenCount bounds the tokens of one notice. Only a released owner checks them.
-	maxNoticeTokenCount = maxStrictConflictCount + 2
 	// noticeCommitDelay is how long a notice waits for the chunk of a write. An earlier chunk of its own would delay
 	// the next write of a sequential caller.
 	noticeCommitDelay = 2 * time.Second
@@ -57,16 +54,12 @@ func (c *Client) ForgetRequestPrefix(request *Request) {
 
 // SendNotice adds the ID of a request without records to its log, unless that fails. It takes ownership of notice.
 func (c *Client) SendNotice(ctx context.Context, notice *Request) {
-	for range maxNoticeTokenCount {
-		if err := c.AcquireToken(ctx, notice); err != nil || notice.token == nil {
-			return
-		}
-		if _, err := c.AppendIf(addNumericHeader(ctx, noticeHeader, 1), notice); !errors.Is(err, ErrConflict) {
-			if err == nil {
-				c.getLog(notice.Log).retainNotice(notice)
-			}
-			return
-		}
+	// The token shows the owner's term to runNoticeReplay. The owner does not check it.
+	if c.AcquireToken(ctx, notice) != nil {
+		return
+	}
+	if _, err := c.AppendIf(addNumericHeader(ctx, noticeHeader, 1), notice); err == nil {
+		c.getLog(notice.Log).retainNotice(notice)
 	}
 }
 
@@ -78,12 +71,8 @@ func (c *Client) waitForUnsentNotices() {
 }
 
 // HasRequestPrefix reports whether the log has a request with the first RequestIDPrefixBytes of request.ID whose
-// delivery notice does not arrive. It follows AcquireToken, and logs nothing. An owner that lacks AppendIf has
-// none. Every error matches ErrNotLogged.
+// delivery notice does not arrive. It logs nothing. Every error matches ErrNotLogged.
 func (c *Client) HasRequestPrefix(ctx context.Context, request *Request) (bool, error) {
-	if request.token == nil {
-		return false, nil
-	}
 	lookup := Request{Log: request.Log, ID: request.ID, CollectionID: request.CollectionID, MatchesIDPrefix: true}
 	latestSequence, isLogged, err := c.findSequence(ctx, new(lookup))
 	if err != nil || !isLogged {
@@ -150,8 +139,8 @@ func (c *Client) waitForNotice(ctx context.Context, logged *Request) (isDelivere
 }
 
 // FindRequest reports whether request is logged, and then sets its ID to the logged one. It needs no token, and logs
-// nothing. An owner that lacks AppendIf has no request. With a CollectionName that the collection has lost, the owner
-// first learns of that change. Every error matches ErrNotLogged.
+// nothing. With a CollectionName that the collection has lost, the owner first learns of that change. Every error
+// matches ErrNotLogged.
 func (c *Client) FindRequest(ctx context.Context, request *Request) (bool, error) {
 	_, isLogged, err := c.findSequence(ctx, request)
 	return isLogged, err

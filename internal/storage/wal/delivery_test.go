@@ -63,19 +63,6 @@ func TestDeliveryNoticeIsRepeatedAcrossATakeover(t *testing.T) {
 	})
 }
 
-func TestOwnerOfTheFirstReleaseGetsNoPrefixThatNeedsANotice(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		released, delivered := c.startOwner("a", Limits{}), makeBlindWrite("1", "x")
-		released.imitateReleasedBinary()
-		delivered.NeedsDeliveryNotice = true
-		original := *delivered
-		c.requireLogged(delivered)
-		released.kill()
-		c.startOwner("b", Limits{})
-		assert.False(c, c.hasRequestPrefix(&original))
-	})
-}
-
 func TestIdleOwnerLogsADeliveryNotice(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous, delivered := c.startOwner("a", Limits{}), makeBlindWrite("1", "x")

@@ -9,18 +9,15 @@ import (
 )
 
 // A dry run is an attempt that reserves its keys and is never logged. Its message has a token of no term, so every
-// owner answers with a conflict. These headers have its real token, which a released owner ignores.
+// owner answers with a conflict. These headers have its real token.
 const dryRunTermHeader, dryRunCountHeader = "segue-dry-run-term", "segue-dry-run-count"
 
 // failedDryRunSequence is the Sequence of the response to a dry run whose real token conflicts.
 const failedDryRunSequence = 1
 
 // ReserveKeys returns ErrConflict if AppendIf would, and logs nothing. Until AppendIf or ReleaseKeys, it then delays
-// the later writes of the request's keys. A released owner reports no conflict.
+// the later writes of the request's keys.
 func (c *Client) ReserveKeys(ctx context.Context, request *Request) error {
-	if request.token == nil {
-		return nil
-	}
 	request.isTokenCached = false
 	dryRun := *request
 	dryRun.token, dryRun.dryRunToken = &seguepb.AppendToken{}, request.token

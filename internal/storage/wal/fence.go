@@ -53,7 +53,7 @@ func (t *term) checkExpiredLease(ctx context.Context) error {
 			storedEnd, err = b.catalog.ReadMainLogEnd(ctx, b.log)
 			return err
 		},
-		// A successor of an earlier release stores no end.
+		// A successor may have stored no end.
 		func(ctx context.Context) (err error) { listedEnd, err = b.findListedEnd(ctx, end); return err },
 		func(ctx context.Context) (err error) { trimPoint, err = b.readTrimPoint(ctx); return ignoreDamage(err) },
 		func(ctx context.Context) (err error) {

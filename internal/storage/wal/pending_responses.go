@@ -13,8 +13,7 @@ import (
 // announces that periodically, so that a lookup can tell a slow equal write from one whose connection has ended.
 
 const (
-	// pendingResponseHeader has the operation of a request without records that has the ID of a notice. For an owner
-	// of the second release, that is a lookup of the notice.
+	// pendingResponseHeader has the operation of a request without records that has the ID of a notice.
 	pendingResponseHeader                   = "segue-pending-response"
 	addPendingResponse, findPendingResponse = 1, 2
 

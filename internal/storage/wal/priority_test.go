@@ -108,17 +108,6 @@ func (o *testOwner) rotateKeyWindows() {
 	keys.byCollection[testCollection].rotateWindows(o.cluster.readClock())
 }
 
-func TestPlainAppendNeitherOvertakesNorIsOvertaken(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		c.startBurst()
-		plainResult := c.startAppend("plain")
-		time.Sleep(time.Millisecond)
-		c.appendAfterConflicts(makeBlindWrite("1", "small"))
-		require.NoError(c, <-plainResult)
-		require.True(c, assert.ObjectsAreEqual([]string{"plain", "small1"}, c.readValues()[burstWriteCount:]))
-	})
-}
-
 func TestBarrierWaitsForOvertakenWrites(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		_, _, lastSequence := c.startBurst()

@@ -20,7 +20,7 @@ const (
 	// recoveryWaitTimeout is below appendAttemptTimeout, so an attempt that waits in vain gets a definite refusal.
 	recoveryWaitTimeout = 2 * time.Second
 	// singleSenderHeader is gRPC metadata. It states that no other process has sent the request's ID, so that its
-	// seen sequence holds for every attempt. Released owners would refuse a new field.
+	// seen sequence holds for every attempt.
 	singleSenderHeader = "segue-single-sender"
 )
 

@@ -11,9 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -31,8 +29,7 @@ const (
 	// restorationDelay is the time after a preview at which the owner stores the faulty chunks that it has in memory.
 	// A repair that follows its preview directly comes first, and reports them.
 	restorationDelay = time.Second
-	// planDigestHeader is the gRPC metadata with the result of digestLosses for the caller's plan. It is no field of the
-	// request, because earlier releases refuse unknown ones.
+	// planDigestHeader is the gRPC metadata with the result of digestLosses for the caller's plan.
 	planDigestHeader = "segue-repair-plan"
 )
 
@@ -59,9 +56,6 @@ func (c *Client) RepairLog(ctx context.Context, log uint32, plan []*seguepb.Dama
 		if err == nil {
 			return response.GetDamages(), nil
 		}
-		if status.Code(err) == codes.Unimplemented {
-			return nil, fmt.Errorf("repair log %d: restart its owner %s with a release that repairs logs", log, route.address)
-		}
 		if request.Apply {
 			return nil, fmt.Errorf("repair log %d, whose chunks may be replaced in part: %w", log, err)
 		}
@@ -85,7 +79,7 @@ func digestLosses(damages []*seguepb.Damage) string {
 	return fmt.Sprintf("%x", sha256.Sum256(description))
 }
 
-// checkPlan fails if damages has other losses than the plan of the call. An earlier release sends no plan.
+// checkPlan fails if damages has other losses than the plan of the call.
 func checkPlan(ctx context.Context, damages []*seguepb.Damage) error {
 	planned, actual := metadata.ValueFromIncomingContext(ctx, planDigestHeader), digestLosses(damages)
 	if len(planned) > 0 && actual != "" && actual != planned[0] {

@@ -15,15 +15,11 @@ import (
 const (
 	reservationTimeout       = 2 * time.Second
 	reservationTimeoutPerKey = 50 * time.Microsecond
-	// unreleasedReservationTimeout replaces reservationTimeout for a released proxy, which never ends a reservation.
-	unreleasedReservationTimeout = 100 * time.Millisecond
-	// extendedReservationTimeout replaces that after maxStrictConflictCount conflicts: the client may be distant.
-	extendedReservationTimeout = time.Second
 	// maxReservationTimeout bounds reservationTimeoutHeader. By default, a proxy waits that long for a PING.
 	maxReservationTimeout = 10 * time.Second
 )
 
-// These headers are the gRPC metadata of an attempt with an uncached token. Released proxies send none.
+// These headers are the gRPC metadata of an attempt with an uncached token.
 const (
 	// startTimeHeader has Request.StartTime in Unix nanoseconds.
 	startTimeHeader = "segue-start-time"
@@ -124,12 +120,6 @@ func (t *term) reserveKeysUntilTimeoutLocked(ctx context.Context, r *reservation
 	timeout := reservationTimeout
 	if requested, isRequested := findNumericHeader(ctx, reservationTimeoutHeader); isRequested {
 		timeout = min(time.Duration(requested), maxReservationTimeout)
-	}
-	if _, hasStartTime := findNumericHeader(ctx, startTimeHeader); !hasStartTime {
-		timeout = unreleasedReservationTimeout
-		if request.IgnoresPlainAppends {
-			timeout = extendedReservationTimeout
-		}
 	}
 	timeout += time.Duration(len(request.KeyHashes)/keyHashBytes) * reservationTimeoutPerKey
 	reservation.timer = time.AfterFunc(timeout, func() {

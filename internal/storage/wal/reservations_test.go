@@ -103,21 +103,6 @@ func TestOlderWriteDoesNotWaitForTheReservationOfAYoungerOne(t *testing.T) {
 	})
 }
 
-func TestReservationOfAReleasedProxyEndsEarly(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		owner := c.startOwner("a", Limits{})
-		message := c.acquireToken(makeDependentWrite("1", "x")).encodeMessage()
-		c.requireLogged(makeBlindWrite("0", "x"))
-		message.Append.SeenSequence = owner.getStatedEnd()
-		response, err := owner.AppendIf(c.ctx, message)
-		require.NoError(c, err)
-		require.Equal(c, newConflictResponse().Outcome, response.Outcome)
-		startTime := time.Now()
-		c.appendUntilLogged(makeBlindWrite("2", "x"), 0)
-		assert.Less(c, time.Since(startTime), reservationTimeout/10)
-	})
-}
-
 func TestHotKeyTakesManyBlindWritesPerRoundTrip(t *testing.T) {
 	const roundTrip, writeCount = 20 * time.Millisecond, 300
 	runCluster(t, func(c *testCluster) {
@@ -165,27 +150,4 @@ func TestOnlyABlindWriteDisregardsAWriteThatArrivedBeforeItsToken(t *testing.T) 
 			require.ErrorIs(c, c.appendIf(request), test.expected)
 		})
 	}
-}
-
-func TestHotKeyDoesNotStarveADistantClientOfAReleasedProxy(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		owner := c.startOwner("a", Limits{})
-		var writer sync.WaitGroup
-		writer.Go(func() {
-			for range 300 {
-				c.appendUntilLogged(makeBlindWrite("0", "x"), time.Millisecond)
-			}
-		})
-		request, result := makeBlindWrite("1", "x"), ErrConflict
-		for attemptCount := 0; result != nil && attemptCount < maxStrictConflictCount+2; attemptCount++ {
-			message := c.acquireToken(request).encodeMessage()
-			time.Sleep(300 * time.Millisecond)
-			message.Append.SeenSequence = owner.getStatedEnd()
-			response, err := owner.AppendIf(c.ctx, message)
-			require.NoError(c, err)
-			result = request.applyResponse(response)
-		}
-		assert.NoError(c, result)
-		writer.Wait()
-	})
 }

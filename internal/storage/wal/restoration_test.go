@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
 )
 
 func TestChunkThatARepairPlanFindsMissingIsStoredAgainWithItsRequestIDs(t *testing.T) {
@@ -30,10 +31,7 @@ func TestChunkThatARepairPlanFindsMissingIsStoredAgainWithItsRequestIDs(t *testi
 func TestIntactIndexNamesTheCollectionsThatARepairAffects(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
-		sequence, err := c.client.Append(c.ctx, testLog, []Record{
-			{testCollection, fullRange, 2, 1, []byte("saved")}, {testCollection + 1, fullRange, 3, 1, []byte("lost")},
-		})
-		require.NoError(c, err)
+		sequence := owner.appendMixedChunk(NewRequestID())
 		owner.kill()
 		key := formatTestKey(sequence)
 		data := c.readObject(key)
@@ -50,10 +48,7 @@ func TestIntactIndexNamesTheCollectionsThatARepairAffects(t *testing.T) {
 func TestPartlySavedChunkKeepsItsRequestIDs(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
-		sequence, err := c.client.AppendIf(c.ctx, &Request{Log: testLog, ID: makeNumberedID(firstSequence + 1), Records: []Record{
-			{testCollection, fullRange, 2, 1, []byte("saved")}, {testCollection + 1, fullRange, 3, 1, []byte("lost")},
-		}})
-		require.NoError(c, err)
+		sequence := owner.appendMixedChunk(makeNumberedID(firstSequence + 1))
 		c.appendValues("missing", "last")
 		owner.kill()
 		data := c.readObject(formatTestKey(sequence))

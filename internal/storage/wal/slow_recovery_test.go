@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A released owner writes no checkpoints.
+// Owners before d58eb88 wrote no checkpoints.
 func (c *testCluster) takeOverLogWithoutCheckpoints() *testOwner {
 	c.putNumberedChunks(40_000)
 	owner := c.addOwner("a", Limits{})

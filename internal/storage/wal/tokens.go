@@ -12,15 +12,13 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
-// The options of a token request are gRPC metadata, because released owners would refuse a new field.
+// The options of a token request are gRPC metadata, because d58eb88 sends and expects them there.
 const (
 	// revocationHeader has the ID of the collection whose earlier tokens SyncAppendStatus revokes.
 	revocationHeader = "segue-revoke-tokens"
@@ -48,7 +46,7 @@ type statusMethod = func(
 	seguepb.LogClient, context.Context, *seguepb.LogRequest, ...grpc.CallOption,
 ) (*seguepb.AppendStatus, error)
 
-// fetchToken repeats method until it answers within attemptTimeout. It returns nil if the owner lacks AppendIf.
+// fetchToken repeats method until it answers within attemptTimeout.
 func (l *logClient) fetchToken(
 	ctx context.Context, method statusMethod, attemptTimeout time.Duration,
 ) (*seguepb.AppendToken, error) {
@@ -58,13 +56,6 @@ func (l *logClient) fetchToken(
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		route := l.route.Load()
 		response, err := callOwner(ctx, l, route, attemptTimeout, method, request)
-		if status.Code(err) == codes.Unimplemented {
-			// A node without the Log service answers the same, so only a status without a token proves an old owner.
-			response, err = callOwner(ctx, l, route, controlTimeout, seguepb.LogClient.GetAppendStatus, request)
-			if response.GetToken() != nil {
-				err = errors.New("another owner has started at the address")
-			}
-		}
 		if err == nil {
 			return response.GetToken(), nil
 		}

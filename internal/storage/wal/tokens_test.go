@@ -132,7 +132,7 @@ func TestRequestsThatShareAPrefixAreFoundAndDeduplicatedSeparately(t *testing.T)
 	})
 }
 
-func TestNodeWithoutTheLogServiceIsNotTakenForAReleasedOwner(t *testing.T) {
+func TestTokenRequestIsRepeatedAfterANodeWithoutTheLogService(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
 		owner.setRPCInterceptor(func(context.Context, string, func() (any, error)) (any, error) {
@@ -143,17 +143,6 @@ func TestNodeWithoutTheLogServiceIsNotTakenForAReleasedOwner(t *testing.T) {
 		require.NotNil(c, dependent.token)
 		c.requireLogged(makeBlindWrite("2", "x"))
 		require.ErrorIs(c, c.appendIf(dependent), ErrConflict)
-	})
-}
-
-func TestWriteWithoutATokenConflictsOnceItsLogHasACurrentOwner(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		released := c.startOwner("a", Limits{})
-		released.imitateReleasedBinary()
-		delayed := c.acquireToken(makeBlindWrite("1", "x"))
-		released.kill()
-		c.startOwner("b", Limits{})
-		require.ErrorIs(c, c.appendIf(delayed), ErrConflict)
 	})
 }
 
