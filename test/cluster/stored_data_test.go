@@ -126,7 +126,7 @@ func (s *storedData) checkData(suffix string) {
 	s.runSeguectl("check")
 }
 
-// collectGarbage compacts, purges a collection, and waits until a replaced file and that collection are deleted.
+// collectGarbage compacts, purges a collection, and waits until its files and a replaced one are deleted.
 func (s *storedData) collectGarbage(purgedName string) {
 	replacedKey := catalog.ListFiles(s.readFirstManifest("keyed").GetContents())[0].GetKey()
 	s.requireRESTData("entities/upsert", "", fmt.Sprintf(keyedUpsertBody, 2))
@@ -134,7 +134,8 @@ func (s *storedData) collectGarbage(purgedName string) {
 		s.flushCollection(name)
 		s.requireRESTData("collections/compact", "", fmt.Sprintf(`{"collectionName":%q}`, name))
 	}
-	prefix := catalog.FormatCollectionPrefix(s.getCollectionID(purgedName))
+	// The purged collection keeps its record if it has the highest ID.
+	prefix := catalog.FormatDataPrefix(s.getCollectionID(purgedName))
 	s.requireRESTData("collections/drop", "", fmt.Sprintf(`{"collectionName":%q}`, purgedName))
 	s.runSeguectl("collection", "purge", purgedName)
 	s.waitUntil("the garbage is deleted", func() bool { return len(s.listKeys(prefix))+len(s.listKeys(replacedKey)) == 0 })
