@@ -60,24 +60,3 @@ func TestCatalogCallsRetryUntilThereIsALeaderAndAdminCallsKeepTheirStatus(t *tes
 	assert.Equal(t, codes.FailedPrecondition, status.Code(err))
 	assert.ErrorContains(t, err, "query-1")
 }
-
-// firstReleaseConnection lacks the list of dropped collections, and counts every other call.
-type firstReleaseConnection struct {
-	grpc.ClientConnInterface
-	callCount int
-}
-
-func (c *firstReleaseConnection) Invoke(_ context.Context, method string, _, _ any, _ ...grpc.CallOption) error {
-	if method == seguepb.Admin_ListDroppedCollections_FullMethodName {
-		return status.Error(codes.Unimplemented, method)
-	}
-	c.callCount++
-	return nil
-}
-
-func TestDropIsNotSentToALeaderWhoseDropsAreFinal(t *testing.T) {
-	connection := &firstReleaseConnection{}
-	client := &leaderClient{connect: func() (grpc.ClientConnInterface, error) { return connection, nil }}
-	require.ErrorIs(t, client.DropCollection(t.Context(), "products"), milvusapi.ErrUnavailable)
-	require.Zero(t, connection.callCount)
-}

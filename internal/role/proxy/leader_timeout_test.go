@@ -15,7 +15,9 @@ import (
 
 func TestCatalogCallIsUnconfirmedIfGRPCReportsTheDeadlineBeforeTheContext(t *testing.T) {
 	client := &leaderClient{connect: func() (grpc.ClientConnInterface, error) { return nil, nil }}
-	timeOut := func(leaderServices, context.Context, string, ...grpc.CallOption) (*seguepb.CatalogChange, error) {
+	timeOut := func(
+		seguepb.CoordinatorClient, context.Context, string, ...grpc.CallOption,
+	) (*seguepb.CatalogChange, error) {
 		return nil, status.Error(codes.DeadlineExceeded, "context deadline exceeded")
 	}
 	require.ErrorIs(t, changeCatalog(t.Context(), client, timeOut, "request"), milvusapi.ErrChangeUnconfirmed)
