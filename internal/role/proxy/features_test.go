@@ -61,7 +61,7 @@ func TestReadGoesOnlyToNodesWithItsFeatures(t *testing.T) {
 	requireExactCount(t, r, collection)
 }
 
-func TestSearchIsRankedInFloat64OnlyIfEveryProxyAndReplicaHasTheFeature(t *testing.T) {
+func TestSearchIsRankedInFloat64UnlessItContinuesAFloat32Iterator(t *testing.T) {
 	nodes := startNodes(t, 2)
 	collection := makeCollection(nodes)
 	r := newTestReader(t, Config{}, collection)
@@ -74,16 +74,9 @@ func TestSearchIsRankedInFloat64OnlyIfEveryProxyAndReplicaHasTheFeature(t *testi
 		defer operation.finishRead(context.Canceled, nil)
 		return operation.requiredFeatures.Contains(feature.Float64Ranking)
 	}
-	require.False(t, isRankedInFloat64(nil, false))
-	r.router.applyRouting(&seguepb.Routing{
-		Collections: []*milvusapi.Collection{collection}, ProxyFeatures: uint64(feature.GetSupported()),
-	}, 1)
-	require.Eventually(t, func() bool { return isRankedInFloat64(nil, false) }, testTimeout, time.Millisecond)
+	require.True(t, isRankedInFloat64(nil, false))
 	require.True(t, isRankedInFloat64(&seguepb.Iteration{}, false))
 	require.False(t, isRankedInFloat64(&seguepb.Iteration{}, true))
-
-	nodes[0].restartWithFeatures(t, feature.GetSupported()&^feature.Float64Ranking)
-	require.Eventually(t, func() bool { return !isRankedInFloat64(nil, false) }, testTimeout, time.Millisecond)
 }
 
 func TestCollectionWithAnUnknownFieldTypeIsRefused(t *testing.T) {

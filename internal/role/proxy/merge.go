@@ -16,7 +16,7 @@ type cursor struct {
 	// distances and hitCounts are empty for a query.
 	distances []float32
 	hitCounts []uint32
-	// residuals is also empty for a node that predates ReadResponse.distance_residuals.
+	// residuals is empty if every residual is 0.
 	residuals []float32
 	row, end  int
 }

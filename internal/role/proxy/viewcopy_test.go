@@ -40,7 +40,7 @@ func TestSecondReplicaRetainsTheViewThatTheFirstLoses(t *testing.T) {
 	second := nodes[slices.IndexFunc(nodes, hasCopy)]
 	copyRequest := second.lastRequest.Load()
 	require.EqualValues(t, 9, copyRequest.GetIteration().GetViews()[0].GetEndSequence())
-	require.Equal(t, feature.IterationRestore, feature.Set(copyRequest.GetRequiredFeatures()))
+	require.EqualValues(t, feature.IterationRestore|feature.Float64Ranking, copyRequest.GetRequiredFeatures())
 
 	for _, node := range nodes {
 		if node != second {
@@ -76,7 +76,8 @@ func TestLaterPageRenewsTheCopyOnTheSecondReplica(t *testing.T) {
 	renewal := second.lastRequest.Load()
 	require.EqualValues(t, 9, renewal.GetIteration().GetViews()[0].GetEndSequence())
 	// Without IterationViews, the node would rebuild the view instead of using its copy.
-	require.Equal(t, feature.IterationViews|feature.IterationRestore, feature.Set(renewal.GetRequiredFeatures()))
+	require.EqualValues(t, feature.IterationViews|feature.IterationRestore|feature.Float64Ranking,
+		renewal.GetRequiredFeatures())
 }
 
 func TestRenewalsAtASilentReplicaRefuseNoPage(t *testing.T) {
