@@ -93,7 +93,7 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 func CheckDirectiveSize(encoded *seguepb.NodeDirective) error {
 	if sizeBytes := proto.Size(encoded); sizeBytes > maxMessageBytes {
 		return status.Errorf(codes.ResourceExhausted, "the directive has %d bytes, expected at most %d; "+
-			"restart this node with the leader's release, or drop a collection with a large schema", sizeBytes, maxMessageBytes)
+			"drop a collection with a large schema", sizeBytes, maxMessageBytes)
 	}
 	return nil
 }

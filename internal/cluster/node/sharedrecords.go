@@ -7,7 +7,7 @@ import (
 )
 
 // ShareCollectionRecords makes a result of EncodeDirective, in place, hold each collection record once instead of
-// once for each shard. The receiver must have set NodeReport.accepts_shared_records.
+// once for each shard.
 func ShareCollectionRecords(encoded *seguepb.NodeDirective) {
 	sourceIndexes := map[*seguepb.CollectionRecord]uint32{}
 	for index, assignment := range encoded.GetReplicas() {

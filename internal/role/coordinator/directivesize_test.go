@@ -7,12 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/cluster/node"
 )
 
 const largeRecordBytes = 5 << 20
 
-// storeLargeCollection bypasses the limit on collection metadata, like the first two releases.
+// storeLargeCollection bypasses the limit on collection metadata, like fe14de3 and a3fa6a5.
 func (c *testCluster) storeLargeCollection() {
 	enlargeRecord := func(record *seguepb.CollectionRecord) error {
 		record.Attributes = map[string][]byte{"large": make([]byte, largeRecordBytes)}
@@ -38,20 +37,5 @@ func TestDirectiveHasALargeStoredRecordOnce(t *testing.T) {
 			require.Equal(c, largeRecordBytes, len(replica.GetCollection().GetAttributes()["large"]))
 		}
 		require.Less(c, c.getMaxDirectiveBytes("query-0"), 2*largeRecordBytes)
-	})
-}
-
-func TestNodeOfAnEarlierReleaseGetsNoDirectiveAboveItsLimit(t *testing.T) {
-	runSimulation(t, Config{}, func(c *testCluster) {
-		c.runLocked(func() { c.needsRepeatedRecords = true })
-		c.startNodes(1, 1)
-		c.storeLargeCollection()
-		require.Less(c, c.getMaxDirectiveBytes("query-0"), 1<<30)
-
-		c.stopNode("query-0")
-		c.runLocked(func() { c.needsRepeatedRecords = false })
-		c.startNode("query-0", 1, node.CapabilityQuery)
-		time.Sleep(2 * time.Second)
-		c.requireRoutable()
 	})
 }

@@ -10,18 +10,10 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
-// A directive for a node of an earlier release repeats a collection's record for each shard, and that node refuses a
-// message above 1 GiB. These limits bound that product, summed over the live collections, so that a rollback works.
-// The remainder is for splits, manifests and filter uses.
-const (
-	maxAssignedRecordBytes = 128 << 20
-	// maxAlteredRecordBytes is higher, so that collections at the first limit can still be indexed and loaded.
-	maxAlteredRecordBytes = 2 * maxAssignedRecordBytes
-)
-
-func measureAssignedRecords(record *seguepb.CollectionRecord) int {
-	return proto.Size(record) * len(record.GetShards())
-}
+// defaultMaxRecordBytes bounds the sum of the live collections' records. A proxy's first directive has all of them, and
+// a node refuses a message above 1 GiB. An alteration may reach twice the limit, so that collections at the limit can
+// still be indexed and loaded.
+const defaultMaxRecordBytes = 128 << 20
 
 // runningRestores has the restores that have passed checkAddedRecordSize. They commit without the editor's slot.
 type runningRestores struct {
@@ -36,7 +28,7 @@ type runningRestore struct {
 
 // addRestore counts record under name until removeRestore is called.
 func (r *runningRestores) addRestore(name string, record *seguepb.CollectionRecord) (removeRestore func()) {
-	added := &runningRestore{name, measureAssignedRecords(record)}
+	added := &runningRestore{name, proto.Size(record)}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.restores = append(r.restores, added)
@@ -65,31 +57,31 @@ func (r *runningRestores) sumBytes(excludedName string) (totalBytes int) {
 // checkAddedRecordSize must precede the creation, restore or undrop of the collection with name and record.
 func (e *catalogEditor) checkAddedRecordSize(name string, record *seguepb.CollectionRecord) error {
 	restoringBytes := e.restores.sumBytes(name)
-	return checkAssignedRecordBytes(e.mirror, restoringBytes, measureAssignedRecords(record), maxAssignedRecordBytes)
+	return checkRecordBytes(e.mirror, restoringBytes, proto.Size(record), e.scheduler.config.maxRecordBytes)
 }
 
 // checkAlteredRecordSize must precede the swap of a live collection's record for record.
 func (e *catalogEditor) checkAlteredRecordSize(record *seguepb.CollectionRecord) error {
-	addedBytes := measureAssignedRecords(record) - measureAssignedRecords(e.mirror.GetCollection(record.GetId()))
-	return checkAssignedRecordBytes(e.mirror, e.restores.sumBytes(""), addedBytes, maxAlteredRecordBytes)
+	addedBytes := proto.Size(record) - proto.Size(e.mirror.GetCollection(record.GetId()))
+	return checkRecordBytes(e.mirror, e.restores.sumBytes(""), addedBytes, 2*e.scheduler.config.maxRecordBytes)
 }
 
-// checkAssignedRecordBytes reads the directory after its caller has read restoringBytes, so it misses no restore that
+// checkRecordBytes reads the directory after its caller has read restoringBytes, so it misses no restore that
 // ends meanwhile.
-func checkAssignedRecordBytes(mirror *catalog.Mirror, restoringBytes, addedBytes, maxBytes int) error {
+func checkRecordBytes(mirror *catalog.Mirror, restoringBytes, addedBytes, maxBytes int) error {
 	if addedBytes <= 0 {
 		return nil
 	}
 	usedBytes := restoringBytes
 	for name, id := range mirror.GetDirectory().GetCollections() {
 		if !catalog.IsReservedName(name) {
-			usedBytes += measureAssignedRecords(mirror.GetCollection(id))
+			usedBytes += proto.Size(mirror.GetCollection(id))
 		}
 	}
 	if usedBytes+addedBytes > maxBytes {
-		return newInvalidError("the request adds %d bytes of collection metadata (schema and properties, "+
-			"once per shard) to the cluster's %d, expected a sum of at most %d; "+
-			"use fewer shards, shorten defaults and descriptions, or drop collections", addedBytes, usedBytes, maxBytes)
+		return newInvalidError("the request adds %d bytes of collection metadata (schema and properties) "+
+			"to the cluster's %d, expected a sum of at most %d; "+
+			"shorten defaults and descriptions, or drop collections", addedBytes, usedBytes, maxBytes)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,22 +12,25 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-func TestRecordBytesTimesShardsAreLimitedOverAllCollections(t *testing.T) {
-	runSimulation(t, Config{}, func(c *testCluster) {
+func TestRecordBytesAreLimitedOverAllCollections(t *testing.T) {
+	runSimulation(t, Config{maxRecordBytes: 300 << 10}, func(c *testCluster) {
 		c.startNodes(1, 1)
 		leader, attributes := c.getLeader(), map[string][]byte{"large": make([]byte, 250<<10)}
 		createLarge := func(name string) codes.Code {
-			request := newCreateRequest(name, 300)
+			request := newCreateRequest(name, 2)
 			request.Attributes = attributes
 			return getCode(leader.CreateCollection(c.ctx, request))
 		}
-		alteration := &seguepb.AlterCollectionRequest{CollectionId: c.createCollection("wide", 800)}
+		alteredIDs := []uint64{c.createCollection("altered", 1), c.createCollection("refused", 1)}
 		require.Equal(c, codes.OK, createLarge("first"))
 		require.Equal(c, codes.InvalidArgument, createLarge("second"))
 		collectionIDs := c.getTerm().mirror.GetDirectory().GetCollections()
 		require.NotContains(c, collectionIDs, "second")
-		alteration.Attributes = attributes
-		require.Equal(c, codes.InvalidArgument, getCode(leader.AlterCollection(c.ctx, alteration)))
+		for index, expected := range []codes.Code{codes.OK, codes.InvalidArgument} {
+			alteration := &seguepb.AlterCollectionRequest{CollectionId: alteredIDs[index], Attributes: attributes}
+			require.Equal(c, expected, getCode(leader.AlterCollection(c.ctx, alteration)))
+		}
+		require.Equal(c, codes.OK, c.dropCollection("altered"))
 
 		require.Equal(c, codes.OK, getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "first"})))
 		require.Equal(c, codes.OK, createLarge("second"))
@@ -46,11 +48,11 @@ func (stalledRestorer) RestoreSnapshot(ctx context.Context, _ *seguepb.SnapshotR
 }
 
 func TestRunningRestoresCountTowardsTheLimitOnRecordBytes(t *testing.T) {
-	runSimulation(t, Config{}, func(c *testCluster) {
+	runSimulation(t, Config{maxRecordBytes: 300 << 10}, func(c *testCluster) {
 		c.newMaintainer = func() maintainer { return stalledRestorer{} }
 		c.startNodes(1, 1)
 		leader, attributes := c.getLeader(), map[string][]byte{"large": make([]byte, 250<<10)}
-		record := &seguepb.CollectionRecord{Attributes: attributes, Shards: slices.Repeat([]*seguepb.Shard{{}}, 300)}
+		record := &seguepb.CollectionRecord{Attributes: attributes}
 		_, err := c.getTerm().mirror.UpdateDirectory(c.ctx, func(directory *seguepb.Directory) error {
 			directory.Snapshots = map[string]*seguepb.Snapshot{"large": {Collection: record}}
 			return nil
@@ -62,7 +64,7 @@ func TestRunningRestoresCountTowardsTheLimitOnRecordBytes(t *testing.T) {
 			_, err := leader.RestoreSnapshot(ctx, &seguepb.SnapshotRequest{Name: "large", CollectionName: name})
 			return status.Code(err)
 		}
-		creation := newCreateRequest("created", 300)
+		creation := newCreateRequest("created", 2)
 		creation.Attributes = attributes
 
 		c.running.Go(func() { restoreSnapshot("first", time.Minute) })

@@ -41,9 +41,7 @@ func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
 		select {
 		case directive := <-session.directives:
 			encoded := node.EncodeDirective(previous, directive)
-			if first.GetAcceptsSharedRecords() {
-				node.ShareCollectionRecords(encoded)
-			}
+			node.ShareCollectionRecords(encoded)
 			if err := node.CheckDirectiveSize(encoded); err != nil {
 				return err
 			}

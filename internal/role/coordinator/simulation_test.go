@@ -53,8 +53,6 @@ type testCluster struct {
 	etcdDown    bool
 	etcdFull    bool
 	barrierLogs []uint32
-	// needsRepeatedRecords makes the next streams those of an earlier release.
-	needsRepeatedRecords bool
 	// nextWinnerID, if set, wins the next election.
 	nextWinnerID string
 	// unreachableAddress accepts no connection.
@@ -472,7 +470,7 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 		Ready: s.node.directive != nil && !s.node.isStale, BucketError: new(s.node.bucketError),
 		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(), UsedCores: s.node.usedCores,
 		FilterUses: s.node.filterUses, IsEtcdUnreachable: s.node.isEtcdUnreachable,
-		UnreachableAddresses: s.node.unreachableAddresses, AcceptsSharedRecords: !s.cluster.needsRepeatedRecords,
+		UnreachableAddresses: s.node.unreachableAddresses,
 	}
 	for _, address := range slices.Concat(s.node.unreachableAddresses, s.node.unconfirmedAddresses) {
 		if slices.Contains(s.node.directive.GetLogNodeAddresses(), address) {
