@@ -173,3 +173,27 @@ func TestUndropMarksTheRecordBeforeItRestoresTheName(t *testing.T) {
 		require.False(c, catalog.HasUndropMark(mirror.GetCollection(items)))
 	})
 }
+
+func TestCopyOfAnUnlistedCollectionIsDeletedAfterTheDropRetention(t *testing.T) {
+	runSimulation(t, Config{DropRetention: 10 * time.Second}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		mirror := c.getTerm().mirror
+		_, err := mirror.UpdateDirectory(c.ctx, func(directory *seguepb.Directory) error {
+			directory.LastCollectionId = 1
+			return nil
+		})
+		require.NoError(c, err)
+		require.NoError(c, objstore.Create(c.ctx, c.store, catalog.FormatDataKey(1, "1-a", "rows"), []byte("rows"), nil))
+		require.NoError(c, mirror.ReconcileDirectory(c.ctx))
+		require.NoError(c, mirror.QuarantineUnlistedCollections(c.ctx))
+		for _, step := range []struct {
+			delay    time.Duration
+			expected int
+		}{{9 * time.Second, 1}, {15 * time.Second, 0}} {
+			time.Sleep(step.delay)
+			copies, err := objstore.List(c.ctx, c.store, "quarantine/expiring/collections/", "", 0)
+			require.NoError(c, err)
+			require.Len(c, copies, step.expected)
+		}
+	})
+}
