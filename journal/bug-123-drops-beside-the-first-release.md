@@ -18,3 +18,5 @@ with a partial barrier, the leader answers the reuse of the name with `UNAVAILAB
 
 **Proof for that drop.** It is applied and acknowledged by those two processes, with their own access to the bucket. The same steps run in a cluster without any new node, so no change of new nodes prevents them.
 The proof does not cover a new proxy beside an old leader or log owner, which could refuse more calls. That has not been attempted.
+
+**Closed.** The cluster now [refuses these releases](supported-releases.md), so the checks and tests above are deleted.

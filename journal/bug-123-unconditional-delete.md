@@ -15,3 +15,5 @@ This file covers that item of the bug.
 **Cost.** New proxies refuse deletes by filter until the log owners are restarted, and while an old proxy writes steadily to the collection.
 
 **Remaining.** Proxies of the first release still delete without a condition.
+
+**Closed.** The cluster now [refuses these releases](supported-releases.md), so the checks and tests above are deleted.

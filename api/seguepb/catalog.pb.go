@@ -1374,7 +1374,7 @@ func (x *Snapshot) GetSizeBytes() uint64 {
 	return 0
 }
 
-// The collections that have lost a name or an alias, latest first. Earlier releases ignore it.
+// The collections that have lost a name or an alias, latest first.
 type NameHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *RecordHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -1481,7 +1481,7 @@ func (x *NameRelease) GetCollection() *CollectionRecord {
 	return nil
 }
 
-// The catalog calls that a client may still resend, oldest first. Earlier releases ignore it.
+// The catalog calls that a client may still resend, oldest first. d58eb88 ignores it.
 type CallHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *RecordHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`

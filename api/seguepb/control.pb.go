@@ -293,7 +293,7 @@ type NodeReport struct {
 	MemoryLimitBytes     uint64  `protobuf:"varint,31,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
 	MemoryAvailableBytes uint64  `protobuf:"varint,32,opt,name=memory_available_bytes,json=memoryAvailableBytes,proto3" json:"memory_available_bytes,omitempty"`
 	CacheFreeBytes       *uint64 `protobuf:"varint,33,opt,name=cache_free_bytes,json=cacheFreeBytes,proto3,oneof" json:"cache_free_bytes,omitempty"`
-	// Why the node cannot use the bucket, or empty if it can. Earlier releases do not report it.
+	// Why the node cannot use the bucket, or empty if it can.
 	BucketError *string `protobuf:"bytes,34,opt,name=bucket_error,json=bucketError,proto3,oneof" json:"bucket_error,omitempty"`
 	// Until the stream's first directive: the shards of the node's last directive, without node_indexes.
 	AssignedShards []*ShardAssignment `protobuf:"bytes,35,rep,name=assigned_shards,json=assignedShards,proto3" json:"assigned_shards,omitempty"`
@@ -1061,7 +1061,7 @@ type Routing struct {
 	Aliases           map[string]uint64      `protobuf:"bytes,3,rep,name=aliases,proto3" json:"aliases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set only within a proxy: by collection ID, the last time at which the collection may have lost a name or an alias.
 	NameLossUnixMs map[uint64]int64 `protobuf:"bytes,4,rep,name=name_loss_unix_ms,json=nameLossUnixMs,proto3" json:"name_loss_unix_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The feature.Set that all proxies have. A leader that predates it sends 0.
+	// The feature.Set that all proxies have.
 	ProxyFeatures uint64 `protobuf:"varint,30,opt,name=proxy_features,json=proxyFeatures,proto3" json:"proxy_features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1895,9 +1895,9 @@ type Assignment struct {
 	WithdrawnPermitIds []string `protobuf:"bytes,5,rep,name=withdrawn_permit_ids,json=withdrawnPermitIds,proto3" json:"withdrawn_permit_ids,omitempty"`
 	// One of several query nodes was lost without a decommission.
 	HasLostQueryNode bool `protobuf:"varint,6,opt,name=has_lost_query_node,json=hasLostQueryNode,proto3" json:"has_lost_query_node,omitempty"`
-	// Two query nodes have run at the same time. Earlier releases omit it.
+	// Two query nodes have run at the same time. fe14de3 and a3fa6a5 stored neither this field nor the next.
 	HasQueryPeer *bool `protobuf:"varint,7,opt,name=has_query_peer,json=hasQueryPeer,proto3,oneof" json:"has_query_peer,omitempty"`
-	// The coordinators that are live or count as lost, sorted. Earlier releases omit them.
+	// The coordinators that are live or count as lost, sorted.
 	CoordinatorIds []string `protobuf:"bytes,8,rep,name=coordinator_ids,json=coordinatorIds,proto3" json:"coordinator_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

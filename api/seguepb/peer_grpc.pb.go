@@ -35,9 +35,9 @@ type PeerClient interface {
 	GetIncarnation(ctx context.Context, in *GetIncarnationRequest, opts ...grpc.CallOption) (*GetIncarnationResponse, error)
 	// Tells a starting node whether this node's bucket has the probe that it has just written.
 	FindProbe(ctx context.Context, in *FindProbeRequest, opts ...grpc.CallOption) (*FindProbeResponse, error)
-	// Tells a node without etcd which coordinator this one follows. Earlier releases answer UNIMPLEMENTED.
+	// Tells a node without etcd which coordinator this one follows. A node without feature.Baseline lacks the method.
 	GetLeader(ctx context.Context, in *GetLeaderRequest, opts ...grpc.CallOption) (*GetLeaderResponse, error)
-	// Tells a log owner without a leader which etcd this node uses. Earlier releases answer UNIMPLEMENTED.
+	// Tells a log owner without a leader which etcd this node uses.
 	GetEtcdID(ctx context.Context, in *GetEtcdIDRequest, opts ...grpc.CallOption) (*GetEtcdIDResponse, error)
 }
 
@@ -99,9 +99,9 @@ type PeerServer interface {
 	GetIncarnation(context.Context, *GetIncarnationRequest) (*GetIncarnationResponse, error)
 	// Tells a starting node whether this node's bucket has the probe that it has just written.
 	FindProbe(context.Context, *FindProbeRequest) (*FindProbeResponse, error)
-	// Tells a node without etcd which coordinator this one follows. Earlier releases answer UNIMPLEMENTED.
+	// Tells a node without etcd which coordinator this one follows. A node without feature.Baseline lacks the method.
 	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
-	// Tells a log owner without a leader which etcd this node uses. Earlier releases answer UNIMPLEMENTED.
+	// Tells a log owner without a leader which etcd this node uses.
 	GetEtcdID(context.Context, *GetEtcdIDRequest) (*GetEtcdIDResponse, error)
 	mustEmbedUnimplementedPeerServer()
 }

@@ -327,7 +327,7 @@ type Iteration struct {
 	// Matches every row that any page can return.
 	Filter *Expression `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	// The views of the first page, by ascending hash_start. A node that lacks one restores it as far as it still has
-	// its rows. Only for a node with the feature iteration_restore.
+	// its rows.
 	Views         []*IterationView `protobuf:"bytes,3,rep,name=views,proto3" json:"views,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -476,8 +476,7 @@ type Search struct {
 	CodebookId uint64 `protobuf:"varint,4,opt,name=codebook_id,json=codebookId,proto3" json:"codebook_id,omitempty"`
 	// One entry per query vector, in the encoding of package ivf.
 	Probes [][]byte `protobuf:"bytes,5,rep,name=probes,proto3" json:"probes,omitempty"`
-	// With is_probe_count_fixed, it replaces the calibrated number of lists. Without, it is a lower bound like
-	// min_probe_count: a proxy that predates the flag sends Milvus's nprobe here.
+	// With is_probe_count_fixed, it replaces the calibrated number of lists.
 	ProbeCount uint32 `protobuf:"varint,6,opt,name=probe_count,json=probeCount,proto3" json:"probe_count,omitempty"`
 	Exact      bool   `protobuf:"varint,7,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Only rows with min_distance <= distance < max_distance match.
@@ -486,11 +485,10 @@ type Search struct {
 	// The share of the hash space that this request covers, in (0, 1].
 	HashFraction      float32 `protobuf:"fixed32,10,opt,name=hash_fraction,json=hashFraction,proto3" json:"hash_fraction,omitempty"`
 	IsProbeCountFixed bool    `protobuf:"varint,11,opt,name=is_probe_count_fixed,json=isProbeCountFixed,proto3" json:"is_probe_count_fixed,omitempty"`
-	// Raises the calibrated number of lists. A node that predates it uses the calibrated number.
+	// Raises the calibrated number of lists.
 	MinProbeCount uint32 `protobuf:"varint,12,opt,name=min_probe_count,json=minProbeCount,proto3" json:"min_probe_count,omitempty"`
 	// The node may return only ivf.GetShareCount(limit, hash_fraction) hits per vector. If the merge uses up a node's
 	// share, or the best hits are on too few nodes, the caller repeats the search without it and with hash_fraction 1.
-	// A node that predates it returns limit hits.
 	ReturnsShare bool `protobuf:"varint,13,opt,name=returns_share,json=returnsShare,proto3" json:"returns_share,omitempty"`
 	// An ivf.Effort; 0 is the default. Any other value needs the feature search_effort.
 	Effort        uint32 `protobuf:"varint,14,opt,name=effort,proto3" json:"effort,omitempty"`
@@ -649,7 +647,7 @@ type ReadResponse struct {
 	// For an iteration: the sum of the hashes of the keys and vectors that match Iteration.filter.
 	// It includes each output_fingerprint if feature.HasFullFingerprint is true for Iteration.id.
 	Fingerprint *uint32 `protobuf:"varint,16,opt,name=fingerprint,proto3,oneof" json:"fingerprint,omitempty"`
-	// For an iteration: one entry per shard, unless the node lacks the feature iteration_restore.
+	// For an iteration: one entry per shard.
 	IterationViews []*IterationView `protobuf:"bytes,17,rep,name=iteration_views,json=iterationViews,proto3" json:"iteration_views,omitempty"`
 	// One per row: an ivf.Hit.Residual, which orders the rows of equal distance. Empty means 0 for each row.
 	DistanceResiduals []float32 `protobuf:"fixed32,14,rep,packed,name=distance_residuals,json=distanceResiduals,proto3" json:"distance_residuals,omitempty"`

@@ -76,7 +76,7 @@ func (c cachingClient) setIdentifier(identifier string) cachingClient {
 
 // requireOmissionOnlyFromNewClient expects that c has connected before name passed to a collection with "price".
 func (c cachingClient) requireOmissionOnlyFromNewClient(name string) {
-	// The second client has DisableConn, and the third has the highest identifier of an earlier release.
+	// The second client has DisableConn, and the third has the highest identifier of d58eb88.
 	for _, client := range []cachingClient{c, c.setIdentifier(""), c.setIdentifier("9007199254740991")} {
 		// Another goroutine can have built the second write from the earlier schema, at any time before the reload.
 		for range 2 {

@@ -183,7 +183,7 @@ func (r *releaseTest) requireServer(directory string, generation uint32) {
 	}
 }
 
-// checkBucket starts the running release with nothing but the bucket, and restores the first release's snapshot.
+// checkBucket starts the running release with nothing but the bucket, and restores the previous release's snapshot.
 func (r *releaseTest) checkBucket() {
 	r.restartWithEmptyCaches()
 	r.runRound()

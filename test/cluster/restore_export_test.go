@@ -66,7 +66,7 @@ func TestExportOfAnyCollectionRestores(t *testing.T) {
 			require.Contains(t, output, "HAMMING")
 		}
 	})
-	t.Run("settings that only the first release accepts", func(t *testing.T) {
+	t.Run("settings that only fe14de3 accepts", func(t *testing.T) {
 		path, _ := writeExport(t, exportFixture{
 			keyName: "id",
 			extraFields: `{"name": "a", "dataType": "Int64", "nullable": true, "isPartitionKey": true},

@@ -15,7 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/query/shard"
 )
 
-// A released query node computes float32 distances. If another replica rounded differently, pages could repeat a row.
+// A proxy of d58eb88 begins some iterators in float32. If another replica rounded differently, pages could repeat a row.
 func TestSearchHasFloat32DistancesUnlessItRequiresFloat64Ranking(t *testing.T) {
 	t.Parallel()
 	vectors, _ := newClusteredRows(128, 10, 1).drawVectors(3000)

@@ -299,8 +299,6 @@ func TestOnlyAFixedProbeCountLowersRecall(t *testing.T) {
 	}
 	calibrated := measure(nil)
 	assert.Equal(t, calibrated, measure(func(search *seguepb.Search) { search.MinProbeCount = 2 }))
-	// A released proxy sends nprobe like this.
-	assert.GreaterOrEqual(t, measure(func(search *seguepb.Search) { search.ProbeCount = 2 }).recall, calibrated.recall)
 
 	raised := measure(func(search *seguepb.Search) { search.MinProbeCount = math.MaxInt32 })
 	assert.GreaterOrEqual(t, raised.recall, calibrated.recall)

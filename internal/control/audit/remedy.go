@@ -72,7 +72,7 @@ func (a *Auditor) planRestoration(damage catalog.Damage, replacement catalog.Rec
 	if epoch := replacement.GetHeader().GetEpoch(); epoch != 0 && epoch+1 < a.cluster.Mirror.Epoch() {
 		// The audit shows what an outdated manifest lacks, but not an outdated name or setting.
 		r.Remedy += fmt.Sprintf(". The copy is of epoch %d, and the leader's is %d: it lacks any change by a "+
-			"coordinator of the first release in between, so check the names, aliases and properties",
+			"coordinator of fe14de3 in between, so check the names, aliases and properties",
 			epoch, a.cluster.Mirror.Epoch())
 	}
 	if damage.HasDiverged {

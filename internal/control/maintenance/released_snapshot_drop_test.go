@@ -16,7 +16,7 @@ func TestKnownBugSnapshotDroppedByTheFirstReleaseIsReportedAsDamage(t *testing.T
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		c.insertAndFlush(c.createCollection("c", 1, noMetric), 0, 10)
 		c.createSnapshot("backup", "c")
-		// The first release removes the entry at once, and the references in its next garbage collection pass.
+		// fe14de3 removes the entry at once, and the references in its next garbage collection pass.
 		_, err := c.mirror.UpdateDirectory(t.Context(), func(directory *seguepb.Directory) error {
 			delete(directory.Snapshots, "backup")
 			return nil

@@ -261,7 +261,7 @@ func TestShadowsFromBeforeALeaderThatWritesNoneAreNoDamage(t *testing.T) {
 		time.Sleep(time.Second)
 		intactKeys := c.listKeys(catalog.FormatDataPrefix(1))
 		result := c.repair()
-		require.Contains(t, result.GetRepaired()[0].GetRemedy(), "first release")
+		require.Contains(t, result.GetRepaired()[0].GetRemedy(), "fe14de3")
 		require.NotEmpty(t, result.GetRemaining())
 		c.requireFrozen(1)
 		require.Equal(t, intactKeys, c.listKeys(catalog.FormatDataPrefix(1)))

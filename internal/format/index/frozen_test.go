@@ -83,7 +83,7 @@ func TestIndexFilesEqualFrozenFiles(t *testing.T) {
 	}
 }
 
-// Released nodes decode Search.probes, which has no version. A new encoding needs a new field.
+// Nodes of d58eb88 decode Search.probes, which has no version. A new encoding needs a new field.
 func TestProbesEqualFrozenFiles(t *testing.T) {
 	for name, metric := range frozenMetrics {
 		input := newFrozenInput(t, metric)

@@ -15,7 +15,7 @@ import (
 )
 
 // adaptDefinition changes what an existing collection can have and a new one cannot: more shards after splits, and
-// the settings that the first release stored without applying them.
+// the settings that fe14de3 stored without applying them.
 func (i *importer) adaptDefinition(target *definition) error {
 	target.ShardCount = cmp.Or(i.options.ShardCount, min(target.ShardCount, milvusapi.MaxInitialShardCount))
 	stored, err := target.decodeMilvusSchema()

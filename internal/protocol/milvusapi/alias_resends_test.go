@@ -64,7 +64,7 @@ func TestErrorOfAResendOmitsTheReservedNameOfADroppedTarget(t *testing.T) {
 	require.ErrorContains(t, err, "was applied to the dropped collection with ID 49, which had the name")
 }
 
-// Released proxies derive Node's ID without the alias.
+// Proxies of d58eb88 derive Node's ID without the alias.
 func TestResendIDOfNodeDoesNotDependOnTheAlias(t *testing.T) {
 	_, memory := newTestServer(t, makeSchema())
 	target, err := memory.FindCachedCollection(t.Context(), testCollectionName)

@@ -11,7 +11,7 @@ import (
 )
 
 // KeepStoredRowsHeader with the value "true" makes an upsert of seguectl import fail with ErrKeyHoldsOtherValues
-// instead of changing a stored row. Released proxies ignore it.
+// instead of changing a stored row.
 const KeepStoredRowsHeader = "segue-keep-stored-rows"
 
 // ErrKeyHoldsOtherValues ends a write with KeepStoredRowsHeader. An earlier attempt may have written its other rows.

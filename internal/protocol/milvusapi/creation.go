@@ -25,7 +25,7 @@ func checkCreationIsSatisfied(creation *seguepb.CreateCollectionRequest, existin
 		return NewError(ErrAlreadyExists, "collection %q has %d shards, but shards_num is %d",
 			creation.GetName(), shardCount, creation.GetShardCount())
 	}
-	// The first release stored the description and the level of a creation's properties as labels.
+	// fe14de3 stored the description and the level of a creation's properties as labels.
 	labels := map[string][]byte{}
 	for name, value := range decodeAttributes[string](existing, propertyPrefix) {
 		_ = addProperties(labels, existingSchema, []*commonpb.KeyValuePair{{Key: name, Value: value}})

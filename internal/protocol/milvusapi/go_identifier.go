@@ -13,7 +13,7 @@ import (
 // identifier has the directory's revision, so no schema in the client's cache is from before that revision.
 //
 // From its highest bit, it consists of revisionFlag, the bit length of the revision, the revision, and random bits.
-// Earlier releases issue no identifier with that flag, and only need those that they receive to be distinct.
+// d58eb88 issues no identifier with that flag, and only needs those that it receives to be distinct.
 const (
 	revisionFlag = 1 << 62
 	// payloadBits is the width of the revision and the random bits.

@@ -97,7 +97,7 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 	default:
 		return SearchResult{}, newInvalidError("the search iterator has expired, and must be started again: " +
 			"its view was idle for too long or its query node has restarted, and matching rows have changed since, " +
-			"or a node was rolled back to an earlier release")
+			"or a node was rolled back to d58eb88")
 	}
 	// Views with other rows must not replace the copy, so only an accepted page renews it.
 	if result.RenewViewCopy != nil {

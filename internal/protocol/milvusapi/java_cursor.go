@@ -11,8 +11,7 @@ import (
 // The Java SDK stores an iterator's cursor in the caller's parameter map, which other calls may share. A new iterator
 // resets only the timestamp. Its first page replaces the bound and the timestamp, and never the token.
 
-// formatVectorPrefix returns what precedes the token of a Java iterator for vector. A released proxy cannot parse such
-// a token, and uses the timestamp.
+// formatVectorPrefix returns what precedes the token of a Java iterator for vector.
 func formatVectorPrefix(vector []float32) string {
 	return fmt.Sprintf("%08x/", crc32.ChecksumIEEE(column.Cast[byte](vector)))
 }

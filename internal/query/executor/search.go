@@ -94,7 +94,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	if search.GetIsProbeCountFixed() {
 		e.query.ProbeCount = int(search.GetProbeCount())
 	} else {
-		e.query.MinProbeCount = int(max(search.GetMinProbeCount(), search.GetProbeCount()))
+		e.query.MinProbeCount = int(search.GetMinProbeCount())
 	}
 	searcher := ivf.AcquireSearcher()
 	defer searcher.Release()

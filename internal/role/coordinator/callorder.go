@@ -97,7 +97,7 @@ func (o *callOrder) advanceTimeLocked() time.Duration {
 }
 
 // issueFirstToken answers a call on names whose token is not of this term with ABORTED and a token. It returns nil
-// for any other call. A released proxy sends no token.
+// for any other call.
 func (o *callOrder) issueFirstToken(ctx context.Context, names []string, directoryRevision uint64) error {
 	text := precondition.GetValue(ctx, precondition.TokenKey)
 	if text == "" || parseEditToken(text).nonce == o.nonce {

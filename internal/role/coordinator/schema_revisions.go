@@ -47,7 +47,7 @@ func (e *catalogEditor) storeSchemaRevision(ctx context.Context, name string) {
 	}
 }
 
-// storeMissingSchemaRevisions stores those that failed calls and leaders of earlier releases have omitted.
+// storeMissingSchemaRevisions stores those that failed calls and leaders of d58eb88 have omitted.
 func (e *catalogEditor) storeMissingSchemaRevisions(ctx context.Context) error {
 	directory := e.mirror.GetDirectory()
 	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(directory.GetAliases())), maps.Keys(directory.GetCollections())) {

@@ -30,7 +30,7 @@ type editTokens struct {
 
 // withEditToken returns method with the token exchange of one catalog call.
 // It confirms the caller between receiving a token and sending it, so the leader can refuse an attempt that arrives
-// after a later call. A released leader returns no token, and applies the first attempt.
+// after a later call.
 func withEditToken[Client, Request, Response any](
 	tokens *editTokens, method leaderMethod[Client, Request, Response],
 ) leaderMethod[Client, Request, Response] {

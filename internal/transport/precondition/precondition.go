@@ -1,5 +1,5 @@
 // Package precondition carries the conditions of a catalog call from a proxy to the leading coordinator. They are
-// gRPC metadata, because released coordinators ignore unknown metadata and refuse unknown request fields.
+// gRPC metadata, because a coordinator of d58eb88 ignores unknown metadata and refuses unknown request fields.
 package precondition
 
 import (

@@ -5,7 +5,7 @@ import sdk from "@zilliz/milvus2-sdk-node";
 const [address, collection_name] = process.argv.slice(2);
 const client = new sdk.MilvusClient({ address, maxRetries: 0, timeout: 60_000 });
 await client.connectPromise;
-// The first release issues small identifiers, with which a call has no call key.
+// fe14de3 issued small identifiers, with which a call has no call key.
 client.metadata.set(sdk.METADATA.CLIENT_ID, "7");
 const endTime = Date.now() + 11_500;
 let rowCount = 0;
