@@ -3,6 +3,7 @@ package ivf
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/segue-db/segue/internal/base/simd"
@@ -26,8 +27,19 @@ type evidence struct {
 	evidenceRows []candidate
 	// A row whose bound exceeds evidenceLimit is not one of them.
 	evidenceLimit float32
-	sortedBounds  []float32
-	sortedLists   []uint32
+	// sortEvidence sets these.
+	sortedRows        []sortedRow
+	distinctListCount int
+
+	sortKeys  []uint64
+	listSlots []int32
+}
+
+// sortedRow is one of the best rows, which are in ascending order of their bounds.
+type sortedRow struct {
+	candidate
+	// previous is the index of the next better row of the same list, or -1.
+	previous int32
 }
 
 func (e *evidence) resetEvidence(query *Query) {
@@ -51,31 +63,47 @@ func (e *evidence) addEvidence(row candidate) {
 	}
 }
 
-// measureProgress needs all of p.bestRows.
-func (s *Searcher) measureProgress(p *plan) progress {
-	rows := p.bestRows.entries
-	p.sortedBounds, p.sortedLists = resize(p.sortedBounds, len(rows)), resize(p.sortedLists, len(rows))
-	for index, row := range rows {
-		p.sortedBounds[index], p.sortedLists[index] = row.Distance, row.Row
-		simd.PrefetchValue(&p.codebook.rankOffsets[row.Row])
-		p.prefetchListDistance(row.Row)
+// sortEvidence needs all of bestRows.
+func (e *evidence) sortEvidence() {
+	e.sortKeys, e.sortedRows, e.distinctListCount = e.sortKeys[:0], e.sortedRows[:0], 0
+	for _, entry := range e.bestRows.entries {
+		e.sortKeys = append(e.sortKeys, makeScoreKey(entry.Distance, entry.Source))
 	}
-	slices.Sort(p.sortedBounds)
-	slices.Sort(p.sortedLists)
+	slices.Sort(e.sortKeys)
+	// A slot of this hash table is 0, or 1 + the index of the last row of a list.
+	e.listSlots = resize(e.listSlots, 4<<bits.Len(uint(len(e.sortKeys))))
+	clear(e.listSlots)
+	for _, key := range e.sortKeys {
+		row, mask := e.evidenceRows[uint32(key)], uint32(len(e.listSlots)-1)
+		slot := row.list * 0x9e3779b1 >> 8 & mask
+		for e.listSlots[slot] != 0 && e.sortedRows[e.listSlots[slot]-1].list != row.list {
+			slot = (slot + 1) & mask
+		}
+		if e.listSlots[slot] == 0 {
+			e.distinctListCount++
+		}
+		e.sortedRows = append(e.sortedRows, sortedRow{row, e.listSlots[slot] - 1})
+		e.listSlots[slot] = int32(len(e.sortedRows))
+	}
+}
+
+// measureProgress follows sortEvidence.
+func (s *Searcher) measureProgress(p *plan) progress {
+	rows := p.sortedRows
 	// A copy of the query, or another outlier, must not widen the spread.
-	lowestBound := p.sortedBounds[len(rows)/8]
+	lowestBound := rows[len(rows)/8].bound
 	var rankSum, gapSum, spreadSum float32
 	lastScore := p.getListScore(p.findLastList())
 	for _, row := range rows {
-		rankSum += p.getListRank(row.Row)
-		gapSum += lastScore - p.getListScore(row.Row)
-		spreadSum += p.slope * (p.evidenceLimit - max(row.Distance, lowestBound))
+		rankSum += p.getListRank(row.list)
+		gapSum += lastScore - p.getListScore(row.list)
+		spreadSum += p.slope * (p.evidenceLimit - max(row.bound, lowestBound))
 	}
 	result := progress{
 		probedCount: float32(p.probedCount), listCount: float32(p.codebook.ListCount()),
 		probeRatio: float32(p.probedCount) / s.getProbeCount(p), meanRank: rankSum / float32(len(rows)), gap: infinity,
 		rowsPerResult:  float32(len(rows)) / (float32(s.query.K) * s.query.HashFraction),
-		distinctShare:  float32(len(slices.Compact(p.sortedLists))) / float32(len(rows)),
+		distinctShare:  float32(p.distinctListCount) / float32(len(rows)),
 		candidateShare: p.candidateShare, resultShare: 1,
 	}
 	if spreadSum != 0 {
@@ -101,36 +129,34 @@ func (s *Searcher) adaptToDependence() (isDependent bool) {
 }
 
 // measureDependentShare returns the share of the best rows that are much nearer to a better one than to the query. It
-// estimates their distances from their codes.
+// follows sortEvidence, and estimates their distances from their codes.
 func (s *Searcher) measureDependentShare(p *plan) float32 {
-	rows := s.reordered[:0]
-	for _, entry := range p.bestRows.entries {
-		rows = append(rows, p.evidenceRows[entry.Source])
+	for _, row := range p.sortedRows {
+		simd.PrefetchValue(&p.codebook.rankOffsets[row.list])
+		p.prefetchListDistance(row.list)
 	}
-	s.reordered = rows
-	slices.SortFunc(rows, func(left, right candidate) int {
-		if left.list != right.list {
-			return cmp.Compare(left.list, right.list)
-		}
-		return cmp.Compare(left.bound, right.bound)
-	})
-	var codes [comparedRowCount]simd.RowCode
-	var dependentCount float32
+	s.rowCodes = s.rowCodes[:0]
+	for _, row := range p.sortedRows {
+		code := s.sources[row.source].getCode(row.list, row.position)
+		simd.PrefetchValue(&code[len(code)-1])
+		s.rowCodes = append(s.rowCodes, code)
+	}
 	// After the rotation, the elements of a residual are about normally distributed.
 	squaredRadiusPerScale := float32(p.codebook.CodeDimension) / (2 * math.Pi)
-	for index, row := range rows {
-		code := s.sources[row.source].getCode(row.list, row.position)
+	var dependentCount float32
+	for index, row := range p.sortedRows {
+		code, limit := s.rowCodes[index], maxDependentDistance*p.getListDistance(row.list)/squaredRadiusPerScale
 		// This is the distance from an unrelated row of the same radius, which may be in an adjacent list.
 		distance := 2 * code.GetScale() * code.GetScale()
-		for other := index - 1; other >= max(index-comparedRowCount, 0) && rows[other].list == row.list; other-- {
-			distance = min(distance, estimateCodeDistance(code, codes[other%comparedRowCount]))
+		for other, count := row.previous, 0; other >= 0 && count < comparedRowCount && distance >= limit; count++ {
+			distance, other = estimateCodeDistance(code, s.rowCodes[other]), p.sortedRows[other].previous
 		}
-		if squaredRadiusPerScale*distance < maxDependentDistance*p.getListDistance(row.list) {
+		if distance < limit {
 			dependentCount++
 		}
-		codes[index%comparedRowCount] = code
 	}
-	return dependentCount / float32(len(rows))
+	clear(s.rowCodes)
+	return dependentCount / float32(len(p.sortedRows))
 }
 
 // estimateCodeDistance returns the squared distance of two rows of one list, in units of the codes' scales.

@@ -43,7 +43,9 @@ func (s *Searcher) probeLists() (isProbing bool) {
 		s.scanSlices(p)
 		s.rerankCandidates(p, math.MaxInt)
 		s.statistics.ProbedLists += p.targetCount - p.probedCount
-		p.probedCount = p.targetCount
+		if p.probedCount = p.targetCount; p.bestRows.isFull() {
+			p.sortEvidence()
+		}
 	}
 	return isProbing
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/simd"
 )
 
 // Searcher holds the scratch memory of a search; the zero value is ready. After a few searches it
@@ -39,6 +40,7 @@ type Searcher struct {
 	// keptCount is the number of candidates that the last rerank has left.
 	keptCount int
 	listedScratch
+	rowCodes []simd.RowCode
 	// maskBuffers holds the memory of each source's masks.
 	maskBuffers           [][]uint64
 	candidates, reordered []candidate
