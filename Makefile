@@ -13,7 +13,7 @@ RELEASES_DIRECTORY := .cache/releases
 list_release_binaries = $(foreach commit,$(1),$(RELEASES_DIRECTORY)/$(shell git rev-parse --short=7 $(commit))/bin)
 VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
-CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json
+CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json .cache/java/compiled
 
 .PHONY: help verify test-broken-builds fixtures test-cross-version build demo test test-race test-clients test-known-bugs lint generate install dist clean
 
@@ -39,7 +39,7 @@ test-broken-builds: ## Show that verify detects servers with deliberate defects 
 test-race: ## Run the unit and property tests under the race detector (needs a C compiler).
 	go test -race -short -timeout 30m ./internal/... ./cmd/...
 
-test-clients: build $(CLIENTS) ## Test with the unmodified Milvus clients (needs Python 3.11, Node 20 and curl).
+test-clients: build $(CLIENTS) ## Test with the unmodified Milvus clients (needs Python 3.11, Node 20, Java 17, Maven and curl).
 	CGO_ENABLED=0 go -C test/clients/go build -o $(CURDIR)/bin/go-client-test .
 	.cache/pymilvus3/bin/pytest -q test/clients/python
 	.cache/pymilvus2/bin/pytest -q test/clients/python -m pymilvus
@@ -110,3 +110,12 @@ $(VENV)/installed: requirements-dev.txt
 
 test/clients/node/node_modules/.package-lock.json: test/clients/node/package-lock.json
 	cd test/clients/node && npm ci --ignore-scripts --no-audit --no-fund
+
+.cache/java/installed: test/clients/java/pom.xml
+	rm -rf $(@D)
+	mvn --quiet --batch-mode --file $< dependency:copy-dependencies -DoutputDirectory=$(CURDIR)/$(@D)/libraries
+	touch $@
+
+.cache/java/compiled: .cache/java/installed $(wildcard test/clients/java/*.java)
+	javac -proc:none -cp '$(@D)/libraries/*' -d $(@D)/classes test/clients/java/*.java
+	touch $@

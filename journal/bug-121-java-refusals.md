@@ -15,11 +15,14 @@
 
 **Cost.** A waiting call keeps its share of the proxy's request memory. A deadline, and no longer `RetryConfig`, shortens the wait.
 
-**Request memory.** A call without request memory reaches no handler, and its attempts do not identify it. While such refusals of Java changes continue, 9 s of every 192 s answer
-`RESOURCE_EXHAUSTED`, which the SDK throws. Every call with the default retries has an attempt there; younger calls that are refused then fail too.
-The tests are `TestLastingExhaustionOfRequestMemoryGivesTheJavaSDKACodeThatItThrows` and `TestEveryRefusedCallOfTheJavaSDKGetsAFinalRefusalWithinItsRetries`.
+**Request memory.** A call without request memory reaches no handler, and an attempt does not say whether it is the last. So a Java change always gets
+`RESOURCE_EXHAUSTED` there, which the SDK throws, and so does one whose body does not arrive in time. Such a call is no longer retried by the SDK.
+The tests are `TestJavaChangeWithoutRequestMemoryAlwaysGetsACodeThatTheSDKThrows` and `TestStalledRequestLosesItsReservation`.
+
+**Failed attempt.** The first fix answered that code only during 9 s of every 192 s of refusals, so that each call with the default retries had an attempt there.
+A client with a shorter `RetryConfig` still got null, and younger calls failed by chance.
 
 **Not reproduced.** Without any proxy the SDK does not return null: a delete on a stopped cluster was still waiting after 10 minutes.
 
-**Remaining.** A request does not say how many attempts are left, so with a shorter `RetryConfig` the last one looks like the first of a default client
-(`TestKnownBugJavaSDKWithFewRetriesGetsACodeThatItDoesNotThrow`). A load balancer's own `UNAVAILABLE` never reaches Segue.
+**Remaining.** A load balancer's own `UNAVAILABLE` never reaches Segue (`java_returns_null_after_refusals`). The [add-on](idempotency-add-ons.md) throws for a write.
+A catalog call returns `void`, so no wrapper sees its failure; `maxRetryTimes(1)` bypasses the faulty loop.

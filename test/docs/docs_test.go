@@ -76,6 +76,18 @@ func TestEachLinkHasATarget(t *testing.T) {
 	}
 }
 
+func TestEachAddOnIsTheFileThatTheClientTestsRun(t *testing.T) {
+	page := readFiles(t, ".md")["docs/idempotency-keys.md"]
+	blocks := regexp.MustCompile("(?s)<!-- (\\S+) -->\n```\\w+\n(.*?)```").FindAllStringSubmatch(page, -1)
+	require.Len(t, blocks, strings.Count(page, "```")/2, "each code block names its file in a comment")
+	require.NotEmpty(t, blocks)
+	for _, block := range blocks {
+		source, err := fs.ReadFile(repository, block[1])
+		require.NoError(t, err)
+		assert.Equal(t, string(source), block[2], block[1])
+	}
+}
+
 func TestEachTestThatTheTestGuideNamesExists(t *testing.T) {
 	testNames := listCaptures(`(?m)^func (Test\w+)`, joinFiles(t, "_test.go"))
 	for _, name := range listCaptures("`(Test\\w+)`", joinFiles(t, "test/README.md")) {

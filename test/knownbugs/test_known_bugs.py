@@ -17,6 +17,8 @@ PORTS_PER_WORKER = 400
 TIMEOUT_SECONDS = 600
 
 CASES = [
+    ("BUG-121", "java_returns_null_after_refusals"),
+    ("BUG-912", "java_cannot_resend_delete_by_ids"),
     ("BUG-872", "go_upsert_changes_dynamic_values"),
     ("BUG-625", "go_get_changes_keys_of_later_upsert"),
     ("BUG-824", "go_row_with_nullable_json_is_refused"),
@@ -73,6 +75,7 @@ def run_case(bug_id: str, script_name: str) -> None:
     ]
     environment = os.environ | {
         "AWS_EC2_METADATA_DISABLED": "true",
+        "MILVUS_JAVA_LIBRARIES": str(REPOSITORY / ".cache/java/libraries"),
         "MILVUS_NODE_MODULES": str(REPOSITORY / "test/clients/node/node_modules"),
     }
     result = subprocess.run(

@@ -59,8 +59,8 @@ func (r *messageReservation) reserveMemory(byteCount int) error {
 	switch err := r.Grow(byteCount); {
 	case err == nil:
 		return nil
-	case errors.Is(err, ErrUnavailable) && r.budget.javaRefusals.allowRetry(r.call):
-		return status.Error(codes.Unavailable, err.Error())
+	case errors.Is(err, ErrUnavailable):
+		return status.Error(getRefusalCode(r.call), err.Error())
 	default:
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}

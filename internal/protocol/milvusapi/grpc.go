@@ -26,7 +26,7 @@ const databaseHeader = "dbname"
 func NewTransportConfig(budget *MemoryBudget, inlineBackend InlineBackend) unary.Config {
 	config := unary.Config{
 		RefuseMethod: refuseUnknownMethod, Reserve: budget.reserveMessage, BodyTimeout: BodyTimeout,
-		MaxResponseBytes: MaxResponseBytes, Interceptor: interceptCall,
+		GetBodyTimeoutCode: getRefusalCode, MaxResponseBytes: MaxResponseBytes, Interceptor: interceptCall,
 		// After a GOAWAY, Node cancels the next keepalive PING of grpc-js, which then drops its open calls.
 		NeedsIdleGoAway: isNodeSDK, MethodTraits: listMethodTraits(),
 	}

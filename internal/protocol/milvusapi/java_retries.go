@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/transport/unary"
@@ -21,39 +21,18 @@ const (
 	maxJavaRetryDelay = 3 * time.Second
 )
 
-const (
-	// maxJavaAttemptGap bounds the time between two attempts of a call, including an upload.
-	maxJavaAttemptGap = 3 * maxJavaRetryDelay
-	// javaRefusalPeriod is shorter than the retries of a call.
-	javaRefusalPeriod = javaRetryDuration - 2*maxJavaAttemptGap
-)
-
 func isJavaChange(userAgent, method string) bool {
 	return isJavaSDK(userAgent) && method != "Search" && method != "Query"
 }
 
-// refusalSeries tracks the changes of the Java SDK that get no request memory, and so never reach runHandler.
-type refusalSeries struct {
-	mutex               sync.Mutex
-	startTime, lastTime time.Time
-}
-
-// allowRetry records the refusal of call, and reports whether its code may be UNAVAILABLE.
-func (s *refusalSeries) allowRetry(call *unary.Call) bool {
+// getRefusalCode returns the code of a call that the proxy refuses before runHandler, and so cannot retry. An attempt
+// does not say whether it is the last, so a change of the Java SDK always gets a code that the SDK throws.
+func getRefusalCode(call *unary.Call) codes.Code {
 	method := strings.TrimPrefix(cmp.Or(call.ListHeaderValues(":path")...), MethodPrefix)
-	return !isJavaChange(cmp.Or(call.ListHeaderValues(userAgentHeader)...), method) || !s.recordRefusal(time.Now())
-}
-
-// recordRefusal reports whether the refusal must end its call. An attempt does not identify its call, so that holds
-// for the last maxJavaAttemptGap of each javaRefusalPeriod. A call that is always refused has an attempt there.
-func (s *refusalSeries) recordRefusal(now time.Time) (isFinal bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if now.Sub(s.lastTime) > maxJavaAttemptGap {
-		s.startTime = now
+	if isJavaChange(cmp.Or(call.ListHeaderValues(userAgentHeader)...), method) {
+		return codes.ResourceExhausted
 	}
-	s.lastTime = now
-	return now.Sub(s.startTime)%javaRefusalPeriod >= javaRefusalPeriod-maxJavaAttemptGap
+	return codes.Unavailable
 }
 
 // runHandler calls handler. When its retries of UNAVAILABLE end, the Java SDK returns null instead of throwing, so a

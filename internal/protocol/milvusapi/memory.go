@@ -56,9 +56,8 @@ func (c *byteCounter) tryAddBytes(byteCount, limit int64) bool {
 type MemoryBudget struct {
 	byteCounter
 	// responses counts the unread responses of reads. It is separate, so that a stalled reader refuses no write.
-	responses    byteCounter
-	monitor      memory.Monitor
-	javaRefusals refusalSeries
+	responses byteCounter
+	monitor   memory.Monitor
 	// OnOverload, if set before the first reservation, is called for each ErrUnavailable of a Reservation.
 	OnOverload func()
 }

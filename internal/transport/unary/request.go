@@ -186,8 +186,11 @@ func (c *Call) admitMessage(availableBytes int) error {
 	if availableBytes < c.missingBytes {
 		c.bodyTimer = c.session.runAfter(config.BodyTimeout, func() {
 			if !c.isComplete && !c.isClosed {
-				c.queueError(status.Errorf(codes.Unavailable,
-					"the request did not arrive within %v", config.BodyTimeout))
+				code := codes.Unavailable
+				if config.GetBodyTimeoutCode != nil {
+					code = config.GetBodyTimeoutCode(c)
+				}
+				c.queueError(status.Errorf(code, "the request did not arrive within %v", config.BodyTimeout))
 			}
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/transport/rawsocket"
@@ -49,9 +50,11 @@ type Config struct {
 	// Reserve admits a request by its prefix, before its body is buffered. It must refuse a compressed one.
 	Reserve func(call *Call, messageBytes int, isCompressed bool) (Reservation, error)
 	// BodyTimeout bounds the time from then until the body has arrived.
-	BodyTimeout      time.Duration
-	MaxResponseBytes int
-	Interceptor      grpc.UnaryServerInterceptor
+	BodyTimeout time.Duration
+	// GetBodyTimeoutCode returns the code of a call that exceeds BodyTimeout. If it is nil, the code is UNAVAILABLE.
+	GetBodyTimeoutCode func(call *Call) codes.Code
+	MaxResponseBytes   int
+	Interceptor        grpc.UnaryServerInterceptor
 	// InlineHandlers is keyed by the full name of a registered method.
 	InlineHandlers map[string]InlineHandler
 	// A client is asked to reconnect after about MaxConnectionAge, or after about MaxBusyConnectionAge if it has

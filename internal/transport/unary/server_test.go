@@ -109,13 +109,17 @@ func TestCallRunsAfterItsFirstMessageWithoutTheEndOfTheStream(t *testing.T) {
 }
 
 func TestStalledRequestLosesItsReservation(t *testing.T) {
-	server := startServer(t, Config{BodyTimeout: 10 * time.Millisecond}, nil)
-	client := connectFrameClient(t, server.address)
-	client.queueHeaders(1, echoMethod)
-	require.NoError(t, client.WriteData(1, false, append(makePrefix(1<<20), 1, 2, 3)))
-	client.flushFrames()
-	assert.Equal(t, "14", client.waitForStatus())
-	assert.True(t, server.hasNoReservation())
+	for expectedStatus, getCode := range map[string]func(*Call) codes.Code{
+		"14": nil, "8": func(*Call) codes.Code { return codes.ResourceExhausted },
+	} {
+		server := startServer(t, Config{BodyTimeout: 10 * time.Millisecond, GetBodyTimeoutCode: getCode}, nil)
+		client := connectFrameClient(t, server.address)
+		client.queueHeaders(1, echoMethod)
+		require.NoError(t, client.WriteData(1, false, append(makePrefix(1<<20), 1, 2, 3)))
+		client.flushFrames()
+		assert.Equal(t, expectedStatus, client.waitForStatus())
+		assert.True(t, server.hasNoReservation())
+	}
 }
 
 func TestResetCallsCountTowardsTheLimitUntilTheirHandlersReturn(t *testing.T) {

@@ -1,6 +1,7 @@
 // Command go checks a cluster with the unmodified Milvus Go client: go ADDRESS COLLECTION. It repeats a step of
 // writes and checked reads until its standard input closes, and prints a line after each step.
-// With the first argument write-commands, it runs the writes of its standard input instead.
+// With the first argument write-commands, it runs the writes of its standard input instead, and with keyed-writes,
+// those of runKeyedWrites.
 package main
 
 import (
@@ -142,8 +143,12 @@ func runWithTimeout(step func(context.Context)) {
 }
 
 func main() {
-	if os.Args[1] == "write-commands" {
+	switch os.Args[1] {
+	case "write-commands":
 		runWriteCommands(os.Args[2], os.Args[3])
+		return
+	case "keyed-writes":
+		runKeyedWrites(os.Args[2], os.Args[3])
 		return
 	}
 	input, closeInput := context.WithCancel(context.Background())
