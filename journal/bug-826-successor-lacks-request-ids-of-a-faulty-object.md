@@ -1,4 +1,4 @@
-# BUG-826: a new owner lacks the request IDs in a lost or corrupt object (open)
+# BUG-826: a new owner lacks the request IDs in a lost or corrupt object
 
 **Finder.** A developer (a model), as the remainder of BUG-825.
 
@@ -8,8 +8,20 @@
 
 **Failed attempt.** The recovery failed on a corrupt archive, so that the owner refused what it could not deduplicate. The owner cannot distinguish a keyed first attempt from a resend,
 so that stops every keyed write to the log: `TestCorruptArchiveDoesNotStopResendableWrites` timed out on an ID of an intact archive. It also misses a lost archive, which looks like an expired one.
-A second stored copy of each ID was not tried.
 
-**Test.** `TestKnownBugSuccessorForgetsTheRequestIDsOfACorruptObject` is an expected failure for an archive and for a chunk.
+**Fix.** The leader writes each archive twice, so one lost or corrupt archive costs nothing. If IDs are still missing, the owner refuses a resendable request whose ID it does not find, and each such lookup.
+The failed attempt had refused known IDs too, and without an end. Now the owner reads the faulty objects again twice a second, and the refusal ends with their return, or after the resend window.
 
-**Cost.** None, since nothing changed.
+| Question | Choice | Why |
+| --- | --- | --- |
+| Where is the copy? | `trim/request-copies/` | `seguectl check` of d58eb88 decodes everything under `shadows/` as a record. |
+| How is the refusal sent? | A new outcome | A proxy of d58eb88 takes `BACKPRESSURE` in a lookup for "not logged", and repeats `NOT_OWNER` for 15 s. It treats an unknown outcome as a final refusal. |
+| How does the next owner learn of a lost chunk? | The chunk is not trimmed for 5 minutes | An archive cannot state a gap. A reserved ID could, but an idle log keeps its archives, and would refuse after every takeover. For that reason the owner also deletes a corrupt archive after the window. |
+| Is a missing archive a loss? | Not if its copy is missing too | A counter of the expired range would tell, but a leader of d58eb88 deletes archives without raising it. Each upgrade would then begin with 5 minutes of refusals. |
+| A second copy of each chunk's IDs? | No | It needs a PUT before each acknowledgement. A checkpoint already covers all but the last 256 chunks of each term. |
+
+**Tests.** `lost_ids_test.go` replaces the expected failure. It covers either copy of an archive, the refusal and its end, a restored object, and a trim and a second takeover during the refusal.
+
+**Cost.** Counted from the code: one more LIST, PUT and DELETE per trim, and one more LIST and GET per takeover, each beside an existing request except the GET. None per write.
+
+**What remains.** The loss of both copies, and of the one copy that a leader of d58eb88 writes. The requests of a chunk that a repair has replaced with a fence count as new.

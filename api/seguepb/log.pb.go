@@ -36,6 +36,9 @@ const (
 	AppendOutcome_APPEND_OUTCOME_INVALID               AppendOutcome = 6
 	// AppendIf: a key may have been written since the token. The write needs a new token.
 	AppendOutcome_APPEND_OUTCOME_CONFLICT AppendOutcome = 7
+	// An earlier attempt may be in a chunk or request archive that is lost or corrupt. The release d58eb88 treats it,
+	// like every unknown outcome value, as a final refusal.
+	AppendOutcome_APPEND_OUTCOME_REQUEST_IDS_LOST AppendOutcome = 9
 )
 
 // Enum value maps for AppendOutcome.
@@ -49,6 +52,7 @@ var (
 		5: "APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED",
 		6: "APPEND_OUTCOME_INVALID",
 		7: "APPEND_OUTCOME_CONFLICT",
+		9: "APPEND_OUTCOME_REQUEST_IDS_LOST",
 	}
 	AppendOutcome_value = map[string]int32{
 		"APPEND_OUTCOME_UNSPECIFIED":           0,
@@ -59,6 +63,7 @@ var (
 		"APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED": 5,
 		"APPEND_OUTCOME_INVALID":               6,
 		"APPEND_OUTCOME_CONFLICT":              7,
+		"APPEND_OUTCOME_REQUEST_IDS_LOST":      9,
 	}
 )
 
@@ -1950,7 +1955,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x14\n" +
 	"\x05apply\x18\x02 \x01(\bR\x05apply\"<\n" +
 	"\x11RepairLogResponse\x12'\n" +
-	"\adamages\x18\x01 \x03(\v2\r.segue.DamageR\adamages*\x99\x02\n" +
+	"\adamages\x18\x01 \x03(\v2\r.segue.DamageR\adamages*\xbe\x02\n" +
 	"\rAppendOutcome\x12\x1e\n" +
 	"\x1aAPPEND_OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15APPEND_OUTCOME_LOGGED\x10\x01\x12\x1c\n" +
@@ -1959,7 +1964,8 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"!APPEND_OUTCOME_COLLECTION_DROPPED\x10\x04\x12(\n" +
 	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
 	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
-	"\x17APPEND_OUTCOME_CONFLICT\x10\a\"\x04\b\b\x10\b2\xd9\x06\n" +
+	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12#\n" +
+	"\x1fAPPEND_OUTCOME_REQUEST_IDS_LOST\x10\t\"\x04\b\b\x10\b2\xd9\x06\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x12F\n" +

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,14 @@ func formatArchivePrefix(log uint32) string { return fmt.Sprintf("trim/requests/
 // formatArchiveKey names an archive by its end, so the trim point and each archive lead to the one before.
 func formatArchiveKey(log uint32, end uint64) string {
 	return fmt.Sprintf("%s%016d", formatArchivePrefix(log), end)
+}
+
+// formatArchiveCopyPrefix is outside catalog.ShadowsPrefix, where the release d58eb88 expects only records.
+func formatArchiveCopyPrefix(log uint32) string { return fmt.Sprintf("trim/request-copies/%d/", log) }
+
+// listArchiveKeys returns the key of an archive, and that of its copy.
+func listArchiveKeys(log uint32, end uint64) []string {
+	return []string{formatArchiveKey(log, end), fmt.Sprintf("%s%016d", formatArchiveCopyPrefix(log), end)}
 }
 
 // RequestIDSource is the part of Client that a RequestArchiver uses.
@@ -69,18 +78,15 @@ func (a *RequestArchiver) ArchiveRequests(ctx context.Context, trimPoint, end ui
 	}
 	for from < end {
 		archiveEnd := min(end, from+maxArchiveChunkCount)
-		archive, hasFault, err := a.bucket.readRequestIDs(ctx, from, archiveEnd)
-		if hasFault {
+		archive, faultySequences, err := a.bucket.readRequestIDs(ctx, from, archiveEnd)
+		if len(faultySequences) > 0 {
 			err = a.completeArchive(ctx, archive, end)
+		}
+		if err == nil {
+			err = a.bucket.createArchive(ctx, archive, archiveEnd)
 		}
 		if err != nil {
 			return err
-		}
-		key := formatArchiveKey(a.bucket.log, archiveEnd)
-		err = objstore.Create(ctx, a.bucket.store, key, chunk.EncodeRequestArchive(archive), nil)
-		// If the key exists, an earlier attempt or leader has archived every chunk below archiveEnd.
-		if err != nil && !errors.Is(err, objstore.ErrPreconditionFailed) {
-			return fmt.Errorf("create %s: %w", key, err)
 		}
 		from, a.archivedEnd = archiveEnd, archiveEnd
 	}
@@ -119,7 +125,7 @@ func (a *RequestArchiver) deleteExpiredArchives(ctx context.Context) error {
 		if time.Since(listedTime) < ResendWindow {
 			continue
 		}
-		if err := objstore.Delete(ctx, a.bucket.store, formatArchiveKey(a.bucket.log, end)); err != nil {
+		if err := a.bucket.deleteArchive(ctx, end); err != nil {
 			return err
 		}
 		delete(a.listedTimes, end)
@@ -127,14 +133,55 @@ func (a *RequestArchiver) deleteExpiredArchives(ctx context.Context) error {
 	return nil
 }
 
+// createArchive stores archive and its copy.
+func (b bucketLog) createArchive(ctx context.Context, archive *chunk.RequestArchive, end uint64) error {
+	keys, object := listArchiveKeys(b.log, end), chunk.EncodeRequestArchive(archive)
+	return runParallel(ctx, len(keys), func(ctx context.Context, index int) error {
+		err := objstore.Create(ctx, b.store, keys[index], object, nil)
+		// If the key exists, an earlier attempt or leader has archived every chunk below end.
+		if err != nil && !errors.Is(err, objstore.ErrPreconditionFailed) {
+			return fmt.Errorf("create %s: %w", keys[index], err)
+		}
+		return nil
+	})
+}
+
+func (b bucketLog) deleteArchive(ctx context.Context, end uint64) error {
+	keys := listArchiveKeys(b.log, end)
+	return runParallel(ctx, len(keys), func(ctx context.Context, index int) error {
+		return objstore.Delete(ctx, b.store, keys[index])
+	})
+}
+
+// listArchiveEnds returns, in ascending order, the end of each archive of which either copy is listed.
 func (b bucketLog) listArchiveEnds(ctx context.Context) (ends []uint64, err error) {
-	objects, err := objstore.List(ctx, b.store, formatArchivePrefix(b.log), "", listPageSize)
-	for _, object := range objects {
+	prefixes := []string{formatArchivePrefix(b.log), formatArchiveCopyPrefix(b.log)}
+	listings := make([][]objstore.ObjectInfo, len(prefixes))
+	err = runParallel(ctx, len(prefixes), func(ctx context.Context, index int) (err error) {
+		listings[index], err = objstore.List(ctx, b.store, prefixes[index], "", listPageSize)
+		return err
+	})
+	for _, object := range slices.Concat(listings...) {
 		if end, err := catalog.ParseChunkKey(object.Key); err == nil {
 			ends = append(ends, end)
 		}
 	}
-	return ends, err
+	slices.Sort(ends)
+	return slices.Compact(ends), err
+}
+
+// readEitherArchive returns the first intact copy of an archive. Without one, isCorrupt is false if both are absent,
+// as they are after their expiry.
+func (b bucketLog) readEitherArchive(
+	ctx context.Context, end uint64,
+) (archive *chunk.RequestArchive, isCorrupt bool, err error) {
+	for _, key := range listArchiveKeys(b.log, end) {
+		if archive, err = b.readArchive(ctx, key); !catalog.IsUnreadable(err) {
+			return archive, false, err
+		}
+		isCorrupt = isCorrupt || errors.Is(err, format.ErrCorrupt)
+	}
+	return nil, isCorrupt, nil
 }
 
 func (b bucketLog) readArchive(ctx context.Context, key string) (*chunk.RequestArchive, error) {
@@ -148,7 +195,7 @@ func (b bucketLog) readArchive(ctx context.Context, key string) (*chunk.RequestA
 // FindCorruptArchives returns, by key, the error of each corrupt request archive and checkpoint of a log.
 func FindCorruptArchives(ctx context.Context, store objstore.Store, log uint32) (map[string]error, error) {
 	bucket, faults := bucketLog{store, catalog.New(store), log}, map[string]error{}
-	for _, prefix := range []string{formatArchivePrefix(log), formatCheckpointPrefix(log)} {
+	for _, prefix := range []string{formatArchivePrefix(log), formatArchiveCopyPrefix(log), formatCheckpointPrefix(log)} {
 		objects, err := objstore.List(ctx, store, prefix, "", 0)
 		if err != nil {
 			return nil, err
@@ -170,8 +217,10 @@ func FindCorruptArchives(ctx context.Context, store objstore.Store, log uint32) 
 	return faults, nil
 }
 
-// readRequestIDs reads the indexes of the chunks in [from, end). An absent or faulty chunk yields no ID, and sets hasFault.
-func (b bucketLog) readRequestIDs(ctx context.Context, from, end uint64) (_ *chunk.RequestArchive, hasFault bool, _ error) {
+// readRequestIDs reads the indexes of the chunks in [from, end). An absent or faulty chunk yields no ID.
+func (b bucketLog) readRequestIDs(
+	ctx context.Context, from, end uint64,
+) (_ *chunk.RequestArchive, faultySequences []uint64, _ error) {
 	// The chunk at end, if it exists, confirms the last one.
 	indexes := make([]*chunk.Index, end-from+1)
 	group, ctx := errgroup.WithContext(ctx)
@@ -183,15 +232,15 @@ func (b bucketLog) readRequestIDs(ctx context.Context, from, end uint64) (_ *chu
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	archive := &chunk.RequestArchive{Log: b.log, FirstSequence: from, RequestIDs: make([][]chunk.RequestID, end-from)}
 	for offset, index := range indexes[:end-from] {
 		if index != nil && checkSuccessor(index, indexes[offset+1]) == nil {
 			archive.RequestIDs[offset] = index.RequestIDs
 		} else {
-			hasFault = true
+			faultySequences = append(faultySequences, from+uint64(offset))
 		}
 	}
-	return archive, hasFault, nil
+	return archive, faultySequences, nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -76,23 +75,4 @@ func TestUnreachableOwnerDelaysOnlyTheTrimOfAFaultyChunkForTheResendWindow(t *te
 			require.NoError(c, archiver.ArchiveRequests(c.ctx, sequence, sequence+1))
 		}
 	})
-}
-
-func TestKnownBugSuccessorForgetsTheRequestIDsOfACorruptObject(t *testing.T) {
-	for expected, key := range map[uint64]string{3: formatArchiveKey(testLog, 4), 5: formatTestKey(5)} {
-		runCluster(t, func(c *testCluster) {
-			owner := c.startOwner("a", Limits{})
-			c.appendNumberedRequests(8)
-			c.archiveAndTrim(firstSequence, 4)
-			c.replaceObject(key, []byte("corrupt"))
-			owner.kill()
-			c.startOwnerOfShards("b", Limits{}, makeShard(testCollection, 8))
-			sequence, err := c.resendRequest(expected)
-			var violation error
-			if err == nil && sequence != expected {
-				violation = fmt.Errorf("with %s corrupt, the request at sequence %d is logged again at %d", key, expected, sequence)
-			}
-			knownbug.ExpectFailure(c, "BUG-826", violation)
-		})
-	}
 }

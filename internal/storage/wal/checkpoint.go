@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,8 +51,10 @@ func (t *term) addToCheckpoint(index *chunk.Index) {
 }
 
 // readCheckpoints returns, in ascending order, the request IDs of the chunks in [from, end). checkpointChunkCount
-// divides end. It reads the chunks of each checkpoint that is absent or corrupt.
-func (b bucketLog) readCheckpoints(ctx context.Context, from, end uint64) ([]*chunk.RequestArchive, error) {
+// divides end. It reads the chunks of each checkpoint that is absent or corrupt, and also returns the faulty ones.
+func (b bucketLog) readCheckpoints(
+	ctx context.Context, from, end uint64,
+) (_ []*chunk.RequestArchive, faultySequences []uint64, _ error) {
 	firstNumber := from / checkpointChunkCount
 	checkpoints := make([]*chunk.RequestArchive, end/checkpointChunkCount-firstNumber)
 	getEnd := func(index int) uint64 { return (firstNumber + uint64(index) + 1) * checkpointChunkCount }
@@ -60,19 +63,21 @@ func (b bucketLog) readCheckpoints(ctx context.Context, from, end uint64) ([]*ch
 		return ignoreDamage(err)
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	faults := make([][]uint64, len(checkpoints))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxMissingCheckpointReads)
 	for index := range checkpoints {
 		group.Go(func() (err error) {
 			if end := getEnd(index); checkpoints[index] == nil {
-				checkpoints[index], _, err = b.readRequestIDs(ctx, max(from, end-checkpointChunkCount), end)
+				checkpoints[index], faults[index], err = b.readRequestIDs(ctx, max(from, end-checkpointChunkCount), end)
 			}
 			return err
 		})
 	}
-	return checkpoints, group.Wait()
+	err = group.Wait()
+	return checkpoints, slices.Concat(faults...), err
 }
 
 // deleteTrimmedObjects deletes the listed checkpoints and span counters whose chunks are all below end.

@@ -3,7 +3,6 @@ package wal
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
-	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
 )
 
@@ -48,7 +46,7 @@ func (t *term) waitForRequestIDs(ctx context.Context, request *seguepb.AppendReq
 // request, so it ends early only with the term.
 func (t *term) recoverRequestIDs() {
 	checkpointEnd := t.fenceSequence - t.fenceSequence%checkpointChunkCount
-	loader := &resendWindowLoader{term: t, end: checkpointEnd}
+	loader := &resendWindowLoader{term: t, end: checkpointEnd, isArchiveRead: map[uint64]bool{firstSequence: true}}
 	var checkpoints sync.WaitGroup
 	checkpoints.Go(func() { t.retryRecoveryStep(loader.loadCheckpoints) })
 	// A resend of a request that the predecessor has not acknowledged needs a stored end too.
@@ -64,11 +62,14 @@ func (t *term) recoverRequestIDs() {
 	if t.ctx.Err() != nil {
 		return
 	}
-	slices.SortFunc(loader.chunks, func(left, right chunkRequests) int { return cmp.Compare(left.sequence, right.sequence) })
-	t.mutex.Lock()
-	t.requests.chunks = append(loader.chunks, t.requests.chunks...)
-	t.mutex.Unlock()
+	isComplete := loader.publishChunks()
+	if isComplete {
+		close(t.resendWindowComplete)
+	}
 	close(t.resendWindowLoaded)
+	if !isComplete {
+		loader.waitForLostRequestIDs()
+	}
 }
 
 // retryRecoveryStep returns false if the term ends before step succeeds.
@@ -95,6 +96,31 @@ type resendWindowLoader struct {
 	trimPoint    uint64
 	chunks       []chunkRequests
 	requestCount int
+	// isArchiveRead has, by end, the archives that need no further read. archivedEnd is the highest intact one's end.
+	isArchiveRead map[uint64]bool
+	archivedEnd   uint64
+	// previousEnds has the first sequence of each loaded archive.
+	previousEnds []uint64
+	// faultySequences and corruptArchiveEnds have the objects whose IDs it could not read.
+	faultySequences, corruptArchiveEnds []uint64
+}
+
+// publishChunks passes the loaded chunks to the table's eviction, and reports whether no ID is lost.
+func (l *resendWindowLoader) publishChunks() (isComplete bool) {
+	// A trim archives its chunks in ascending order, before it raises the trim point, which can be outdated.
+	l.faultySequences = slices.DeleteFunc(l.faultySequences, func(sequence uint64) bool {
+		return sequence < max(l.trimPoint, l.archivedEnd)
+	})
+	slices.Sort(l.faultySequences)
+	slices.SortFunc(l.chunks, func(left, right chunkRequests) int { return cmp.Compare(left.sequence, right.sequence) })
+	t := l.term
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(l.chunks) > 0 {
+		t.requests.chunks, l.chunks = append(l.chunks, t.requests.chunks...), nil
+	}
+	t.lostSequences = slices.Clone(l.faultySequences)
+	return len(l.faultySequences)+len(l.corruptArchiveEnds) == 0
 }
 
 // loadCheckpoints loads the untrimmed chunks below l.end, from the newest to the oldest.
@@ -107,13 +133,14 @@ func (l *resendWindowLoader) loadCheckpoints() error {
 			return err
 		}
 		from := max(trimPoint, windowStart, l.end-min(l.end, readConcurrency*checkpointChunkCount))
-		checkpoints, err := t.bucket.readCheckpoints(t.ctx, from, l.end)
+		checkpoints, faultySequences, err := t.bucket.readCheckpoints(t.ctx, from, l.end)
 		if err != nil {
 			return err
 		}
 		for _, checkpoint := range checkpoints {
 			l.indexArchive(checkpoint)
 		}
+		l.faultySequences = append(l.faultySequences, faultySequences...)
 		l.end = from - from%checkpointChunkCount
 	}
 	return nil
@@ -129,11 +156,12 @@ func (l *resendWindowLoader) loadRemainingChunks(from uint64) (err error) {
 	if from = max(from, l.trimPoint); err != nil || from >= end {
 		return err
 	}
-	archive, _, err := t.bucket.readRequestIDs(t.ctx, from, end)
+	archive, faultySequences, err := t.bucket.readRequestIDs(t.ctx, from, end)
 	if err != nil {
 		return err
 	}
 	l.indexArchive(archive)
+	l.faultySequences = append(l.faultySequences, faultySequences...)
 	l.trimPoint, err = t.bucket.readTrimPoint(t.ctx)
 	return err
 }
@@ -145,42 +173,45 @@ func (l *resendWindowLoader) loadArchives() error {
 	if err != nil {
 		return err
 	}
-	ends = append(ends, l.trimPoint)
-	isRead := map[uint64]bool{firstSequence: true}
+	ends = slices.Concat(ends, l.corruptArchiveEnds, []uint64{l.trimPoint})
+	for _, end := range l.corruptArchiveEnds {
+		delete(l.isArchiveRead, end)
+	}
 	for {
-		ends = slices.DeleteFunc(ends, func(end uint64) bool { return isRead[end] })
+		ends = slices.DeleteFunc(append(ends, l.previousEnds...), func(end uint64) bool { return l.isArchiveRead[end] })
 		if len(ends) == 0 {
 			return nil
 		}
 		slices.Sort(ends)
 		ends = slices.Compact(ends)
-		archives, err := l.readArchives(ends)
-		if err != nil {
+		if err := l.loadArchiveBatch(ends); err != nil {
 			return err
-		}
-		for _, end := range ends {
-			isRead[end] = true
-		}
-		for _, archive := range slices.Backward(archives) {
-			l.indexArchive(archive)
-			ends = append(ends, archive.FirstSequence)
 		}
 	}
 }
 
-// readArchives omits the archives that are absent or corrupt.
-func (l *resendWindowLoader) readArchives(ends []uint64) ([]*chunk.RequestArchive, error) {
+// loadArchiveBatch loads the archives with the ascending ends.
+func (l *resendWindowLoader) loadArchiveBatch(ends []uint64) error {
 	t := l.term
-	archives := make([]*chunk.RequestArchive, len(ends))
+	archives, areCorrupt := make([]*chunk.RequestArchive, len(ends)), make([]bool, len(ends))
 	err := runParallel(t.ctx, len(ends), func(ctx context.Context, index int) (err error) {
-		key := formatArchiveKey(t.bucket.log, ends[index])
-		archives[index], err = t.bucket.readArchive(ctx, key)
-		if errors.Is(err, format.ErrCorrupt) {
-			t.logger.Error("the resends of a corrupt archive's requests cannot be recognized", "key", key, "error", err)
-		}
-		return ignoreDamage(err)
+		archives[index], areCorrupt[index], err = t.bucket.readEitherArchive(ctx, ends[index])
+		return err
 	})
-	return slices.DeleteFunc(archives, func(archive *chunk.RequestArchive) bool { return archive == nil }), err
+	if err != nil {
+		return err
+	}
+	for index, end := range slices.Backward(ends) {
+		l.isArchiveRead[end] = true
+		l.corruptArchiveEnds = slices.DeleteFunc(l.corruptArchiveEnds, func(other uint64) bool { return other == end })
+		if areCorrupt[index] {
+			l.corruptArchiveEnds = append(l.corruptArchiveEnds, end)
+		} else if archive := archives[index]; archive != nil {
+			l.indexArchive(archive)
+			l.archivedEnd, l.previousEnds = max(l.archivedEnd, end), append(l.previousEnds, archive.FirstSequence)
+		}
+	}
+	return nil
 }
 
 // indexArchive holds term.mutex for one chunk at a time, so reads and new writes continue.

@@ -69,7 +69,7 @@ func TestSuccessorRecognizesTheResendsOfTrimmedAndUntrimmedChunks(t *testing.T) 
 type unlistedArchiveStore struct{ objstore.Store }
 
 func (s unlistedArchiveStore) List(ctx context.Context, prefix, after string, limit int) ([]objstore.ObjectInfo, error) {
-	if prefix == formatArchivePrefix(testLog) {
+	if prefix == formatArchivePrefix(testLog) || prefix == formatArchiveCopyPrefix(testLog) {
 		return nil, nil
 	}
 	return s.Store.List(ctx, prefix, after, limit)

@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -28,6 +29,13 @@ func (s *Server) GetRequestIDs(ctx context.Context, request *seguepb.LogRange) (
 	}
 	archive := &chunk.RequestArchive{Log: log, FirstSequence: from, RequestIDs: make([][]chunk.RequestID, end-from)}
 	term.mutex.Lock()
+	if index, _ := slices.BinarySearch(term.lostSequences, from); index < len(term.lostSequences) {
+		// An archive cannot state that it is incomplete, so the chunk must stay while its requests can be resent.
+		if sequence := term.lostSequences[index]; sequence < end {
+			term.mutex.Unlock()
+			return nil, newUnavailableError(log, fmt.Sprintf("the request IDs of chunk %d are lost", sequence))
+		}
+	}
 	for _, requests := range term.requests.chunks {
 		// A recovery can add a sequence twice, once without IDs.
 		if requests.sequence >= from && requests.sequence < end && len(requests.ids) > 0 {

@@ -37,6 +37,9 @@ var (
 	ErrCollectionDropped = fmt.Errorf("%w: collection is dropped or has another name", ErrNotLogged)
 	// ErrInvalidRecords is an ErrNotLogged: the records are malformed or exceed a limit.
 	ErrInvalidRecords = fmt.Errorf("%w: invalid records", ErrNotLogged)
+	// ErrRequestIDsLost is an ErrNotLogged: the owner cannot tell whether the request is a resend.
+	ErrRequestIDsLost = fmt.Errorf("%w: a chunk or archive with the IDs of earlier requests is lost or corrupt, so "+
+		"writes that may be resends are refused for up to %s; `seguectl check` names it", ErrNotLogged, ResendWindow)
 	// ErrOutcomeUnknown reports that the records of an Append are logged once or not at all.
 	ErrOutcomeUnknown = errors.New("write outcome is unknown")
 	// ErrTrimmed matches every TrimmedError.

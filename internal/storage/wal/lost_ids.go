@@ -1,0 +1,95 @@
+package wal
+
+import (
+	"context"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format/chunk"
+)
+
+// A chunk without a checkpoint, or both copies of an archive, can be unreadable at a takeover. A resend of one of their
+// requests then looks like a first attempt, so the term refuses both until it has the IDs or they have expired.
+
+// lostIDsReloadInterval is below recoveryWaitTimeout, so a write that follows a repair is not refused.
+const lostIDsReloadInterval = 500 * time.Millisecond
+
+// mayRepeatLostRequest reports whether request must be refused because the table lacks IDs. It follows
+// waitForRequestIDs.
+func (t *term) mayRepeatLostRequest(ctx context.Context, request *seguepb.AppendIfRequest) bool {
+	if !request.Append.Retry || syncutil.IsClosed(t.resendWindowComplete) || t.isDecidedWithoutLostIDs(ctx, request) {
+		return false
+	}
+	syncutil.SleepOrWake(ctx, recoveryWaitTimeout, t.resendWindowComplete)
+	return !syncutil.IsClosed(t.resendWindowComplete)
+}
+
+func (t *term) isDecidedWithoutLostIDs(ctx context.Context, request *seguepb.AppendIfRequest) bool {
+	// A sole sender's earlier attempts follow its seen sequence, and admission refuses one below the table's start.
+	if _, hasSingleSender := findNumericHeader(ctx, singleSenderHeader); hasSingleSender {
+		return true
+	}
+	// A request with this prefix and a delivery notice can hide a lost one without a notice.
+	if _, isUndeliveredLookup := findNumericHeader(ctx, undeliveredHeader); isUndeliveredLookup {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, isLogged := t.requests.findRequest(chunk.RequestID(request.Append.RequestId), request.MatchesIdPrefix)
+	return isLogged || request.Append.SeenSequence < t.requests.start
+}
+
+// waitForLostRequestIDs closes resendWindowComplete when the damage is repaired or older than ResendWindow.
+func (l *resendWindowLoader) waitForLostRequestIDs() {
+	t := l.term
+	t.logger.Error("refusing writes that may be resends, because request IDs are lost", "duration", ResendWindow,
+		"chunks", l.faultySequences[:min(len(l.faultySequences), 8)], "archive_ends", l.corruptArchiveEnds)
+	expiry := t.config.Clock() + ResendWindow
+	for isComplete := false; !isComplete; {
+		if !syncutil.Sleep(t.ctx, lostIDsReloadInterval) {
+			return
+		}
+		if t.config.Clock() >= expiry {
+			l.discardLostObjects()
+		} else if l.reloadLostObjects() != nil {
+			continue
+		}
+		isComplete = l.publishChunks()
+	}
+	t.logger.Info("accepting writes that may be resends")
+	close(t.resendWindowComplete)
+}
+
+// reloadLostObjects finds the chunks that have been restored, repaired or archived, and the restored archives.
+func (l *resendWindowLoader) reloadLostObjects() (err error) {
+	t := l.term
+	if l.trimPoint, err = t.bucket.readTrimPoint(t.ctx); err != nil {
+		return err
+	}
+	if err := l.loadArchives(); err != nil {
+		return err
+	}
+	for ; len(l.faultySequences) > 0; l.faultySequences = l.faultySequences[1:] {
+		archive, faultySequences, err := t.bucket.readRequestIDs(t.ctx, l.faultySequences[0], l.faultySequences[0]+1)
+		if err != nil || len(faultySequences) > 0 {
+			return err
+		}
+		l.indexArchive(archive)
+	}
+	return nil
+}
+
+// discardLostObjects deletes the corrupt archives. Only a trim deletes them otherwise, so an idle log would refuse
+// writes again after each takeover.
+func (l *resendWindowLoader) discardLostObjects() {
+	t := l.term
+	ctx, cancel := context.WithTimeout(t.ctx, recoveryTimeout)
+	defer cancel()
+	for _, end := range l.corruptArchiveEnds {
+		if err := t.bucket.deleteArchive(ctx, end); err != nil {
+			t.logger.Warn("could not delete a corrupt request archive", "end", end, "error", err)
+		}
+	}
+	l.faultySequences, l.corruptArchiveEnds = nil, nil
+}
