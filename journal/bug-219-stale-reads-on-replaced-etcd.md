@@ -19,7 +19,7 @@ owner that has read the new cluster record also [ignores the old etcd](bug-304-r
 after 2.5 s without an answer. The leader's limit is 3.5 s. Both precede the end of a claim, which takes 4 s (`TestALeaderThatAnswersNoProbeIsSilent`, `TestLeaderMayBeSupersededBeforeAClaimCanSucceed`).
 The 2.5 s count from the start of the probe, because a paused owner reads an old response when it resumes (`TestALateResponseOfTheLeaderIsNoContact`). The overlap was not reproduced on a cluster.
 
-**What remains has no fix** while reads must continue in a bucket outage of any length, and etcd may be replaced at any time. Let a zone hold etcd and every coordinator that
+**That left a case without a fix** while reads must continue in a bucket outage of any length, and etcd may be replaced at any time. Let a zone hold etcd and every coordinator that
 its leader has seen in the minute before it lost the bucket.
 
 | Execution | Events | Required |
@@ -29,9 +29,9 @@ its leader has seen in the minute before it lost the bucket.
 | C | The zone is cut off, and the operator acts as in B. | One side refuses. |
 
 In C, the zone receives exactly the messages of A, and the new nodes those of B. So both answer, and a read is stale. A time limit on A would break its promise.
-Only the operator can exclude C, by stopping the old etcd first. `TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd` shows C.
+Only the operator can exclude C, by stopping the old etcd first.
 
-Two designs exclude C by giving up A or B. Neither was built, because each breaks a released promise under a single ordinary fault.
+Two designs exclude C by giving up A or B. Each breaks a released promise, so neither was built at first. The second was [built later](#a-new-etcd-waits-for-the-log-owners).
 
 | Design | What breaks |
 | --- | --- |
@@ -40,6 +40,30 @@ Two designs exclude C by giving up A or B. Neither was built, because each break
 
 Two further signals do not separate the executions either. A claim could call the old nodes, but they are as silent in C as in B. The leader could count the loss of a node of any role, but in C the zone
 can hold every old node. That rule would also stop all reads when any node crashes in a bucket outage.
+
+## A new etcd waits for the log owners
+
+A wrong answer is worse than a step for an operator who is replacing etcd anyway, so execution B now needs one. The same change keeps a node with a wrong, empty etcd from taking over a stopped cluster.
+
+**Design.** A term renews its lease through etcd only while `bucket-names/~log-owners` lists its process. A claim succeeds only when that list is empty. An owner writes its entry and then reads the claim, and a claimant
+writes its claim and then reads the list, so one sees the other. An owner that does not reject a claim stops those renewals and removes itself. No further wait is needed, since a successor outlasts the lease anyway.
+
+| Question | Choice | Rejected, by reasoning |
+| --- | --- | --- |
+| What is listed? | One process per log. A successor replaces it after it has changed the ownership key, which ends that process's renewals. | Every log node. The entry of a crashed one would stay, and block a replacement months later. |
+| Can a deposed owner overwrite its successor? | No: it probes for a later fence between the read and the swap. | Ordering by the fence's sequence fails after a restore, where the list can be newer than the log. |
+| Where? | Below `bucket-names/`, which the procedure for a move already omits. | A field of the cluster record would be atomic with the claim. But each takeover would change every directive, and each moved bucket would wait for its former owners. |
+| What proves that a silent owner has ended? | Another process with its ID holds its cache directory's lock, or its port in the same boot and network namespace. | The ID alone: a replacement in another zone has it too. The directory alone: an emptied cache would need an operator. A closed port: a firewall resets connections. |
+| How does an operator declare it? | `seguectl node declare-dead`, only during a claim | A server flag stays in the configuration, and declares every later owner dead. |
+
+A drained node removes its entries. Any other stop keeps them, which is what protects a stopped cluster. `segue-dev up` declares the nodes without a process dead, since it knows that.
+
+**Tests.** `TestNewEtcdWaitsForASilentLogOwnerUntilItAnswersOrIsDeclaredDead` and `TestStoppedClusterAdoptsANewEtcdOnlyWhenItsLogOwnerRestarts` run real processes. `logowners_test.go` has the orders of
+the swaps, and `TestKeyRenewsTheLeaseOnlyOfARecordedOwner` the lease. They replace an expected failure that asked the cut-off leader to notice the new etcd, which the table above shows to be impossible.
+
+**Cost.** Counted from the code: three or four GETs and one PUT per takeover, beside it and not before it. Until they end, only the bucket renews the lease. One GET in the exit of a drained log node.
+
+**What remains.** A false declaration, a clone of a disk, the loss of the list, a node of d58eb88, which neither lists itself nor waits, and a restored etcd, which keeps its ID and so makes no claim.
 
 ## Follow-up: BUG-655
 
@@ -53,3 +77,6 @@ The same holds for a standby that crashes during the outage, or in the minute be
 
 **A failed attempt.** A coordinator that had joined in the last minute cleared the next loss. Reads then continued after an early replacement, but the owners also renewed their leases while the lost
 coordinator led on a new etcd, which permits stale Strong reads. `TestAddedCoordinatorDoesNotReplaceOneThatIsLostLater` failed with it. That test and the expected failure above differ only in a write that the leader cannot see.
+
+**The guard stays after the list of owners.** Deleting `superseded.go` would close BUG-655, but three cases have no other protection. An owner of d58eb88 is not listed, and relies on the leader's flag.
+A claimant of d58eb88 does not read the list. A restored etcd makes no claim. The first two end with the support of d58eb88; the third needs an ID that a restore changes.

@@ -37,5 +37,5 @@ Details that a first draft got wrong or left open:
 ## Cost
 
 A restart of every node on an empty etcd takes 4 s longer, `segue-dev down` and `up` included. Each coordinator reads
-one more small object per second. A cluster that is silent for 4 s can lose its bucket; its nodes then exit, and the
-epochs and log fences keep the data consistent.
+one more small object per second. A cluster that was silent for 4 s could lose its bucket, until a claim also
+[waited for the log owners](bug-219-stale-reads-on-replaced-etcd.md#a-new-etcd-waits-for-the-log-owners).

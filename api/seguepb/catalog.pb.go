@@ -1623,6 +1623,113 @@ func (x *RecordedCall) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+// The processes that may renew a log's lease through the etcd in ClusterRecord.etcd_id.
+type LogOwners struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *RecordHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// By log.
+	Owners        map[uint32]*LogOwner `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogOwners) Reset() {
+	*x = LogOwners{}
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogOwners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogOwners) ProtoMessage() {}
+
+func (x *LogOwners) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogOwners.ProtoReflect.Descriptor instead.
+func (*LogOwners) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LogOwners) GetHeader() *RecordHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *LogOwners) GetOwners() map[uint32]*LogOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+type LogOwner struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Each names a resource that the process holds exclusively. Whoever holds one of them is its successor.
+	LockIds       []uint64 `protobuf:"fixed64,2,rep,packed,name=lock_ids,json=lockIds,proto3" json:"lock_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogOwner) Reset() {
+	*x = LogOwner{}
+	mi := &file_seguepb_catalog_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogOwner) ProtoMessage() {}
+
+func (x *LogOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogOwner.ProtoReflect.Descriptor instead.
+func (*LogOwner) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LogOwner) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *LogOwner) GetLockIds() []uint64 {
+	if x != nil {
+		return x.LockIds
+	}
+	return nil
+}
+
 // A counter that never decreases: a log's trim point or the automatic ID allocator.
 type CounterRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1634,7 +1741,7 @@ type CounterRecord struct {
 
 func (x *CounterRecord) Reset() {
 	*x = CounterRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	mi := &file_seguepb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1753,7 @@ func (x *CounterRecord) String() string {
 func (*CounterRecord) ProtoMessage() {}
 
 func (x *CounterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	mi := &file_seguepb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1766,7 @@ func (x *CounterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterRecord.ProtoReflect.Descriptor instead.
 func (*CounterRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CounterRecord) GetHeader() *RecordHeader {
@@ -1830,7 +1937,16 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\vname_hashes\x18\x04 \x03(\x06R\n" +
 	"nameHashes\x12!\n" +
 	"\fis_overtaken\x18\x05 \x01(\bR\visOvertaken\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\"R\n" +
+	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\"\xba\x01\n" +
+	"\tLogOwners\x12+\n" +
+	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x124\n" +
+	"\x06owners\x18\x02 \x03(\v2\x1c.segue.LogOwners.OwnersEntryR\x06owners\x1aJ\n" +
+	"\vOwnersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.segue.LogOwnerR\x05value:\x028\x01\">\n" +
+	"\bLogOwner\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x19\n" +
+	"\block_ids\x18\x02 \x03(\x06R\alockIds\"R\n" +
 	"\rCounterRecord\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value*\x85\x01\n" +
@@ -1854,7 +1970,7 @@ func file_seguepb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_seguepb_catalog_proto_goTypes = []any{
 	(GateState)(0),            // 0: segue.GateState
 	(*RecordHeader)(nil),      // 1: segue.RecordHeader
@@ -1877,15 +1993,18 @@ var file_seguepb_catalog_proto_goTypes = []any{
 	(*NameRelease)(nil),       // 18: segue.NameRelease
 	(*CallHistory)(nil),       // 19: segue.CallHistory
 	(*RecordedCall)(nil),      // 20: segue.RecordedCall
-	(*CounterRecord)(nil),     // 21: segue.CounterRecord
-	nil,                       // 22: segue.Directory.CollectionsEntry
-	nil,                       // 23: segue.Directory.AliasesEntry
-	nil,                       // 24: segue.Directory.SnapshotsEntry
-	nil,                       // 25: segue.CollectionRecord.AttributesEntry
-	nil,                       // 26: segue.Manifest.SnapshotsEntry
-	(*Schema)(nil),            // 27: segue.Schema
-	(*HashRange)(nil),         // 28: segue.HashRange
-	(Metric)(0),               // 29: segue.Metric
+	(*LogOwners)(nil),         // 21: segue.LogOwners
+	(*LogOwner)(nil),          // 22: segue.LogOwner
+	(*CounterRecord)(nil),     // 23: segue.CounterRecord
+	nil,                       // 24: segue.Directory.CollectionsEntry
+	nil,                       // 25: segue.Directory.AliasesEntry
+	nil,                       // 26: segue.Directory.SnapshotsEntry
+	nil,                       // 27: segue.CollectionRecord.AttributesEntry
+	nil,                       // 28: segue.Manifest.SnapshotsEntry
+	nil,                       // 29: segue.LogOwners.OwnersEntry
+	(*Schema)(nil),            // 30: segue.Schema
+	(*HashRange)(nil),         // 31: segue.HashRange
+	(Metric)(0),               // 32: segue.Metric
 }
 var file_seguepb_catalog_proto_depIdxs = []int32{
 	0,  // 0: segue.Gate.state:type_name -> segue.GateState
@@ -1893,27 +2012,27 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	2,  // 2: segue.ClusterRecord.gate:type_name -> segue.Gate
 	4,  // 3: segue.ClusterRecord.etcd_claim:type_name -> segue.EtcdClaim
 	1,  // 4: segue.Directory.header:type_name -> segue.RecordHeader
-	22, // 5: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
-	23, // 6: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
-	24, // 7: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
+	24, // 5: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
+	25, // 6: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
+	26, // 7: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
 	1,  // 8: segue.CollectionRecord.header:type_name -> segue.RecordHeader
-	27, // 9: segue.CollectionRecord.schema:type_name -> segue.Schema
+	30, // 9: segue.CollectionRecord.schema:type_name -> segue.Schema
 	7,  // 10: segue.CollectionRecord.shards:type_name -> segue.Shard
 	9,  // 11: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
-	25, // 12: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
-	28, // 13: segue.Shard.range:type_name -> segue.HashRange
-	29, // 14: segue.CodebookReference.metric:type_name -> segue.Metric
+	27, // 12: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
+	31, // 13: segue.Shard.range:type_name -> segue.HashRange
+	32, // 14: segue.CodebookReference.metric:type_name -> segue.Metric
 	8,  // 15: segue.CodebookReference.file:type_name -> segue.FileReference
 	8,  // 16: segue.IndexReference.file:type_name -> segue.FileReference
 	8,  // 17: segue.Segment.files:type_name -> segue.FileReference
 	10, // 18: segue.Segment.indexes:type_name -> segue.IndexReference
-	28, // 19: segue.Segment.range:type_name -> segue.HashRange
+	31, // 19: segue.Segment.range:type_name -> segue.HashRange
 	8,  // 20: segue.TombstoneFile.file:type_name -> segue.FileReference
 	11, // 21: segue.ShardContents.segments:type_name -> segue.Segment
 	12, // 22: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
 	1,  // 23: segue.Manifest.header:type_name -> segue.RecordHeader
 	13, // 24: segue.Manifest.contents:type_name -> segue.ShardContents
-	26, // 25: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
+	28, // 25: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
 	14, // 26: segue.Manifest.retired_files:type_name -> segue.RetiredFile
 	6,  // 27: segue.Snapshot.collection:type_name -> segue.CollectionRecord
 	1,  // 28: segue.NameHistory.header:type_name -> segue.RecordHeader
@@ -1921,14 +2040,17 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	6,  // 30: segue.NameRelease.collection:type_name -> segue.CollectionRecord
 	1,  // 31: segue.CallHistory.header:type_name -> segue.RecordHeader
 	20, // 32: segue.CallHistory.calls:type_name -> segue.RecordedCall
-	1,  // 33: segue.CounterRecord.header:type_name -> segue.RecordHeader
-	16, // 34: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
-	13, // 35: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	1,  // 33: segue.LogOwners.header:type_name -> segue.RecordHeader
+	29, // 34: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
+	1,  // 35: segue.CounterRecord.header:type_name -> segue.RecordHeader
+	16, // 36: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
+	13, // 37: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
+	22, // 38: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_catalog_proto_init() }
@@ -1943,7 +2065,7 @@ func file_seguepb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_catalog_proto_rawDesc), len(file_seguepb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,8 @@ func newNodeCommand(connection *connectionFlags) *cobra.Command {
 		}),
 	}
 	drain.Flags().BoolVar(&cancel, "cancel", false, "withdraw the requests and return the nodes to service")
-	return newGroupCommand("node", "Operate on nodes", drain, newDecommissionCommand(connection))
+	return newGroupCommand("node", "Operate on nodes", drain, newDecommissionCommand(connection),
+		newDeclareDeadCommand(connection))
 }
 
 func newDecommissionCommand(connection *connectionFlags) *cobra.Command {

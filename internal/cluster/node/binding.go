@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	mathrand "math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +51,8 @@ type binding struct {
 	nodeID string
 	keeper *gate.Keeper
 	etcd   valueStore
+	owners *LogOwnerRegistry
+	logger *slog.Logger
 	// boundID is the etcd ID that this process last saw in both its etcd and the bucket.
 	boundID atomic.Value
 	// identity has each value of boundID.
@@ -133,8 +137,9 @@ func (b *binding) replaceEtcdID(ctx context.Context, previousID, etcdID string, 
 	return err
 }
 
-// claimBucket takes the bucket over unless a node of previousID rejects the claim within claimTimeout.
-// A rejected claim also waits, because the running nodes may be about to see the same new etcd.
+// claimBucket takes the bucket over when no node of previousID has rejected the claim within claimTimeout, and its
+// log owners have withdrawn. A rejected claim also waits, because the running nodes may be about to see the same
+// new etcd.
 func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string, isReplacement bool) error {
 	cluster, err := b.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
 		claim := cluster.GetEtcdClaim()
@@ -146,11 +151,18 @@ func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string, is
 		return nil
 	})
 	nonce := cluster.GetEtcdClaim().GetNonce()
+	if err == nil {
+		// A restarted owner withdraws for its predecessor while the claim waits.
+		_, err = b.owners.withdraw(ctx)
+	}
 	for deadline := time.Now().Add(claimTimeout); err == nil && cluster.GetEtcdId() == previousID && time.Now().Before(deadline); {
 		if !syncutil.Sleep(ctx, claimPollInterval) {
 			return ctx.Err()
 		}
 		cluster, err = b.readCluster(ctx)
+	}
+	if err == nil {
+		err = b.waitForLogOwners(ctx, etcdID, nonce)
 	}
 	if err != nil {
 		return err
@@ -170,19 +182,53 @@ func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string, is
 	})
 }
 
+// waitForLogOwners returns nil when no log owner is listed, or when the claim with nonce has ended.
+func (b *binding) waitForLogOwners(ctx context.Context, etcdID string, nonce uint64) error {
+	var warningTime time.Time
+	for {
+		if cluster := b.keeper.GetCluster(); !catalog.HasOpenEtcdClaim(cluster) || cluster.GetEtcdClaim().GetNonce() != nonce {
+			return nil
+		}
+		ownerIDs, err := b.owners.withdraw(ctx)
+		if err != nil || len(ownerIDs) == 0 {
+			return err
+		}
+		if time.Since(warningTime) > warningInterval {
+			warningTime = time.Now()
+			b.logger.Warn("this etcd is new to the cluster, and waits for log owners that may still use the previous one; "+
+				"check --etcd, or start them. If they and their caches are gone, run `seguectl node declare-dead "+
+				strings.Join(ownerIDs, " ")+"`", "log_owners", ownerIDs)
+		}
+		if !syncutil.Sleep(ctx, claimPollInterval) {
+			return ctx.Err()
+		}
+		if reachedID, err := b.etcd.GetUnboundValue(ctx, membership.EtcdIDValue); err != nil {
+			return err
+		} else if string(reachedID) != etcdID {
+			return fmt.Errorf("etcd has lost the ID %s during its claim", etcdID)
+		}
+		if _, err := b.readCluster(ctx); err != nil {
+			return err
+		}
+	}
+}
+
 // reviewClaim rejects a claim on this node's bucket, unless it is for the etcd that this node reaches too. The
-// rejection of a starting node's claim needs no etcd, so an etcd outage does not expose the bucket.
+// rejection of a starting node's claim needs no etcd, so an etcd outage does not expose the bucket. A node that does
+// not reject a claim withdraws as a log owner.
 func (b *binding) reviewClaim(ctx context.Context) error {
 	cluster := b.keeper.GetCluster()
 	claim := cluster.GetEtcdClaim()
-	if cluster.GetEtcdId() != b.boundID.Load() || claim == nil || claim.GetRejectedBy() != "" {
+	if !catalog.HasOpenEtcdClaim(cluster) {
 		return nil
 	}
 	etcdContext, cancel := context.WithTimeout(ctx, claimReviewTimeout)
 	defer cancel()
 	reachedID, _ := b.etcd.GetUnboundValue(etcdContext, membership.EtcdIDValue) // After an error it is nil.
-	if string(reachedID) == claim.GetEtcdId() || claim.GetIsReplacement() && string(reachedID) != cluster.GetEtcdId() {
-		return nil
+	if cluster.GetEtcdId() != b.boundID.Load() || string(reachedID) == claim.GetEtcdId() ||
+		claim.GetIsReplacement() && string(reachedID) != cluster.GetEtcdId() {
+		_, err := b.owners.withdraw(ctx)
+		return err
 	}
 	_, err := b.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
 		if !proto.Equal(cluster.GetEtcdClaim(), claim) {

@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -52,7 +54,11 @@ func newBucket(t *testing.T, clusterID string) *catalog.Catalog {
 }
 
 func newBinding(nodeID string, bucket *catalog.Catalog, etcd valueStore) *binding {
-	return &binding{nodeID: nodeID, keeper: gate.NewKeeper(bucket, 1), etcd: etcd}
+	keeper, self := gate.NewKeeper(bucket, 1), &seguepb.LogOwner{NodeId: nodeID, LockIds: []uint64{rand.Uint64()}}
+	return &binding{
+		nodeID: nodeID, keeper: keeper, etcd: etcd, logger: slog.New(slog.DiscardHandler),
+		owners: &LogOwnerRegistry{catalog: bucket, keeper: keeper, self: self},
+	}
 }
 
 func newRunningNode(t *testing.T, bucket *catalog.Catalog, etcd valueStore) *binding {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -19,6 +20,7 @@ func (p *process) recordBucketName(ctx context.Context, hasWitness bool) error {
 	if err != nil {
 		return err
 	}
+	objects = slices.DeleteFunc(objects, func(object objstore.ObjectInfo) bool { return object.Key == catalog.LogOwnersKey })
 	findKey := func(isMatch func(key string) bool) string {
 		for _, object := range objects {
 			if isMatch(object.Key) {

@@ -80,6 +80,7 @@ type Env struct {
 	Gate       *gate.Keeper
 	Cache      *filecache.Cache
 	Membership *membership.Client
+	LogOwners  *LogOwnerRegistry
 	Peers      *Peers
 	ReadDialer framed.Dialer
 	// Security authenticates the public port. It may be nil.

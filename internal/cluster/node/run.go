@@ -115,6 +115,7 @@ func Run(ctx context.Context, config Config, drainRequested <-chan struct{}, log
 		return err
 	}
 	defer unlockCache()
+	p.env.LogOwners.self = &seguepb.LogOwner{NodeId: config.ID, LockIds: listLockIDs(config, listener.Addr())}
 	if config.AddHTTPRoutes != nil {
 		config.AddHTTPRoutes(p.env)
 	}
@@ -153,7 +154,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 	if p.store, err = objstore.NewS3(config.S3); err != nil {
 		return err
 	}
-	p.binding = &binding{nodeID: config.ID}
+	p.binding = &binding{nodeID: config.ID, logger: logger}
 	identity := &p.binding.identity
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -185,7 +186,8 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 	if p.env.Membership, err = membership.New(config.Etcd, logger); err != nil {
 		return err
 	}
-	p.binding.keeper, p.binding.etcd = p.env.Gate, p.env.Membership
+	p.env.LogOwners = &LogOwnerRegistry{catalog: p.env.Catalog, keeper: p.env.Gate}
+	p.binding.keeper, p.binding.etcd, p.binding.owners = p.env.Gate, p.env.Membership, p.env.LogOwners
 	p.registerMetrics()
 	return nil
 }
@@ -350,6 +352,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 
 	p.waitForPermit(ctx)
 	p.stopComponents(running)
+	p.withdrawAfterDrain(ctx)
 	return nil
 }
 

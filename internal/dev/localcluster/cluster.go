@@ -121,6 +121,8 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if err := c.updateRelay(ctx); err != nil {
 		return err
 	}
+	// After a failure, the nodes report the store's fault, and most owners withdraw by their restart.
+	_ = c.DeclareExitedNodesDead(ctx)
 	err = c.startNodes(ctx, func(state *State) ([]*Node, error) {
 		return slices.DeleteFunc(slices.Clone(state.Nodes), func(node *Node) bool { return node.Stopped }), nil
 	})

@@ -150,6 +150,8 @@ func (r *run) waitForRecovery(ctx context.Context) error {
 		err := r.probeCollections(ctx)
 		if err != nil && r.getTime()-start > 2*time.Second {
 			r.launchExitedNodes(ctx)
+			// A rollout may have removed a killed log owner while etcd was replaced. The next attempt repeats this.
+			_ = r.cluster.DeclareExitedNodesDead(ctx)
 		}
 		return err
 	})

@@ -2,14 +2,12 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/cluster/node"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -112,22 +110,6 @@ func TestLostCoordinatorIsRememberedAcrossAnElection(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.True(c, c.getDirective("log-0").GetMayBeSuperseded())
 	})
-}
-
-func TestKnownBugPartitionWithEveryCoordinatorIgnoresANewEtcd(t *testing.T) {
-	var violation error
-	runSimulation(t, Config{}, func(c *testCluster) {
-		c.startNodes(1, 1)
-		c.failLeaderRequests("")
-		// A new coordinator, on a new etcd, begins to lead.
-		_, err := catalog.New(c.store).AcquireEpoch(c.ctx)
-		require.NoError(c, err)
-		time.Sleep(time.Minute)
-		if !c.getDirective("log-0").GetMayBeSuperseded() {
-			violation = errors.New("the owners of a superseded leader renew their leases through the old etcd")
-		}
-	})
-	knownbug.ExpectFailure(t, "BUG-219", violation)
 }
 
 // The leader receives the same messages as after an early replacement of a crashed standby.

@@ -72,7 +72,7 @@ func startNode(t testing.TB, store objstore.Store, config Config) *testNode {
 	})
 	require.NoError(t, err)
 
-	owner, err := newComponent(env, config, &memoryKeys{})
+	owner, err := newComponent(env, config, &memoryKeys{}, nil)
 	require.NoError(t, err)
 	server := node.NewServer()
 	owner.Register(server)
@@ -139,7 +139,7 @@ func TestAssignmentIsFreshOnlyWhileAStreamThatDeliveredADirectiveIsOpen(t *testi
 	synctest.Test(t, func(t *testing.T) {
 		store := objstore.NewMemory()
 		env := &node.Env{Registration: &seguepb.NodeRegistration{Id: "stream-1", Address: "stream-1"}, Store: store, Catalog: catalog.New(store)}
-		owner, err := newComponent(env, Config{}, &memoryKeys{})
+		owner, err := newComponent(env, Config{}, &memoryKeys{}, nil)
 		require.NoError(t, err)
 		owner.FillReport(&seguepb.NodeReport{})
 		assert.False(t, owner.directives.IsFresh())
@@ -148,7 +148,7 @@ func TestAssignmentIsFreshOnlyWhileAStreamThatDeliveredADirectiveIsOpen(t *testi
 		time.Sleep(1500 * time.Millisecond)
 		assert.False(t, owner.directives.IsFresh())
 
-		_, err = newComponent(env, Config{Limits: wal.Limits{TailBytes: -1}}, &memoryKeys{})
+		_, err = newComponent(env, Config{Limits: wal.Limits{TailBytes: -1}}, &memoryKeys{}, nil)
 		assert.Error(t, err)
 	})
 }

@@ -48,6 +48,8 @@ func newRecord(kind format.Kind) Record {
 		return &seguepb.NameHistory{}
 	case format.KindCallHistory:
 		return &seguepb.CallHistory{}
+	case format.KindLogOwners:
+		return &seguepb.LogOwners{}
 	}
 	return nil
 }

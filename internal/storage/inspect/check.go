@@ -150,9 +150,13 @@ func (c *checker) checkCluster(ctx context.Context, directory *seguepb.Directory
 	return nil
 }
 
-// checkShadows warns of each corrupt shadow, span counter, deletion intent and history. No read depends on one.
+// checkShadows warns of each corrupt shadow, span counter, deletion intent, history and list of log owners. No read
+// depends on one.
 func (c *checker) checkShadows(ctx context.Context) error {
-	kindsByKey := map[string]string{catalog.NameHistoryKey: "name history", catalog.CallHistoryKey: "call history"}
+	kindsByKey := map[string]string{
+		catalog.NameHistoryKey: "name history", catalog.CallHistoryKey: "call history",
+		catalog.LogOwnersKey: "list of log owners",
+	}
 	for prefix, kind := range map[string]string{
 		catalog.ShadowsPrefix: "shadow", catalog.SpanEndsPrefix: "stored end", catalog.DeletionIntentsPrefix: "deletion intent",
 	} {

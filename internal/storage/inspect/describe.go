@@ -182,7 +182,7 @@ func DescribeKey(ctx context.Context, codecs codec.Set, store objstore.Store, ke
 	if err != nil {
 		return nil, err
 	}
-	if name, isBucketName := strings.CutPrefix(key, catalog.BucketNamesPrefix); isBucketName {
+	if name, isBucketName := strings.CutPrefix(key, catalog.BucketNamesPrefix); isBucketName && key != catalog.LogOwnersKey {
 		return describeBucketName(name, data)
 	}
 	description, err := DescribeObject(codecs, data)

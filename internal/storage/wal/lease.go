@@ -43,7 +43,11 @@ func parseKeyAddress(value []byte) string {
 func (t *term) writeKey(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, keyWriteTimeout)
 	defer cancel()
-	return t.config.Keys.PutValue(ctx, formatKeyName(t.bucket.log), []byte(rand.Text()+" "+t.config.Address))
+	err := t.config.Keys.PutValue(ctx, formatKeyName(t.bucket.log), []byte(rand.Text()+" "+t.config.Address))
+	if err == nil {
+		syncutil.Notify(t.keyWritten)
+	}
+	return err
 }
 
 // confirmKey reads the ownership key and then probes the bucket. A successor changes the key after
@@ -138,6 +142,9 @@ func (t *term) probeKey(ctx context.Context) error {
 	}
 	if !t.isConfirmedKey(value) {
 		return errors.New("the ownership key has not been confirmed by a bucket probe")
+	}
+	if !t.isOwnerRecorded() {
+		return errors.New("the bucket does not list this owner, so etcd may have been replaced")
 	}
 	t.extendLease(startedAt)
 	return nil
