@@ -22,6 +22,9 @@ The failed attempt had refused known IDs too, and without an end. Now the owner 
 
 **Tests.** `lost_ids_test.go` replaces the expected failure. It covers either copy of an archive, the refusal and its end, a restored object, and a trim and a second takeover during the refusal.
 
+**A false alarm that stays.** Three cases of the damage matrix failed at first. Its setup trimmed without archives, as the releases before d58eb88 did, and then lost the trim point. That equals the loss of
+flushed chunks, so the owner refused, and the trim point's repair waited 5 minutes. The setup now archives like a leader. A real bucket is exposed only until its first trim under d58eb88 or later.
+
 **Cost.** Counted from the code: one more LIST, PUT and DELETE per trim, and one more LIST and GET per takeover, each beside an existing request except the GET. None per write.
 
 **What remains.** The loss of both copies, and of the one copy that a leader of d58eb88 writes. The requests of a chunk that a repair has replaced with a fence count as new.

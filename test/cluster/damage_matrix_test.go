@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"os/exec"
@@ -180,6 +181,12 @@ func (c *testCluster) flushAndTrim() {
 	}
 	client := wal.NewClient(wal.ClientConfig{Store: c.store, Catalog: records})
 	defer client.Close()
+	// The leader also archives before it trims. An attempt fails if that leader deletes its chunks meanwhile.
+	c.retryUntilSuccess(func() error {
+		previous, err := records.ReadTrimPoint(c.ctx, 0)
+		require.NoError(c.t, err)
+		return wal.NewRequestArchiver(c.store, client, slog.Default(), 0).ArchiveRequests(c.ctx, previous, trimPoint)
+	})
 	require.NoError(c.t, client.Trim(c.ctx, 0, trimPoint))
 	_, err = c.admin.WaitForStatus(c.ctx, func(status *seguepb.ClusterStatus) bool {
 		return status.GetStorage().GetPendingIndexRowCount() == 0 && status.GetStorage().GetRunningTaskCount() == 0
