@@ -16,6 +16,9 @@ const minBacklogAge = 100 * time.Millisecond
 // A read is refused if it would wait for more than maxQueueWait, or for 3/4 of the time until its deadline.
 const maxQueueWait = 5 * time.Second
 
+// A waiting read starts only if it has minRemainingRatio times the mean duration of the running reads left.
+const minRemainingRatio = 2
+
 // One more read may run for every waitingReadsPerTurn that wait. The proxy with the longest queue thus gets the largest
 // share of the nodes, and a backlog, whose latency is high anyway, has enough reads in flight for descheduled processes.
 const waitingReadsPerTurn = 8
@@ -48,6 +51,7 @@ type queueTicket struct {
 	// element is set while the read waits.
 	element   *list.Element
 	isRunning bool
+	deadline  time.Duration
 }
 
 // hasBacklog reports whether reads have been waiting for minBacklogAge without interruption.
@@ -76,8 +80,8 @@ func (q *readQueue) addRead(ticket *queueTicket, isRetry bool, now, deadline tim
 	case waitingCount == 0:
 		q.backlogStart.Store(int64(max(now, 1)))
 	}
-	ticket.element = q.waiting.PushBack(ticket)
-	q.startReadsLocked()
+	ticket.element, ticket.deadline = q.waiting.PushBack(ticket), deadline
+	q.startReadsLocked(now)
 	return true, nil
 }
 
@@ -94,13 +98,19 @@ func (q *readQueue) removeRead(ticket *queueTicket, load nodeLoad, isProxyBusy b
 		q.runningCount--
 	}
 	ticket.element, ticket.isRunning = nil, false
-	q.startReadsLocked()
+	q.startReadsLocked(now)
 }
 
-func (q *readQueue) startReadsLocked() {
+func (q *readQueue) startReadsLocked(now time.Duration) {
 	for q.waiting.Len() > 0 && q.runningCount < q.limit.getCount()+q.waiting.Len()/waitingReadsPerTurn {
 		next := q.waiting.Remove(q.waiting.Front()).(*queueTicket)
-		next.element, next.isRunning = nil, true
+		next.element = nil
+		// Such a read is left to time out. If the capacity has fallen since the queue was filled, each read at its head is
+		// about to expire, and starting those would waste all of the capacity.
+		if next.deadline-now < minRemainingRatio*q.rates.estimateWaitTime(q.runningCount) {
+			continue
+		}
+		next.isRunning = true
 		q.runningCount++
 		syncutil.Notify(next.wake)
 	}

@@ -160,8 +160,12 @@ func (s *simulation) finishRead(r *simulatedRead) {
 }
 
 func (s *simulation) startWaitingReads(proxy *simulatedProxy) {
-	for ; len(proxy.waiting) > 0 && proxy.waiting[0].ticket.isRunning; proxy.waiting = proxy.waiting[1:] {
-		s.startCalls(proxy.waiting[0])
+	for ; len(proxy.waiting) > 0 && proxy.waiting[0].ticket.element == nil; proxy.waiting = proxy.waiting[1:] {
+		if r := proxy.waiting[0]; r.ticket.isRunning {
+			s.startCalls(r)
+		} else {
+			r.period.failureCount++
+		}
 	}
 }
 

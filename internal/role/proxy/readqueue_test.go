@@ -110,6 +110,13 @@ func TestLastingOverloadQueuesNoReadUntilItsTimeout(t *testing.T) {
 	}
 }
 
+func TestGoodputHoldsWhenTheCapacityFallsUnderALongQueue(t *testing.T) {
+	s := newSimulation(t, 2, 2, 2000)
+	s.runFor(10*time.Second, 1.5)
+	s.capacity /= 3
+	assertGoodput(t, s, s.runFor(15*time.Second, 1.5), 15*time.Second)
+}
+
 func TestProxiesConvergeToEqualLimits(t *testing.T) {
 	s := newSimulation(t, 2, 2, 10_000)
 	s.proxies[0].queue.limit.offset, s.proxies[1].queue.limit.offset = 500, minReadLimit-defaultReadLimit
