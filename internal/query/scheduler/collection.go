@@ -11,10 +11,14 @@ const suspendedTasksPerSlot = 4
 // fairQueue is the virtual time of start-time fair queueing: the next turn goes to the user with the least used time.
 type fairQueue struct{ virtualTime time.Duration }
 
-// startTurn keeps a user from saving up time while it has no work.
+// maxSavedTime is the time that a user can save up while it has no work. One that needs less than its share thus runs
+// its few tasks at once, instead of alternating with a backlog.
+const maxSavedTime = 2 * timeSlice
+
+// startTurn limits the saved time of the user whose turn begins.
 func (q *fairQueue) startTurn(usedTime *time.Duration) {
 	q.virtualTime = max(q.virtualTime, *usedTime)
-	*usedTime = q.virtualTime
+	*usedTime = max(*usedTime, q.virtualTime-maxSavedTime)
 }
 
 // suspendedLane is the lane of the preempted tasks. Each class is the lane of its new tasks.

@@ -141,13 +141,14 @@ func (s *Scheduler) takeTaskLocked() *Task {
 }
 
 // finishTaskLocked records the end of a task, and forgets its collection if that has no other.
-func (s *Scheduler) finishTaskLocked(finished account) {
+func (s *Scheduler) finishTaskLocked(finished account) (wasLast bool) {
 	collection := finished.collection
 	collection.waiting[finished.class].recordCost(finished.cost)
 	if collection.taskCount--; collection.taskCount > 0 {
-		return
+		return false
 	}
 	s.collections = slices.DeleteFunc(s.collections, func(other *collectionQueue) bool { return other == collection })
 	collection.resetUsage()
 	s.spareCollection = collection
+	return true
 }

@@ -73,6 +73,39 @@ func TestLongReadsDelayALightReadByAtMostTwoSlices(t *testing.T) {
 	}
 }
 
+type funcFlusher struct{ flush func() }
+
+func (f *funcFlusher) Flush() { f.flush() }
+
+func TestBatchOfAnotherCollectionRunsAndIsFlushedWithoutAnInterruptionByABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const taskCount, cost = 4, 100 * time.Microsecond
+		node := New(1)
+		clients := startClients(node, 16, Task{CollectionID: 1}, 7*cost)
+		for range 100 {
+			time.Sleep(4300 * time.Microsecond)
+			var startTimes []time.Duration
+			flushTime := make(chan time.Duration, 1)
+			output := &funcFlusher{func() {
+				if len(startTimes) == taskCount {
+					flushTime <- node.ReadClock()
+				}
+			}}
+			work := funcWork{finish: func(bool) {}, execute: func() {
+				startTimes = append(startTimes, node.ReadClock())
+				time.Sleep(cost)
+			}}
+			for range taskCount {
+				node.Submit(&Task{Work: work, Output: output, Deadline: time.Hour}, node.ReadClock())
+			}
+			endTime := <-flushTime
+			assert.Equal(t, taskCount*cost, endTime-startTimes[0])
+		}
+		clients.stopClients()
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestCollectionsGetEqualTimeWhateverTheirClientsAndCosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := New(3)

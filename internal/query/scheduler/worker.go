@@ -72,13 +72,17 @@ func (w *Worker) finishTask(now time.Duration) *Task {
 	s := w.scheduler
 	s.mutex.Lock()
 	w.account.chargeTime(now - w.chargeStart)
-	s.finishTaskLocked(w.account)
+	wasLast := s.finishTaskLocked(w.account)
 	s.idleTime = now + idleTimeout
 	next := s.takeTaskLocked()
 	if next == nil {
 		s.runningCount--
 	}
 	s.mutex.Unlock()
+	if wasLast {
+		// The responses of a collection without a backlog must not wait for the tasks of another.
+		w.flushOutputs()
+	}
 	return next
 }
 

@@ -12,7 +12,7 @@ func TestReadIsHeldOnlyUnderConcurrencyAndAtMostForTheDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, node := newBatcher(time.Millisecond), newQueryNode("")
 		isHeldAfterAdd := func() bool {
-			b.addRead([]*queryNode{node}, readClock())
+			b.addRead([]*queryNode{node}, time.Second, readClock())
 			return node.isHeld.Load()
 		}
 		b.flushTime, b.peak.windowStart = readClock(), readClock()
@@ -39,5 +39,21 @@ func TestReadIsHeldOnlyUnderConcurrencyAndAtMostForTheDelay(t *testing.T) {
 			assert.False(t, isHeldAfterAdd(), "a single client after the peak")
 			b.finishRead()
 		}
+	})
+}
+
+func TestSlowReadsLengthenTheIntervalOnlyOfBatchesWithoutAFastOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, nodes, now := newBatcher(4*time.Millisecond), []*queryNode{newQueryNode("")}, readClock()
+		defer b.timer.Stop()
+		nodes[0].latency.Store(int64(20 * time.Millisecond))
+		nodes[0].progressTime.Store(int64(now))
+		b.flushTime = now
+		b.readCount.Store(10 * maxHeldReads)
+		assert.Equal(t, now+4*time.Millisecond, b.addRead(nodes, 40*time.Millisecond, now))
+		assert.Equal(t, now+time.Millisecond, b.addRead(nodes, 4*time.Millisecond, now))
+		time.Sleep(time.Millisecond)
+		synctest.Wait()
+		assert.False(t, nodes[0].isHeld.Load())
 	})
 }
