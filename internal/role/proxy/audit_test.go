@@ -41,6 +41,7 @@ func TestAuditedClassGetsTheEffortOfTheCalibration(t *testing.T) {
 	}, testTimeout, time.Millisecond)
 	audit := report.GetRecallAudits()[0]
 	require.Equal(t, make([]float32, 4), audit.GetLosses())
+	require.Zero(t, r.router.table.Load().byID[1].latencies[heavyRead].estimate.Load())
 
 	require.Eventually(t, func() bool {
 		_, isGranted := r.auditor.budget.TryAcquire(&recall.Account{}, false, readClock())
@@ -57,5 +58,29 @@ func TestAuditedClassGetsTheEffortOfTheCalibration(t *testing.T) {
 		_, err = r.Search(t.Context(), collection, request)
 		require.NoError(t, err)
 		require.Equal(t, expectedEffort, mock.lastRequest.Load().GetSearch().GetEffort())
+	}
+}
+
+func TestOnlyAnAuditThatCanLowerAnEffortStartsDuringABacklog(t *testing.T) {
+	for name, test := range map[string]struct{ isBusy, isSettled, isAudited bool }{
+		"not busy": {}, "settled": {isBusy: true, isSettled: true}, "unsettled": {isBusy: true, isAudited: true},
+	} {
+		mock := startNodes(t, 1)[0]
+		// An audit that has started keeps its grant.
+		mock.setHook(dropResponse)
+		r, collection := newAuditedReader(t, mock)
+		search := &read{reader: r, readPlan: planSearch(collection, makeSearch(0, 10, 3))}
+		search.admittedRoute = r.router.table.Load().byID[1]
+		classID := search.computeClassID(1, 9)
+		r.auditor.applyCalibration(&seguepb.EffortCalibration{
+			Classes: []*seguepb.ClassEffort{{ClassId: classID, Effort: 8, IsSettled: test.isSettled}},
+		}, readClock())
+		if test.isBusy {
+			r.auditor.findAccount(classID).AddSearch(1000, time.Second, test.isSettled)
+		}
+		search.getQueue().backlogStart.Store(int64(-minBacklogAge))
+		search.selectCalibratedEffort()
+		_, isIdle := r.auditor.budget.TryAcquire(&recall.Account{}, false, readClock())
+		require.Equal(t, test.isAudited, !isIdle, name)
 	}
 }

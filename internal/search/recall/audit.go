@@ -15,7 +15,7 @@ type SearchFunc func(effort ivf.Effort) ([]Hit, error)
 
 const (
 	// The usual reference of an audit is referenceSteps above the highest effort that it measures. ivf.ReferenceEffort
-	// costs about ten times as much, and also finds the rows that the stopping rule misses at every effort.
+	// costs several times as much, and also finds the rows that the stopping rule misses at every effort.
 	referenceSteps = 2
 	// One audit in fullAuditInterval has ivf.ReferenceEffort. If it finds a row that the usual reference misses, so have
 	// the next fullAuditInterval audits.
