@@ -44,7 +44,19 @@ And the fast calls of audits lowered the hedge delay of scans, whose class they 
 
 ## Results
 
-QUARTER
+The quarter with one proxy; four proxies would audit four times as fast. No search failed in the last two runs.
+
+| Run | Unfiltered: seconds until effort 7, 6, 5 | Filtered | Unfiltered loss at 5, 6, 7, 8 | Recall by `bench` | Server CPU µs per search |
+| --- | --- | --- | --- | --- | --- |
+| The full reference for each audit, with the second pass and the former admission, at a load average of 99 | Never | Never | | 0.993 | 12,565, and 62,712 failed searches |
+| Generation 2, 60 s | 3.9, 5.4, 12.3 | 5.5, 5.6, 7.4 | 0.034, 0.020, 0.013, 0.008 | 0.975 | 2,683 |
+| Generation 1 for 30 s, the restart, and 40 s of the conversion | 3.3, 4.4, 12.6 | 5.8, 6.2, 11.5 | 0.029, 0.020, 0.012, 0.008 | 0.979, 0.974, 0.983 | 2,571, 3,144, 2,262 |
+
+In the last run, both classes kept effort 5 through the restart of the proxy and the coordinators. Audits took 0.9 cores of query node time for the first 10 s, 0.4 for the next 5 s, and then
+0.06 to 0.23, with a mean of 0.11. That is elapsed time, so it is an upper bound; the query nodes used 4 to 5 cores. The prototype's run had 2,439 µs per search, on a quieter host.
+These CPU times are not comparable between runs.
+
+At a loss of 0.034, chance refutes effort 5 about once in 1,200 audits (computed), and the class then has effort 6 for some seconds. Neither run had that.
 
 Shifts, with a million 128-d rows in 5,000 groups of deviation 0.75, at 1,300 to 2,000 searches/s. 16,000 queries inside the groups earned effort 5. Then 5% of 6,000 queries were outside the groups, and then all.
 Recall is against `exact`, for 300 queries each.
