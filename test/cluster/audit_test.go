@@ -24,7 +24,8 @@ func makeVariant(group, seed int) []float32 {
 	center, noise := rand.New(rand.NewPCG(uint64(group), 1)), rand.New(rand.NewPCG(uint64(seed), 2))
 	vector := make([]float32, variantDimension)
 	for index := range vector {
-		vector[index] = float32(math.Pow(float64(index+1), -0.3) * (center.NormFloat64() + variantDeviation*noise.NormFloat64()))
+		scale := math.Pow(float64(index+1), -0.3)
+		vector[index] = float32(scale * (center.NormFloat64() + variantDeviation*noise.NormFloat64()))
 	}
 	return vector
 }
@@ -50,7 +51,9 @@ func (c *collection) insertVariants() map[int64][]float32 {
 	}
 	c.flush()
 	c.waitUntil("the collection has a codebook", func() bool { return len(c.readRecord().GetCodebooks()) > 0 })
-	c.waitForStatus(func(cluster *seguepb.ClusterStatus) bool { return cluster.GetStorage().GetPendingIndexRowCount() == 0 })
+	c.waitForStatus(func(cluster *seguepb.ClusterStatus) bool {
+		return cluster.GetStorage().GetPendingIndexRowCount() == 0
+	})
 	return vectors
 }
 
@@ -75,8 +78,9 @@ func TestAuditsLowerTheEffortAndRecallSurvivesAShiftOfTheQueries(t *testing.T) {
 	})
 	require.GreaterOrEqual(t, getMeasurement().Recall, minRecall)
 	require.Regexp(t, `\nrecall +items: [01]\.\d+ at effort \d`, c.runSeguectl("status"))
-	require.Regexp(t, `(?s)\nsegue_search_effort{collection="items"} [5-7].*\nsegue_search_recall{collection="items"} (0\.9|1)`,
-		c.getMetrics(c.findLeader()))
+	exported := c.getMetrics(c.findLeader())
+	require.Regexp(t, `\nsegue_search_effort{collection="items"} [5-7]`, exported)
+	require.Regexp(t, `\nsegue_search_recall{collection="items"} (0\.9|1)`, exported)
 
 	const shiftedCount = 300
 	var results [shiftedCount][]int64

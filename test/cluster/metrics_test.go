@@ -38,7 +38,8 @@ func TestDocumentedMetricsAreExportedAndReflectTheStoredData(t *testing.T) {
 	require.NotEmpty(t, names)
 	for _, name := range names {
 		// The remaining time is absent while conversion is idle. audit_test.go has a collection with audits.
-		isAbsent := slices.Contains([]string{"segue_conversion_remaining_seconds", "segue_search_recall", "segue_search_effort"}, name)
+		absentNames := []string{"segue_conversion_remaining_seconds", "segue_search_recall", "segue_search_effort"}
+		isAbsent := slices.Contains(absentNames, name)
 		require.Equal(t, !isAbsent, strings.Contains(exported, "# TYPE "+name+" "), name)
 	}
 }

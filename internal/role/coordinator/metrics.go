@@ -62,10 +62,11 @@ func (c *coordinator) collectMetrics(metrics chan<- prometheus.Metric) {
 	}
 	for _, measured := range cluster.GetRecalls() {
 		labels := prometheus.Labels{"collection": measured.GetCollectionName()}
-		addGauge("segue_search_recall", "The mean recall of the recent searches, by audits.", measured.GetRecall(), labels)
+		addGauge("segue_search_recall", "The audited recall of the recent searches.", measured.GetRecall(), labels)
 		addGauge("segue_search_effort", "The mean effort of the recent searches.", measured.GetMeanEffort(), labels)
 	}
-	addGauge("segue_calibration_version", "Rises when audits change an effort.", float64(cluster.GetCalibrationVersion()), nil)
+	addGauge("segue_calibration_version", "Rises when audits change an effort.",
+		float64(cluster.GetCalibrationVersion()), nil)
 
 	storage := cluster.GetStorage()
 	for version, count := range storage.GetSegmentCounts() {

@@ -6,8 +6,9 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-// The leader combines the recall audits of all proxies into one calibration, so that a proof takes less time, all proxies
-// search with the same efforts, and a restarted proxy needs no new proof. A new leader learns it from the next reports.
+// The leader combines the recall audits of all proxies into one calibration, so that a proof takes less time, all
+// proxies search with the same efforts, and a restarted proxy needs no new proof. A new leader learns it from the next
+// reports.
 
 // mergeAuditsLocked returns whether the report has changed the calibration.
 func (s *scheduler) mergeAuditsLocked(report *seguepb.NodeReport, now time.Time) (isChanged bool) {

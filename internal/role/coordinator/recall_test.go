@@ -16,7 +16,8 @@ func TestAuditsOfAllProxiesMakeOneCalibrationThatSurvivesRestarts(t *testing.T) 
 	runSimulation(t, Config{}, func(c *testCluster) {
 		c.startNodes(1, 1)
 		audit := &seguepb.RecallAudit{
-			CollectionId: c.createCollection("items", 1), ClassId: 3, Effort: 8, Losses: make([]float32, 4), IsBusy: true,
+			CollectionId: c.createCollection("items", 1), ClassId: 3, Effort: 8,
+			Losses: make([]float32, 4), IsBusy: true,
 		}
 		reportAudits := func(proxyID string) {
 			// A proof needs 69 audits without a loss.

@@ -12,8 +12,8 @@ import (
 // calibrationLeaderTimeout is the time without a report after which a proxy evaluates its own audits.
 const calibrationLeaderTimeout = 2 * time.Second
 
-// calibrator has the efforts in use. They are the leader's, so that all proxies return the same pages. While there is no
-// leader, or one that predates calibrations, the proxy continues the last calibration with its own audits.
+// calibrator has the efforts in use. They are the leader's, so that all proxies return the same pages. While there is
+// no leader, or one that predates calibrations, the proxy continues the last calibration with its own audits.
 type calibrator struct {
 	// efforts is indexed by class ID.
 	efforts atomic.Pointer[map[uint64]*seguepb.ClassEffort]

@@ -13,7 +13,8 @@ import (
 
 func addAudits(c *calibrator, auditCount int, lossAtMinEffort float32, now time.Duration) {
 	for range auditCount {
-		c.addAudit(&seguepb.RecallAudit{ClassId: 1, Effort: 8, Losses: []float32{lossAtMinEffort, 0, 0, 0}, IsBusy: true}, now)
+		losses := []float32{lossAtMinEffort, 0, 0, 0}
+		c.addAudit(&seguepb.RecallAudit{ClassId: 1, Effort: 8, Losses: losses, IsBusy: true}, now)
 	}
 }
 

@@ -17,8 +17,8 @@ func (p *readPlan) computeClassID(collectionID, codebookID uint64) uint64 {
 	if p.search.MaxDistance != nil {
 		hasRange = 1
 	}
-	return hashWords(collectionID, codebookID, uint64(p.search.GetMetric()), hashFilterStructure(p.options.Filter), hasRange,
-		uint64(bits.Len(uint(p.getAuditLimit()))), uint64(bits.Len32(p.search.GetMinProbeCount())))
+	return hashWords(collectionID, codebookID, uint64(p.search.GetMetric()), hashFilterStructure(p.options.Filter),
+		hasRange, uint64(bits.Len(uint(p.getAuditLimit()))), uint64(bits.Len32(p.search.GetMinProbeCount())))
 }
 
 // getAuditLimit returns the number of hits that an audit of the search compares.

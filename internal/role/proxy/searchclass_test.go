@@ -26,7 +26,9 @@ func TestClassDependsOnTheFormOfASearchAndNotOnItsValues(t *testing.T) {
 		return plan.computeClassID(1, 2)
 	}
 	baseClass := computeClass(func(*milvusapi.SearchRequest) {})
-	require.Equal(t, baseClass, computeClass(func(r *milvusapi.SearchRequest) { r.Filter, r.Limit = makeFilter(102, 7, 8, 9), 1 }))
+	require.Equal(t, baseClass, computeClass(func(r *milvusapi.SearchRequest) {
+		r.Filter, r.Limit = makeFilter(102, 7, 8, 9), 1
+	}))
 	for name, change := range map[string]func(*milvusapi.SearchRequest){
 		"no filter":   func(r *milvusapi.SearchRequest) { r.Filter = nil },
 		"other field": func(r *milvusapi.SearchRequest) { r.Filter = makeFilter(103, 1, 2) },

@@ -17,8 +17,8 @@ const (
 	// The usual reference of an audit is referenceSteps above the highest effort that it measures. ivf.ReferenceEffort
 	// costs several times as much, and also finds the rows that the stopping rule misses at every effort.
 	referenceSteps = 2
-	// One audit in fullAuditInterval has ivf.ReferenceEffort. If it finds a row that the usual reference misses, so have
-	// the next fullAuditInterval audits.
+	// One audit in fullAuditInterval has ivf.ReferenceEffort. If it finds a row that the usual reference misses, so
+	// have the next fullAuditInterval audits.
 	fullAuditInterval = 32
 )
 

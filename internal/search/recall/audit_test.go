@@ -30,9 +30,12 @@ func TestMeasureLosses(t *testing.T) {
 		"too few hits":       {8, [][]Hit{all, all[:1], all}, []float32{0.75, 0, 0, 0}},
 		"equal distance":     {8, [][]Hit{all, append(makeHits(1, 2, 3), Hit{"other", 4})}, make([]float32, 4)},
 		"rounded distance":   {8, [][]Hit{all, append(makeHits(1, 2, 3), Hit{"4", 4.0001})}, make([]float32, 4)},
-		"concurrent delete":  {8, [][]Hit{all, withoutTwo, withoutOne, withoutOne, withoutOne, withoutOne}, []float32{0.25, 0, 0, 0}},
+		"concurrent delete": {
+			8, [][]Hit{all, withoutTwo, withoutOne, withoutOne, withoutOne, withoutOne}, []float32{0.25, 0, 0, 0},
+		},
 		"raised effort": {
-			9, [][]Hit{all, withoutTwo, withoutTwo, withoutTwo, withoutTwo, withoutOne, all}, []float32{0.5, 0.5, 0.5, 0.5, 0.25},
+			9, [][]Hit{all, withoutTwo, withoutTwo, withoutTwo, withoutTwo, withoutOne, all},
+			[]float32{0.5, 0.5, 0.5, 0.5, 0.25},
 		},
 	} {
 		searchCount := 0
@@ -54,7 +57,8 @@ func TestFullReferenceIsRareUnlessTheUsualOneMissesRows(t *testing.T) {
 		for range 3 * fullAuditInterval {
 			isFull := false
 			losses, err := schedule.MeasureLosses(ivf.DefaultEffort, func(effort ivf.Effort) ([]Hit, error) {
-				if isFull = isFull || effort == ivf.ReferenceEffort; effort < ivf.ReferenceEffort && isUsualReferenceLossy {
+				isFull = isFull || effort == ivf.ReferenceEffort
+				if effort < ivf.ReferenceEffort && isUsualReferenceLossy {
 					return makeHits(2, 3), nil
 				}
 				return makeHits(1, 2), nil

@@ -22,7 +22,8 @@ func makeWorkload(baseLoss float64) workload {
 	return func(random *rand.Rand) (losses [ivf.MaxEffort + 1]float32) {
 		for range MinHitCount {
 			draw := random.Float64()
-			for effort, loss := MinEffort, baseLoss; effort <= ivf.MaxEffort && draw < loss; effort, loss = effort+1, 0.7*loss {
+			loss := baseLoss
+			for effort := MinEffort; effort <= ivf.MaxEffort && draw < loss; effort, loss = effort+1, 0.7*loss {
 				losses[effort] = min(losses[effort]+1.0/MinHitCount, 1)
 			}
 		}
@@ -67,7 +68,7 @@ func TestEasyQueriesEarnTheLowestEffortAndKeepIt(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		s := newSimulation(seed)
 		s.runAudits(60, makeWorkload(0))
-		require.Equal(t, ivf.DefaultEffort, s.getEffort(), "60 audits cannot exclude that 5% of the queries lose every hit")
+		require.Equal(t, ivf.DefaultEffort, s.getEffort(), "after 60 audits, 5% of the queries may lose every hit")
 		s.runAudits(200, makeWorkload(0.015))
 		require.Equal(t, MinEffort, s.getEffort(), "seed %d", seed)
 		version := s.GetCalibration().GetVersion()
@@ -83,7 +84,8 @@ func TestProofOfAnInsufficientEffortIsRarerThanErrorProbability(t *testing.T) {
 		}
 		return losses
 	}
-	for name, drawLosses := range map[string]workload{"independent": makeWorkload(1 - Target), "total": loseAllOrNothing} {
+	workloads := map[string]workload{"independent": makeWorkload(1 - Target), "total": loseAllOrNothing}
+	for name, drawLosses := range workloads {
 		const attemptCount = 2000
 		provedCount := 0
 		for seed := range uint64(attemptCount) {
@@ -166,7 +168,8 @@ func TestCalibrationKeepsItsPointerUntilTheClassExpires(t *testing.T) {
 
 func TestMergeKeepsTheHigherEffortAndRaisesTheVersion(t *testing.T) {
 	makeCalibration := func(version uint64, effort uint32) *seguepb.EffortCalibration {
-		return &seguepb.EffortCalibration{Version: version, Classes: []*seguepb.ClassEffort{{ClassId: testClassID, Effort: effort}}}
+		classes := []*seguepb.ClassEffort{{ClassId: testClassID, Effort: effort}}
+		return &seguepb.EffortCalibration{Version: version, Classes: classes}
 	}
 	s := newSimulation(1)
 	for _, step := range []struct {
@@ -200,14 +203,14 @@ func TestMalformedAuditsAndExcessClassesAreIgnored(t *testing.T) {
 func TestMeterWeightsAuditsByTheirSearches(t *testing.T) {
 	var meter Meter
 	for range 100 {
-		meter.AddAudit(&seguepb.RecallAudit{CollectionId: 1, Effort: 5, Losses: []float32{0.1, 0, 0, 0}, SearchCount: 300}, 0)
-		meter.AddAudit(&seguepb.RecallAudit{CollectionId: 1, Effort: 8, Losses: []float32{1, 1, 1, 0}, SearchCount: 100}, 0)
+		meter.AddAudit(&seguepb.RecallAudit{Effort: 5, Losses: []float32{0.1, 0, 0, 0}, SearchCount: 300}, 0)
+		meter.AddAudit(&seguepb.RecallAudit{Effort: 8, Losses: []float32{1, 1, 1, 0}, SearchCount: 100}, 0)
 	}
-	measured, _ := meter.FindMeasurement(1)
+	measured, _ := meter.FindMeasurement(0)
 	require.InDelta(t, 0.925, measured.Recall, 0.001)
 	require.InDelta(t, 5.75, measured.MeanEffort, 0.01)
 	require.EqualValues(t, 200, measured.AuditCount)
 	meter.ExpireCollections(IdleTimeout)
-	_, isFound := meter.FindMeasurement(1)
+	_, isFound := meter.FindMeasurement(0)
 	require.False(t, isFound)
 }

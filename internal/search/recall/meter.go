@@ -42,13 +42,16 @@ func (m *Meter) AddAudit(audit *seguepb.RecallAudit, now time.Duration) {
 	weight, loss := float64(max(audit.GetSearchCount(), 1)), audit.GetLosses()[audit.GetEffort()-uint32(MinEffort)]
 	*sums = auditSums{
 		weight: meterDecay*sums.weight + weight, loss: meterDecay*sums.loss + weight*float64(loss),
-		effort: meterDecay*sums.effort + weight*float64(audit.GetEffort()), auditCount: sums.auditCount + 1, lastAuditTime: now,
+		effort:     meterDecay*sums.effort + weight*float64(audit.GetEffort()),
+		auditCount: sums.auditCount + 1, lastAuditTime: now,
 	}
 }
 
 // ExpireCollections forgets the collections that have had no audit for IdleTimeout.
 func (m *Meter) ExpireCollections(now time.Duration) {
-	maps.DeleteFunc(m.collections, func(_ uint64, sums *auditSums) bool { return now-sums.lastAuditTime >= IdleTimeout })
+	maps.DeleteFunc(m.collections, func(_ uint64, sums *auditSums) bool {
+		return now-sums.lastAuditTime >= IdleTimeout
+	})
 }
 
 // FindMeasurement has no result for a collection without audits.
@@ -57,5 +60,7 @@ func (m *Meter) FindMeasurement(collectionID uint64) (measurement Measurement, i
 	if sums == nil {
 		return Measurement{}, false
 	}
-	return Measurement{Recall: 1 - sums.loss/sums.weight, MeanEffort: sums.effort / sums.weight, AuditCount: sums.auditCount}, true
+	return Measurement{
+		Recall: 1 - sums.loss/sums.weight, MeanEffort: sums.effort / sums.weight, AuditCount: sums.auditCount,
+	}, true
 }
