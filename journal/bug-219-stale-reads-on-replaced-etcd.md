@@ -61,6 +61,9 @@ A drained node removes its entries. Any other stop keeps them, which is what pro
 **Tests.** `TestNewEtcdWaitsForASilentLogOwnerUntilItAnswersOrIsDeclaredDead` and `TestStoppedClusterAdoptsANewEtcdOnlyWhenItsLogOwnerRestarts` run real processes. `logowners_test.go` has the orders of
 the swaps, and `TestKeyRenewsTheLeaseOnlyOfARecordedOwner` the lease. They replace an expected failure that asked the cut-off leader to notice the new etcd, which the table above shows to be impossible.
 
+The two process tests fail without the wait. Three replacements in a row under checked load failed no call and needed no operator, also with a coordinator, a log owner and a query node of d58eb88.
+`segue-dev verify` passed two seeds with only etcd, kill, pause and cache faults, one with every fault, and one with `--outage 20s`.
+
 **Cost.** Counted from the code: three or four GETs and one PUT per takeover, beside it and not before it. Until they end, only the bucket renews the lease. One GET in the exit of a drained log node.
 
 **What remains.** A false declaration, a clone of a disk, the loss of the list, a node of d58eb88, which neither lists itself nor waits, and a restored etcd, which keeps its ID and so makes no claim.

@@ -186,7 +186,8 @@ func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string, is
 func (b *binding) waitForLogOwners(ctx context.Context, etcdID string, nonce uint64) error {
 	var warningTime time.Time
 	for {
-		if cluster := b.keeper.GetCluster(); !catalog.HasOpenEtcdClaim(cluster) || cluster.GetEtcdClaim().GetNonce() != nonce {
+		cluster := b.keeper.GetCluster()
+		if !catalog.HasOpenEtcdClaim(cluster) || cluster.GetEtcdClaim().GetNonce() != nonce {
 			return nil
 		}
 		ownerIDs, err := b.owners.withdraw(ctx)
@@ -195,9 +196,9 @@ func (b *binding) waitForLogOwners(ctx context.Context, etcdID string, nonce uin
 		}
 		if time.Since(warningTime) > warningInterval {
 			warningTime = time.Now()
-			b.logger.Warn("this etcd is new to the cluster, and waits for log owners that may still use the previous one; "+
-				"check --etcd, or start them. If they and their caches are gone, run `seguectl node declare-dead "+
-				strings.Join(ownerIDs, " ")+"`", "log_owners", ownerIDs)
+			b.logger.Warn("this etcd is new to the cluster, and waits for log owners that may still use the "+
+				"previous one; check --etcd, or start them. If they and their caches are gone, run "+
+				"`seguectl node declare-dead "+strings.Join(ownerIDs, " ")+"`", "log_owners", ownerIDs)
 		}
 		if !syncutil.Sleep(ctx, claimPollInterval) {
 			return ctx.Err()

@@ -20,7 +20,9 @@ func (p *process) recordBucketName(ctx context.Context, hasWitness bool) error {
 	if err != nil {
 		return err
 	}
-	objects = slices.DeleteFunc(objects, func(object objstore.ObjectInfo) bool { return object.Key == catalog.LogOwnersKey })
+	objects = slices.DeleteFunc(objects, func(object objstore.ObjectInfo) bool {
+		return object.Key == catalog.LogOwnersKey
+	})
 	findKey := func(isMatch func(key string) bool) string {
 		for _, object := range objects {
 			if isMatch(object.Key) {

@@ -14,7 +14,8 @@ const ownerCheckInterval = 500 * time.Millisecond
 type OwnerRegistry interface {
 	// RecordOwner replaces the log's previous owner with this process. The caller has changed the ownership key, which
 	// has ended that owner's renewals. checkOwnership runs between the read and the swap of the entry, so that a
-	// deposed owner never replaces its successor. isRecorded does not block, and returns false before the entry's removal.
+	// deposed owner never replaces its successor. isRecorded does not block, and returns false before
+	// the entry's removal.
 	RecordOwner(
 		ctx context.Context, log uint32, checkOwnership func(context.Context) error,
 	) (isRecorded func() bool, err error)
