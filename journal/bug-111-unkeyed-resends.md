@@ -108,3 +108,34 @@ In pymilvus 3.0.5, `Connect` has the host, the user and the time, but no process
 An unknown outcome is true of both, but fails the valid run: that was BUG-707.
 
 **Proof for a description of the same collection.** `Connect`, another thread's `DescribeCollection` and the resend are also the calls of a program that runs again after such an exit, whose rows must apply.
+
+## One rule for every unkeyed gRPC write
+
+**Problem.** Each exemption above was a way to apply a resend twice. With pymilvus, the first insert after a reconnect made 200 rows of 100. The exemptions prevented only refusals.
+
+**Decision.** If two executions look equal, the proxy refuses. Every unkeyed gRPC write logs its hash and looks for an undelivered equal write, whatever its client. The user agents, the 10 s after a
+`Connect`, the descriptions and the 7 s timer are deleted. A connection now skips the lookup only after a refusal; before, a success exempted its hash too, and with it a resend from an overlapping connection.
+
+**The price is [BUG-707](bug-707-rerun-of-a-delete-refused.md), and it is accepted.** After a client has died during a write, an equal write is refused once per connection for up to 10 minutes.
+The proofs above show that no server can both apply that call and drop the resend. A refusal is visible and can be repeated; a duplicate is silent. Do not bring an exemption back to remove the refusal.
+[BUG-638](bug-638-false-resends.md) is the same refusal, so it is now a documented limit.
+
+**Cost.** The prototype had not been measured with a client that was exempt before. `segue-dev bench` was one. These are server cores at 25,000 rows/s in 500 calls/s, on 6 shards and 4 proxies, with
+10 searches/s. Each is one run of 15 s on a shared machine, so the latencies are only a hint.
+
+| Design | Proxies | Log owners | All servers | Write p99, ms |
+| --- | --- | --- | --- | --- |
+| No check | 0.42 | 0.29 | 0.98 | 252 |
+| Three lookups and a notice, each a call to each log | 1.31 | 1.09 | 2.64 | 347 |
+| One `AppendBatch` call per owner for the lookups; notices join the appends' batches | 0.84 | 0.68 | 1.78 | 289 |
+| Also: on a busy log, the lookups of all writes wait until 8 ms before the batch (chosen) | 0.61 | 0.42 | 1.29 | 313 |
+
+The profile of the third row had no hot spot, only the cost of calls. Owners of d58eb88 answer batched lookups, and reject batched notices, which are then sent alone.
+
+**Rejected, without an implementation.** A check inside the append needs no call. But two equal writes can then each win one log, and each would wait for the other's response.
+Refusing one call for each undelivered write, instead of one per connection, would refuse 16 repetitions after a crash under 16 equal callers.
+
+**Tests.** `TestCallThatEqualsAnUndeliveredWriteIsRefusedOnceOnEachConnection` covers five user agents and each way to start a connection, and replaces two expected failures.
+`TestEqualCallsOfPymilvusAllApply` and `TestEqualCallsOnTheFirstConnectionOfAnSDKAllApply` demanded the exemptions, since their mock delivered no response. `TestEqualCallsWithDeliveredResponsesAllApply` replaces them.
+
+**Remains.** REST, and balancers that terminate HTTP/2. A second resend of equal content on a connection that has had its refusal, which equals the application's repetition.

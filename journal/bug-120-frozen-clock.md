@@ -16,3 +16,14 @@
 
 **Remaining.** With a frozen clock, the write is still dropped if the connection was renewed in between, or if only another client or a delete by filter changed the row. Those
 calls equal a resend. `TestKnownBugRepeatedWriteOfNodeWithAFrozenClockIsDroppedOnANewConnection` shows it.
+
+## The remainder: an unknown outcome
+
+Those calls equal a resend, so success is wrong for one execution, and applying the call for the other. The proxy now asks whether the ID is logged before it appends. If so, the call succeeds only if a strong read
+shows its rows in place, and otherwise reports an unknown outcome. Its repetition on that connection applies. The ID is unchanged, so a resend is still recognized by d58eb88, and behind a balancer.
+
+**Rejected.** Treating Node like any unkeyed client would apply all calls of a frozen clock, but would lose both of those. A random suffix in the ID would show a match without a lookup, but d58eb88 would not find it.
+
+**Cost.** One call to each written log; not measured. A real resend whose row has been overwritten gets an unknown outcome instead of success.
+
+**Test.** `TestRepeatedWriteOfNodeWithAFrozenClockSucceedsOnlyIfItIsInEffect` replaces the expected failure.

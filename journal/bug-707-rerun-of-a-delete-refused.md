@@ -18,3 +18,5 @@ A fix of [BUG-111](bug-111-unkeyed-resends.md) caused it; no release had it.
 
 An independent tester (a model) of this fix showed that the first insert after a reconnect was unprotected too, in 5 of 5 runs.
 Omitting the hash only for deletes [failed too](bug-111-unkeyed-resends.md#the-first-rows-of-a-pymilvus-connection).
+
+**Reversed.** This fix traded a visible refusal for silent duplicates. It is removed, and the refusal is the [accepted price](bug-111-unkeyed-resends.md#one-rule-for-every-unkeyed-grpc-write) of applying no resend twice.

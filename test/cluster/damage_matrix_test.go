@@ -20,6 +20,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -88,7 +89,9 @@ func (c *testCluster) launchNodes() {
 }
 
 func (c *testCluster) insertAutoID() int64 {
-	result, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Insert(c.ctx, &milvuspb.InsertRequest{
+	// Without a key, the call would count as the resend of an equal one whose nodes were killed.
+	ctx := metadata.AppendToOutgoingContext(c.ctx, "idempotency-key", fmt.Sprint(time.Now().UnixNano()))
+	result, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Insert(ctx, &milvuspb.InsertRequest{
 		CollectionName: "automatic", NumRows: 1, FieldsData: []*schemapb.FieldData{makeVectorField(makeVector(0))},
 	})
 	require.NoError(c.t, errors.Join(err, getStatusError(result.GetStatus())))
@@ -233,7 +236,9 @@ func createBucketImage(t *testing.T, generation format.Generation) *bucketImage 
 	}
 	c.restartNodes(getLogRole(generation))
 	for key := int64(firstLoggedKey); key < firstLoggedKey+loggedKeyCount; key++ {
-		c.retryUntilSuccess(func() error { return c.insertKey(c.ctx, "items", key) })
+		// A write without a key has a delivery notice, which can get a chunk of its own.
+		ctx := metadata.AppendToOutgoingContext(c.ctx, "idempotency-key", fmt.Sprint(key))
+		c.retryUntilSuccess(func() error { return c.insertKey(ctx, "items", key) })
 		items.versions[key] = key
 	}
 	c.killNodes()

@@ -32,6 +32,9 @@ func (c *testCluster) readChunks() map[format.Version]map[string][]byte {
 		_, records, err := chunk.Decode(data)
 		require.NoError(c.t, err)
 		for _, record := range records {
+			if record.GetCollectionId() == 0 {
+				continue // The chunk has only delivery notices.
+			}
 			header, err := format.ParseHeader(record.GetData())
 			require.NoError(c.t, err)
 			chunks[header.Version][object.Key] = data

@@ -35,7 +35,9 @@ func (b *movedAliasBackend) ListFormerTargets(_ context.Context, collection *Col
 }
 
 func (b *movedAliasBackend) Write(_ context.Context, request *WriteRequest) (WriteResult, error) {
-	b.isLogged[request.ResendID] = true
+	if request.ResendID != (chunk.RequestID{}) {
+		b.isLogged[request.ResendID] = true
+	}
 	return WriteResult{}, nil
 }
 
@@ -114,7 +116,10 @@ func (*revocationBackend) Write(context.Context, *WriteRequest) (WriteResult, er
 	return WriteResult{}, nil
 }
 
-func (b *revocationBackend) FindWrite(_ context.Context, request *WriteRequest, _ string) (WriteResult, error) {
+func (b *revocationBackend) FindWrite(_ context.Context, request *WriteRequest, formerName string) (WriteResult, error) {
+	if formerName == "" {
+		return WriteResult{}, ErrWriteNotFound
+	}
 	if b.lookupCount.Add(1); !request.AreTokensRevoked {
 		b.revocationCount.Add(1)
 	}

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -34,6 +33,8 @@ type rowBackend struct {
 	rowMutex      sync.Mutex
 	vectors       map[int64][]byte
 	contentHashes map[uint64]bool
+	// deliversResponses gives each write its delivery notice. By default, every response counts as lost.
+	deliversResponses bool
 }
 
 func newRowServer(t *testing.T, hasAutomaticKeys bool) (*Server, *rowBackend) {
@@ -66,7 +67,10 @@ func (b *rowBackend) Write(ctx context.Context, request *WriteRequest) (result W
 	if slices.ContainsFunc(request.ExcludedContentHashes, func(hash uint64) bool { return b.contentHashes[hash] }) {
 		return result, ErrEqualWrite
 	}
-	b.contentHashes[request.ContentHash], b.mutations = true, nil
+	if !b.deliversResponses || !request.NeedsDeliveryNotice {
+		b.contentHashes[request.ContentHash] = true
+	}
+	b.mutations = nil
 	result, err = b.memoryBackend.Write(ctx, &blind)
 	for _, mutation := range b.mutations {
 		for row, key := range column.Cast[int64](mutation.Rows.Keys().Data) {
@@ -77,6 +81,19 @@ func (b *rowBackend) Write(ctx context.Context, request *WriteRequest) (result W
 		}
 	}
 	return result, err
+}
+
+func (*rowBackend) ListFormerTargets(context.Context, *Collection) ([]*Collection, error) {
+	return nil, nil
+}
+
+func (b *rowBackend) FindWrite(_ context.Context, request *WriteRequest, _ string) (WriteResult, error) {
+	b.rowMutex.Lock()
+	defer b.rowMutex.Unlock()
+	if result, isLogged := b.results[request.ResendID]; isLogged {
+		return result, nil
+	}
+	return WriteResult{}, ErrWriteNotFound
 }
 
 func (b *rowBackend) Query(_ context.Context, collection *Collection, options ReadOptions) (column.Batch, error) {
@@ -195,32 +212,74 @@ func TestResendOfPymilvusChangesNoRow(t *testing.T) {
 	require.NoError(t, first.deleteRows("id in [1]"))
 	require.NoError(t, reconnect().deleteRows("id in [1]"), "the row is absent")
 	require.Equal(t, codes.DeadlineExceeded, status.Code(reconnect().upsertRow(1)))
-	require.NoError(t, other.upsertRow(2))
+	require.NoError(t, other.upsertRow(5))
 	require.Equal(t, codes.DeadlineExceeded, status.Code(reconnect().deleteRows("id in [1]")))
 
 	first = reconnect()
 	require.NoError(t, first.insertRow(4))
 	require.NoError(t, first.insertRow(3))
 	require.Equal(t, codes.DeadlineExceeded, status.Code(reconnect().insertRow(3)))
-	assert.Equal(t, []int{0, 1, 1}, []int{backend.countRows(1), backend.countRows(2), backend.countRows(3)})
+	assert.Equal(t, []int{0, 1, 1}, []int{backend.countRows(1), backend.countRows(5), backend.countRows(3)})
 }
 
-func TestEqualCallsOfPymilvusAllApply(t *testing.T) {
-	server, backend := newRowServer(t, true)
-	reconnected := reconnectSDK(t, server, "grpc-python")
-	for range 3 {
-		require.NoError(t, reconnected.insertRow(1))
-		require.NoError(t, startSDK(t, server, "grpc-python").insertRow(2))
-		require.NoError(t, reconnectSDK(t, server, "grpc-python").insertRow(3))
+var userAgents = []string{"grpc-go", "grpc-java", "grpc-node-js", "grpc-python", "other"}
 
-		// A new process needs no schema for a delete.
-		require.NoError(t, reconnected.upsertRow(4))
-		script := reconnectSDK(t, server, "grpc-python")
-		require.NoError(t, script.deleteRows("id in [2]"))
-		require.NoError(t, script.deleteRows("id in [1]"))
-		require.Zero(t, backend.countRows(4))
+func TestEqualCallsWithDeliveredResponsesAllApply(t *testing.T) {
+	for _, userAgent := range userAgents {
+		server, backend := newRowServer(t, true)
+		backend.deliversResponses = true
+		client := startSDK(t, server, userAgent)
+		for range 3 {
+			require.NoError(t, client.insertRow(1))
+			require.NoError(t, startSDK(t, server, userAgent).insertRow(2))
+			require.NoError(t, reconnectSDK(t, server, userAgent).insertRow(3))
+			require.NoError(t, dialSDK(t, server, userAgent).insertRow(4))
+		}
+		for value := float32(1); value <= 4; value++ {
+			assert.Equal(t, 3, backend.countRows(value), userAgent)
+		}
 	}
-	assert.Equal(t, []int{3, 3, 3}, []int{backend.countRows(1), backend.countRows(2), backend.countRows(3)})
+}
+
+// No earlier call of either connection exempts a write.
+func TestCallThatEqualsAnUndeliveredWriteIsRefusedOnceOnEachConnection(t *testing.T) {
+	connectors := []func(*testing.T, *Server, string) sdkClient{dialSDK, reconnectSDK, startSDK}
+	for _, userAgent := range userAgents {
+		for _, connectFirst := range connectors {
+			for _, connectSecond := range connectors {
+				server, backend := newRowServer(t, true)
+				require.NoError(t, connectFirst(t, server, userAgent).deleteRows("id > 0"))
+				require.NoError(t, connectFirst(t, server, userAgent).insertRow(1))
+				second := connectSecond(t, server, userAgent)
+				require.Equal(t, codes.DeadlineExceeded, status.Code(second.deleteRows("id > 0")), userAgent)
+				require.Equal(t, codes.DeadlineExceeded, status.Code(second.insertRow(1)), userAgent)
+				require.NoError(t, backend.checkSingleRow(), userAgent)
+				require.NoError(t, second.insertRow(1), userAgent)
+				require.Equal(t, 2, backend.countRows(1), userAgent)
+			}
+		}
+	}
+}
+
+func TestSuccessfulEqualCallDoesNotExemptAResendOnItsConnection(t *testing.T) {
+	server, backend := newRowServer(t, true)
+	successor := dialSDK(t, server, "grpc-java")
+	backend.deliversResponses = true
+	require.NoError(t, successor.insertRow(1))
+	backend.deliversResponses = false
+	require.NoError(t, startSDK(t, server, "grpc-java").insertRow(1))
+	assert.Equal(t, codes.DeadlineExceeded, status.Code(successor.insertRow(1)))
+	assert.Equal(t, 2, backend.countRows(1))
+}
+
+func TestMarkedResendIsCheckedAlsoAfterARefusalOnItsConnection(t *testing.T) {
+	server, backend := newRowServer(t, true)
+	require.NoError(t, startSDK(t, server, "grpc-go").insertRow(1))
+	client := dialForResend(t, server, "grpc-go")
+	for range 2 {
+		assert.Equal(t, codes.DeadlineExceeded, status.Code(client.insertRow(1)))
+	}
+	assert.NoError(t, backend.checkSingleRow())
 }
 
 func TestRepeatedWritesOfNodeWithAFrozenClockAllApply(t *testing.T) {
@@ -234,22 +293,29 @@ func TestRepeatedWritesOfNodeWithAFrozenClockAllApply(t *testing.T) {
 	}
 }
 
-func TestResendOfNodeIsDroppedOnTheConnectionOfABalancer(t *testing.T) {
+func TestResendOfNodeChangesNoRowOnTheConnectionOfABalancer(t *testing.T) {
 	server, backend := newRowServer(t, false)
+	backend.deliversResponses = true
 	client := startSDK(t, server, "grpc-node-js")
 	require.NoError(t, client.upsertRow(1))
 	require.NoError(t, startSDK(t, server, "grpc-go").upsertRow(2))
-	require.NoError(t, client.upsertRow(1))
+	assert.Equal(t, codes.DeadlineExceeded, status.Code(client.upsertRow(1)))
 	assert.Equal(t, 1, backend.countRows(2))
 }
 
-func TestKnownBugRepeatedWriteOfNodeWithAFrozenClockIsDroppedOnANewConnection(t *testing.T) {
+func TestRepeatedWriteOfNodeWithAFrozenClockSucceedsOnlyIfItIsInEffect(t *testing.T) {
 	server, backend := newRowServer(t, false)
+	backend.deliversResponses = true
 	client := startSDK(t, server, "grpc-node-js")
 	require.NoError(t, client.upsertRow(1))
+	require.NoError(t, dialSDK(t, server, "grpc-node-js").upsertRow(1), "the row is unchanged")
 	require.NoError(t, client.deleteRows("id in [1]"))
-	require.NoError(t, reconnectSDK(t, server, "grpc-node-js").upsertRow(1))
-	knownbug.ExpectFailure(t, "BUG-120", backend.checkSingleRow())
+	renewed := dialSDK(t, server, "grpc-node-js")
+	require.Equal(t, codes.DeadlineExceeded, status.Code(renewed.upsertRow(1)))
+	require.Zero(t, backend.countRows(1))
+	require.NoError(t, renewed.upsertRow(1), "the application repeats the call")
+	require.Equal(t, codes.DeadlineExceeded, status.Code(renewed.deleteRows("id in [1]")))
+	assert.NoError(t, backend.checkSingleRow())
 }
 
 func (b *rowBackend) checkSingleRow() error {
@@ -304,54 +370,14 @@ func TestUnmarkedResendOnANewConnectionChangesNoRow(t *testing.T) {
 	}
 }
 
-func TestUnmarkedResendLongAfterTheRenewalOfAConnectionChangesNoRow(t *testing.T) {
-	t.Parallel()
-	server, backend := newRowServer(t, true)
-	drained, successor := startSDK(t, server, "grpc-java"), dialSDK(t, server, "grpc-java")
-	require.NoError(t, drained.insertRow(1))
-	require.NoError(t, successor.insertRow(2))
-	time.Sleep(6 * time.Second)
-	assert.Equal(t, codes.DeadlineExceeded, status.Code(successor.insertRow(1)))
-	assert.NoError(t, backend.checkSingleRow())
-}
-
 func TestKnownBugResendOfJavaOnTheConnectionOfABalancerAppliesTwice(t *testing.T) {
 	server, backend := newRowServer(t, true)
+	// The balancer acknowledges each response itself.
+	backend.deliversResponses = true
 	balancer := startSDK(t, server, "grpc-java")
 	require.NoError(t, balancer.insertRow(1))
 	_ = balancer.insertRow(1)
 	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
-}
-
-func TestKnownBugResendOfTheFirstDeleteOfPymilvusAppliesTwice(t *testing.T) {
-	server, backend := newRowServer(t, true)
-	require.NoError(t, reconnectSDK(t, server, "grpc-python").deleteRows("id > 0"))
-	require.NoError(t, startSDK(t, server, "grpc-go").insertRow(1))
-	_ = dialForResend(t, server, "grpc-python").deleteRows("id > 0")
-	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
-}
-
-func TestKnownBugResendOfTheFirstInsertAfterAReconnectOfPymilvusAppliesTwice(t *testing.T) {
-	server, backend := newRowServer(t, true)
-	require.NoError(t, reconnectSDK(t, server, "grpc-python").insertRow(1))
-	_ = dialForResend(t, server, "grpc-python").insertRow(1)
-	knownbug.ExpectFailure(t, "BUG-111", backend.checkSingleRow())
-}
-
-func TestResendOfPymilvusAfterTheDescriptionOfAnotherCollectionChangesNoRow(t *testing.T) {
-	server, backend := newRowServer(t, true)
-	require.NoError(t, startSDK(t, server, "grpc-python").insertRow(1))
-	insertAfterDescriptions := func(names ...string) error {
-		client := reconnectSDK(t, server, "grpc-python")
-		for _, name := range names {
-			_, err := client.DescribeCollection(client.ctx, &milvuspb.DescribeCollectionRequest{CollectionName: name})
-			require.NoError(t, err)
-		}
-		return client.insertRow(1)
-	}
-	assert.Equal(t, codes.DeadlineExceeded, status.Code(insertAfterDescriptions("other")))
-	assert.NoError(t, backend.checkSingleRow())
-	assert.NoError(t, insertAfterDescriptions("other", testCollectionName), "a new process describes the collection")
 }
 
 func TestResendOfNodeAfterTheConnectOfAnotherClientChangesNoRow(t *testing.T) {
@@ -362,17 +388,6 @@ func TestResendOfNodeAfterTheConnectOfAnotherClientChangesNoRow(t *testing.T) {
 	client.MilvusServiceClient = reconnectSDK(t, server, "grpc-node-js")
 	assert.Equal(t, codes.DeadlineExceeded, status.Code(client.insertRow(1)))
 	assert.NoError(t, backend.checkSingleRow())
-}
-
-func TestEqualCallsOnTheFirstConnectionOfAnSDKAllApply(t *testing.T) {
-	for _, userAgent := range []string{"grpc-go", "grpc-java", "grpc-node-js"} {
-		server, backend := newRowServer(t, true)
-		client := startSDK(t, server, userAgent)
-		client.connectWithIdentifier(t)
-		require.NoError(t, client.insertRow(1))
-		require.NoError(t, client.insertRow(1))
-		assert.Equal(t, 2, backend.countRows(1), userAgent)
-	}
 }
 
 func TestKeyedResendOfADeleteByFilterKeepsTheRowsThatHaveComeToMatch(t *testing.T) {
@@ -430,23 +445,6 @@ func TestSuccessfulResendOfPymilvusIsLogged(t *testing.T) {
 	assert.Len(t, backend.mutations, 1, "only a logged write stops an abandoned attempt")
 }
 
-// slowIDsBackend allocates IDs only after reconnectWindow.
-type slowIDsBackend struct{ *rowBackend }
-
-func (b slowIDsBackend) AllocateIDs(ctx context.Context, count int) (int64, error) {
-	time.Sleep(reconnectWindow)
-	return b.rowBackend.AllocateIDs(ctx, count)
-}
-
-func TestResendOfPymilvusThatWaitsForAutomaticKeysChangesNoRow(t *testing.T) {
-	t.Parallel()
-	server, backend := newRowServer(t, true)
-	require.NoError(t, startSDK(t, server, "grpc-python").insertRow(1))
-	err := reconnectSDK(t, NewServer(slowIDsBackend{backend}), "grpc-python").insertRow(1)
-	assert.Equal(t, codes.DeadlineExceeded, status.Code(err))
-	assert.NoError(t, backend.checkSingleRow())
-}
-
 func TestResendOfNodeWithAnIdentifierOfTheFirstReleaseChangesNoRow(t *testing.T) {
 	server, backend := newRowServer(t, true)
 	for _, expected := range []codes.Code{codes.OK, codes.DeadlineExceeded} {
@@ -460,9 +458,8 @@ func TestResendOfNodeWithAnIdentifierOfTheFirstReleaseChangesNoRow(t *testing.T)
 func TestHistoryOfALongLivedConnectionIsBounded(t *testing.T) {
 	var history connectionHistory
 	for hash := range uint64(2*maxHistorySetSize + 1) {
-		history.recordAnswer(hash)
-		history.issueIdentifier()
+		history.recordRefusal(hash)
 	}
-	assert.True(t, history.answeredHashes[2*maxHistorySetSize])
-	assert.LessOrEqual(t, max(len(history.answeredHashes), len(history.issuedIdentifiers)), maxHistorySetSize)
+	assert.True(t, history.hasRefusedHash(2*maxHistorySetSize))
+	assert.LessOrEqual(t, len(history.refusedHashes), maxHistorySetSize)
 }

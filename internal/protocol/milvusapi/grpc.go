@@ -46,8 +46,7 @@ func interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 	if err := checkRequest(ctx, request); err != nil {
 		return encodeError(method, err)
 	}
-	recordCall(ctx, request)
-	response, err := runHandler(markReconnectedWrite(ctx, request), method, request, handler)
+	response, err := runHandler(ctx, method, request, handler)
 	if err != nil {
 		return encodeError(method, err)
 	}

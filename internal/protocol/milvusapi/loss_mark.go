@@ -2,7 +2,6 @@ package milvusapi
 
 import (
 	"context"
-	"errors"
 	"strings"
 
 	"github.com/segue-db/segue/internal/format/record"
@@ -31,12 +30,8 @@ func listKeysBeforeLosses(ctx context.Context, collection *Collection) (callKeys
 // checkWritesBeforeLosses returns errWriteBeforeLoss if a log has a part of the call under a former loss mark. The key
 // column of mutation is empty for automatic keys.
 func (s *Server) checkWritesBeforeLosses(ctx context.Context, collection *Collection, mutation record.Mutation) error {
-	backend, canFindWrites := s.backend.(ResendBackend)
-	if !canFindWrites {
-		return nil
-	}
 	name := GetRequestedName(collection)
-	if lookup, isLookup := backend.(*lookupBackend); isLookup {
+	if lookup, isLookup := s.backend.(*lookupBackend); isLookup {
 		name = lookup.formerName
 	}
 	for _, callKey := range listKeysBeforeLosses(ctx, collection) {
@@ -46,11 +41,12 @@ func (s *Server) checkWritesBeforeLosses(ctx context.Context, collection *Collec
 			// The hash of id selects the log of automatic keys, and any FirstAutomaticID matches the logged one.
 			request.Rows, request.FirstAutomaticID = column.Batch{{Width: len(id), Data: id[:]}}, 1
 		}
-		switch _, err := backend.FindWrite(ctx, request, name); {
-		case err == nil || errors.Is(err, ErrOutcomeUnknown):
-			return errWriteBeforeLoss
-		case !errors.Is(err, ErrWriteNotFound):
+		isLogged, err := s.hasLoggedPart(ctx, request, name)
+		if err != nil {
 			return err
+		}
+		if isLogged {
+			return errWriteBeforeLoss
 		}
 	}
 	return nil

@@ -21,9 +21,11 @@ func (equalFormerWriteBackend) ListFormerTargets(_ context.Context, collection *
 	return []*Collection{former}, nil
 }
 
-func (equalFormerWriteBackend) FindWrite(_ context.Context, request *WriteRequest, _ string) (WriteResult, error) {
+func (equalFormerWriteBackend) FindWrite(
+	_ context.Context, request *WriteRequest, formerName string,
+) (WriteResult, error) {
 	// The equal write has its delivery notice, which hides it only from a lookup by content hash.
-	if len(request.ExcludedContentHashes) > 0 {
+	if formerName == "" || len(request.ExcludedContentHashes) > 0 {
 		return WriteResult{}, ErrWriteNotFound
 	}
 	return WriteResult{}, nil

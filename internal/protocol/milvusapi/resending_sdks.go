@@ -33,10 +33,3 @@ func identifyResendingSDK(ctx context.Context) resendingSDK {
 	}
 	return otherClient
 }
-
-// isPossibleUnkeyedResend is true of every call for which writeUnlessEqual looks for an equal write.
-func isPossibleUnkeyedResend(ctx context.Context) bool {
-	sdk, history := identifyResendingSDK(ctx), getConnectionHistory(ctx)
-	return sdk == goSDK && IsMarkedAsResend(ctx) || sdk == pythonSDK && followsReconnect(ctx) ||
-		history.mayHaveUnmarkedResend(ctx, sdk)
-}

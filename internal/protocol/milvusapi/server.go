@@ -60,7 +60,7 @@ func checkPartitions(names ...string) error {
 
 // Connect identifies the server to a new client.
 func (s *Server) Connect(ctx context.Context, _ *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
-	identifier := getConnectionHistory(ctx).issueIdentifier()
+	identifier := newClientIdentifier()
 	if isGoSDKCall(ctx) {
 		identifier = s.issueGoIdentifier(ctx)
 	}

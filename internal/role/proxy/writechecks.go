@@ -68,20 +68,59 @@ func (o *writeOperation) matchesFilter(encodedFilter []byte) bool {
 }
 
 // checkExcludedContent returns ErrEqualWrite if a log has a write with one of the request's ExcludedContentHashes.
-// It asks every log of the collection, since an earlier attempt can have had other keys.
 func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
 	if len(o.request.ExcludedContentHashes) == 0 {
 		return nil
 	}
-	logs := map[uint32]bool{}
-	for _, shard := range o.request.Collection.GetCollection().GetShards() {
-		logs[shard.GetLog()] = true
+	logs := listLogs(o.request.Collection)
+	if o.request.AreTokensRevoked {
+		// An equal write has the same logs, unless its keys are automatic.
+		if o.isBlindAppendNext() {
+			logs = slices.DeleteFunc(logs, func(log uint32) bool { return o.findPart(log) == nil })
+		}
+		logs = o.listPossibleMatches(ctx, logs)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for log := range logs {
+	for _, log := range logs {
 		group.Go(func() error { return o.checkLogForExcludedContent(ctx, log) })
 	}
 	return group.Wait()
+}
+
+// isBlindAppendNext is false for a write that reads, and for one that is only looked up.
+func (o *writeOperation) isBlindAppendNext() bool {
+	return len(o.parts) > 0 && !o.template.PrecedesRead()
+}
+
+func listLogs(collection *milvusapi.Collection) (logs []uint32) {
+	for _, shard := range collection.GetCollection().GetShards() {
+		logs = append(logs, shard.GetLog())
+	}
+	slices.Sort(logs)
+	return slices.Compact(logs)
+}
+
+// makePrefixLookup returns the lookup of the requests whose ID starts with prefix.
+func (o *writeOperation) makePrefixLookup(log uint32, prefix uint64) *wal.Request {
+	lookup := &wal.Request{Log: log, CollectionID: o.template.CollectionID, MatchesIDPrefix: true}
+	binary.LittleEndian.PutUint64(lookup.ID[:wal.RequestIDPrefixBytes], prefix)
+	return lookup
+}
+
+// listPossibleMatches omits the logs that, by one call to each owner, have none of the ExcludedContentHashes.
+func (o *writeOperation) listPossibleMatches(ctx context.Context, logs []uint32) (remainingLogs []uint32) {
+	var lookups []*wal.Request
+	for _, log := range logs {
+		for _, hash := range o.request.ExcludedContentHashes {
+			lookups = append(lookups, o.makePrefixLookup(log, hash))
+		}
+	}
+	for index, isAbsent := range o.logs.RuleOutRequests(ctx, lookups, o.isBlindAppendNext()) {
+		if !isAbsent {
+			remainingLogs = append(remainingLogs, lookups[index].Log)
+		}
+	}
+	return slices.Compact(remainingLogs)
 }
 
 func (o *writeOperation) checkLogForExcludedContent(ctx context.Context, log uint32) error {
@@ -99,7 +138,7 @@ func (o *writeOperation) checkLogForExcludedContent(ctx context.Context, log uin
 
 // findExcludedContent is checkExcludedContent for the log of lookup, which has a token.
 func (o *writeOperation) findExcludedContent(ctx context.Context, lookup wal.Request) error {
-	lookup.NeedsDeliveryNotice, lookup.ForgetsMatches = o.request.NeedsDeliveryNotice, o.request.MayBeUnmarkedResend
+	lookup.NeedsDeliveryNotice = o.request.NeedsDeliveryNotice
 	for _, hash := range o.request.ExcludedContentHashes {
 		// The ID of a part would end its reservation.
 		lookup.ID = chunk.RequestID{}

@@ -115,3 +115,21 @@ func TestKeyedDeleteFindsAFirstAttemptThatIsLoggedDuringItsRead(t *testing.T) {
 	require.ErrorIs(t, err, milvusapi.ErrEqualWrite)
 	assert.EqualValues(t, 2, f.readValue(7))
 }
+
+func TestEqualWriteIsFoundWithoutARevocation(t *testing.T) {
+	f := startLogFixture(t)
+	w := f.addWriter()
+	upsertRow := func(value float32, contentHash uint64) error {
+		_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
+			Collection: f.collection, Mutation: record.Mutation{Operation: record.Upsert, Rows: makeRows(value, 7)},
+			ContentHash: contentHash, ExcludedContentHashes: []uint64{contentHash - 1, contentHash}, AreTokensRevoked: true,
+		})
+		return err
+	}
+	require.NoError(t, upsertRow(1, 5))
+	require.ErrorIs(t, upsertRow(2, 5), milvusapi.ErrEqualWrite)
+	require.ErrorIs(t, upsertRow(2, 6), milvusapi.ErrEqualWrite)
+	require.EqualValues(t, 1, f.readValue(7))
+	require.NoError(t, upsertRow(3, 7))
+	assert.EqualValues(t, 3, f.readValue(7))
+}

@@ -30,8 +30,9 @@ type attemptResult struct {
 }
 
 type batchKey struct {
-	address  string
-	interval time.Duration
+	address string
+	// The batch is sent leadTime before a multiple of interval.
+	interval, leadTime time.Duration
 }
 
 // appendBatch has the attempts for one AppendBatch call.
@@ -46,9 +47,10 @@ type resultStream = grpc.ServerStreamingClient[seguepb.AppendBatchResponse]
 
 // openBatches has the batches that wait for their time.
 type openBatches struct {
-	mutex      sync.Mutex
-	byKey      map[batchKey]*appendBatch
-	closedLoop closedLoopDetector
+	mutex sync.Mutex
+	byKey map[batchKey]*appendBatch
+	// closedLoop counts the appends of writes as arrivals, and lookupLoop their lookups.
+	closedLoop, lookupLoop closedLoopDetector
 }
 
 // batchedAttempt is the first attempt of one request of AppendInBatches.
@@ -58,6 +60,16 @@ type batchedAttempt struct {
 	byteCount int
 	// result has capacity 1.
 	result chan attemptResult
+}
+
+func (a *batchedAttempt) waitForResult(ctx context.Context) attemptResult {
+	select {
+	case result := <-a.result:
+		return result
+	case <-ctx.Done():
+	case <-a.route.ctx.Done():
+	}
+	return attemptResult{isSent: true}
 }
 
 // AppendInBatches makes the first attempt of each request of one write, if the requests are small and one of their
@@ -72,12 +84,7 @@ func (c *Client) AppendInBatches(ctx context.Context, requests []*Request) (areL
 	defer c.finishWrite(interval)
 	areLogged = true
 	for index, attempt := range attempts {
-		result := attemptResult{isSent: true}
-		select {
-		case result = <-attempt.result:
-		case <-ctx.Done():
-		case <-attempt.route.ctx.Done():
-		}
+		result := attempt.waitForResult(ctx)
 		requests[index].applyBatchResult(result)
 		areLogged = areLogged && result.response.GetOutcome() == seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED
 	}
@@ -131,9 +138,13 @@ func (c *Client) addWrite(attempts []batchedAttempt, interval time.Duration) {
 	c.batches.mutex.Lock()
 	defer c.batches.mutex.Unlock()
 	for index := range attempts {
-		c.addToBatchLocked(batchKey{attempts[index].route.address, interval}, &attempts[index])
+		c.addToBatchLocked(batchKey{address: attempts[index].route.address, interval: interval}, &attempts[index])
 	}
-	if c.batches.closedLoop.addArrival(c.config.Clock()) {
+	c.addArrivalLocked(&c.batches.closedLoop)
+}
+
+func (c *Client) addArrivalLocked(detector *closedLoopDetector) {
+	if detector.addArrival(c.config.Clock()) {
 		for _, batch := range c.batches.byKey {
 			batch.sendAfter(closedLoopDelay)
 		}
@@ -144,6 +155,7 @@ func (c *Client) finishWrite(interval time.Duration) {
 	c.batches.mutex.Lock()
 	defer c.batches.mutex.Unlock()
 	c.batches.closedLoop.addCompletion(c.config.Clock(), interval)
+	c.batches.lookupLoop.addCompletion(c.config.Clock(), interval)
 }
 
 // sendAfter does nothing if the batch is being sent.
@@ -157,7 +169,7 @@ func (c *Client) addToBatchLocked(key batchKey, attempt *batchedAttempt) {
 	batch := c.batches.byKey[key]
 	if batch == nil {
 		batch = &appendBatch{}
-		delay := key.interval - time.Duration(time.Now().UnixNano())%key.interval
+		delay := key.interval - time.Duration(time.Now().Add(key.leadTime).UnixNano())%key.interval
 		batch.timer = time.AfterFunc(delay, func() { c.sendBatch(key, batch) })
 		c.batches.byKey[key] = batch
 	}

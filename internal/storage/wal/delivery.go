@@ -26,8 +26,6 @@ const (
 	noticeCommitDelay = 2 * time.Second
 	// noticeWaitTimeout is how long a lookup waits for the notice of an equal write whose response is not pending.
 	noticeWaitTimeout = time.Second
-	// forgetDelay exceeds twice the SDKs' longest backoff, and is below the age at which a busy connection is renewed.
-	forgetDelay = 7 * time.Second
 	// noticeDrainTimeout bounds the wait of Client.Close for the notices in transit.
 	noticeDrainTimeout = time.Second
 )
@@ -48,7 +46,9 @@ func (c *Client) ForgetRequestPrefix(request *Request) {
 	c.unsentNoticeCount.Add(1)
 	go func() {
 		defer c.unsentNoticeCount.Add(-1)
-		c.SendNotice(c.ctx, notice)
+		if !c.sendBatchedNotice(c.ctx, notice) {
+			c.SendNotice(c.ctx, notice)
+		}
 	}()
 }
 
@@ -84,9 +84,6 @@ func (c *Client) HasRequestPrefix(ctx context.Context, request *Request) (bool, 
 		}
 		logged.NeedsDeliveryNotice = request.NeedsDeliveryNotice
 		if isDelivered, err := c.waitForNotice(ctx, logged); err != nil || !isDelivered {
-			if err == nil && ctx.Err() == nil && request.ForgetsMatches {
-				time.AfterFunc(forgetDelay, func() { c.sendMissingNotices(lookup, latestSequence) })
-			}
 			return err == nil, err
 		}
 	}
@@ -107,14 +104,6 @@ func (c *Client) listUndelivered(ctx context.Context, lookup Request, latestSequ
 				return
 			}
 			previousID = logged.ID
-		}
-	}
-}
-
-func (c *Client) sendMissingNotices(lookup Request, latestSequence uint64) {
-	for logged, err := range c.listUndelivered(c.ctx, lookup, latestSequence) {
-		if err == nil {
-			c.SendNotice(c.ctx, makeNotice(logged))
 		}
 	}
 }
@@ -146,10 +135,15 @@ func (c *Client) FindRequest(ctx context.Context, request *Request) (bool, error
 	return isLogged, err
 }
 
+func (r *Request) makeLookupAttempt() *Request {
+	lookup := r.makeEmptyAttempt()
+	lookup.IsResendable, lookup.MatchesIDPrefix = true, r.MatchesIDPrefix
+	return lookup
+}
+
 // findSequence is FindRequest, and also returns the sequence of the request's chunk.
 func (c *Client) findSequence(ctx context.Context, request *Request) (sequence uint64, isLogged bool, err error) {
-	lookup := request.makeEmptyAttempt()
-	lookup.IsResendable, lookup.MatchesIDPrefix = true, request.MatchesIDPrefix
+	lookup := request.makeLookupAttempt()
 	lookup.CollectionName = request.CollectionName
 	sequence, err = c.AppendIf(ctx, lookup)
 	// An owner looks for the ID before it checks its limits.

@@ -1,14 +1,11 @@
 package wal
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 func (c *testCluster) hasRequestPrefix(logged *Request) bool {
@@ -110,21 +107,6 @@ func TestDeliveryNoticeIsRepeatedAfterEachCrashBeforeTheNextChunk(t *testing.T) 
 	})
 }
 
-func TestKnownBugCrashOfAProxyAfterItsResponseLosesTheDeliveryNotice(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		c.startOwner("a", Limits{})
-		delivered := makeBlindWrite("1", "x")
-		// The proxy sends the response, and crashes before ForgetRequestPrefix.
-		c.requireLogged(delivered)
-		time.Sleep(noticeWaitTimeout)
-		var violation error
-		if c.hasRequestPrefix(delivered) {
-			violation = errors.New("a new client's write that equals a delivered one counts as a resend")
-		}
-		knownbug.ExpectFailure(c, "BUG-638", violation)
-	})
-}
-
 func TestLookupWaitsForTheNoticeOfAConcurrentEqualWrite(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		c.startOwner("a", Limits{})
@@ -217,25 +199,13 @@ func TestLookupDoesNotWaitForLaterEqualWrites(t *testing.T) {
 	})
 }
 
-func TestLookupWithForgetsMatchesSendsTheMissingNoticesLater(t *testing.T) {
+func TestUndeliveredWriteStillCountsAfterALookupHasFoundIt(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		c.startOwner("a", Limits{})
-		lookup := makeDependentWrite("0", "z")
-		lookup.ForgetsMatches = true
-		for range 3 {
-			c.logEqualWrite(lookup)
-		}
-		isFound, err := c.client.HasRequestPrefix(c.ctx, c.acquireToken(lookup))
-		require.NoError(c, err)
-		require.True(c, isFound)
-		time.Sleep(forgetDelay / 2)
-		require.True(c, c.hasRequestPrefix(lookup), "the resends of the other writes can still follow")
-		later := c.logEqualWrite(lookup)
-		time.Sleep(forgetDelay)
-		require.True(c, c.hasRequestPrefix(lookup))
-		c.client.ForgetRequestPrefix(later)
-		c.client.waitForUnsentNotices()
-		require.False(c, c.hasRequestPrefix(lookup))
+		logged := c.logEqualWrite(makeBlindWrite("1", "x"))
+		require.True(c, c.waitForEqualWrites(logged))
+		time.Sleep(time.Minute)
+		require.True(c, c.waitForEqualWrites(logged), "its resend can still follow")
 	})
 }
 
@@ -251,5 +221,31 @@ func TestLookupWithACachedTokenFindsAnEqualWriteThatWaitsForItsPUT(t *testing.T)
 		require.NoError(c, err)
 		assert.True(c, isFound)
 		require.NoError(c, <-appendResult)
+	})
+}
+
+func TestBatchedLookupRulesOutOnlyAnAbsentRequest(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner, logged := c.startOwner("a", Limits{}), makeBlindWrite("1", "x")
+		c.requireLogged(logged)
+		byPrefix := &Request{Log: testLog, CollectionID: testCollection, MatchesIDPrefix: true}
+		copy(byPrefix.ID[:RequestIDPrefixBytes], logged.ID[:])
+		lookups := []*Request{logged, byPrefix, makeBlindWrite("1", "y"), makeNotice(logged)}
+		for range 2 {
+			require.Equal(c, []bool{false, false, true, true}, c.client.RuleOutRequests(c.ctx, lookups, false))
+		}
+		require.True(c, c.client.sendBatchedNotice(c.ctx, makeNotice(logged)))
+		require.Equal(c, []bool{false, false, true, false}, c.client.RuleOutRequests(c.ctx, lookups, false))
+		owner.kill()
+		require.Equal(c, make([]bool, len(lookups)), c.client.RuleOutRequests(c.ctx, lookups, false))
+	})
+}
+
+func TestLookupsOnABusyLogEndShortlyBeforeTheBatchOfAppends(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.markBusy(c.startOwner("a", Limits{}))
+		require.Equal(c, []bool{true}, c.client.RuleOutRequests(c.ctx, []*Request{makeBlindWrite("1", "x")}, true))
+		offset := time.Duration(time.Now().UnixNano()) % maxBatchInterval
+		assert.GreaterOrEqual(c, offset, maxBatchInterval-maxBatchInterval/lookupLeadDivisor)
 	})
 }

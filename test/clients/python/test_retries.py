@@ -124,7 +124,13 @@ def test_resend_of_the_node_sdk_needs_no_request_id(
     client: MilvusClient, name: str, writer: Writer
 ) -> None:
     create_collection(client, name)
-    writer.run_with_fault(make_lost_response_and_overwrite(client, name), "upsert")
+    writer.run_with_fault(Fault(BreakPoint.RESPONSE, LABEL.encode()), "upsert")
+    assert read_labels(client, name) == {1: LABEL}
+    fault = make_lost_response_and_overwrite(client, name)
+    # The program exits at the unknown outcome, and prints no keys.
+    with pytest.raises(json.JSONDecodeError):
+        writer.run_with_fault(fault, "upsert")
+    assert fault.has_broken.is_set()
     assert read_labels(client, name) == {1: "newer"}
 
 
@@ -174,13 +180,6 @@ def test_resend_of_the_collection_api_writes_nothing(
     assert len(read_labels(client, name)) == 6
 
 
-# The resend succeeds, so pytest.raises fails.
-RESEND_APPLIES = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="BUG-111", strict=True
-)
-
-
-@RESEND_APPLIES
 def test_resend_of_the_first_insert_on_a_connection_writes_nothing(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
@@ -198,7 +197,22 @@ def test_resend_of_the_first_insert_on_a_connection_writes_nothing(
     assert sorted(read_labels(client, name).values()) == ["first", LABEL]
 
 
-@RESEND_APPLIES
+def delete_and_upsert_despite_refusal(
+    client: MilvusClient, name: str, row: dict[str, Any], expression: str
+) -> None:
+    """Completes a delete that equals an undelivered one, and writes row again."""
+    client.upsert(name, row)
+    with pytest.raises(Exception, match="may be the resend"):
+        client.delete(name, filter=expression)
+    try:
+        client.delete(name, filter=expression)
+    except Exception:
+        # The connection has been renewed since the refusal.
+        client.delete(name, filter=expression)
+    assert read_labels(client, name) == {}
+    client.upsert(name, row)
+
+
 def test_resend_of_a_first_delete_keeps_a_row_that_follows_an_equal_delete(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
@@ -207,9 +221,7 @@ def test_resend_of_a_first_delete_keeps_a_row_that_follows_an_equal_delete(
     client.upsert(name, row)
 
     def repeat_delete_and_upsert() -> None:
-        client.upsert(name, row)
-        client.delete(name, filter=expression)
-        client.upsert(name, row)
+        delete_and_upsert_despite_refusal(client, name, row, expression)
 
     with start_relay(cluster.read_state()["endpoint"]) as relay:
         interrupted = MilvusClient(f"http://{relay.get_address()}", dedicated=True)
@@ -229,14 +241,7 @@ def test_resend_of_a_delete_keeps_a_row_that_follows_an_equal_delete(
     row, expression = {"id": 1, "vector": [1, 2], "label": LABEL}, f"label == '{LABEL}'"
 
     def repeat_delete_and_upsert() -> None:
-        # The connection of client may be a renewed one, which BUG-638 would refuse.
-        with start_relay(cluster.read_state()["endpoint"]) as other_relay:
-            uri = f"http://{other_relay.get_address()}"
-            with closing(MilvusClient(uri, dedicated=True)) as other_client:
-                other_client.describe_collection(name)
-                other_client.upsert(name, row)
-                other_client.delete(name, filter=expression)
-                other_client.upsert(name, row)
+        delete_and_upsert_despite_refusal(client, name, row, expression)
 
     with start_relay(cluster.read_state()["endpoint"]) as relay:
         interrupted = MilvusClient(f"http://{relay.get_address()}", dedicated=True)

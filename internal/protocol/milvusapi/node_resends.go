@@ -1,0 +1,62 @@
+package milvusapi
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"strconv"
+	"strings"
+
+	"github.com/segue-db/segue/internal/format/record"
+)
+
+var errEqualNodeWrite = NewError(ErrOutcomeUnknown, "this call may be the resend of an equal write with its client "+
+	"identifier and timestamp, which was applied, and whose rows have changed since; to apply it again, repeat it")
+
+// findNodeCallKey returns the call key of the Node SDK, or "". Only that SDK keeps its identifier and timestamp
+// in a resend. Its calls within a millisecond share the key, so it must not be used with automatic IDs.
+func findNodeCallKey(ctx context.Context) string {
+	if !strings.Contains(getHeader(ctx, "user-agent"), "grpc-node") {
+		return ""
+	}
+	identifier, timestamp := getHeader(ctx, "identifier"), getHeader(ctx, "client-request-unixmsec")
+	number, err := strconv.ParseInt(identifier, 10, 64)
+	if err != nil || number < minClientIdentifier || timestamp == "" {
+		return ""
+	}
+	return "node:" + identifier + ":" + timestamp
+}
+
+// writeForNode logs mutation once for callKey. If the client's clock is frozen, a new call has the key of an earlier
+// one. So a call whose ID is already logged succeeds only if mutation is in effect.
+func (s *Server) writeForNode(
+	ctx context.Context, callKey string, collection *Collection, mutation record.Mutation,
+) error {
+	history, id := getConnectionHistory(ctx), deriveResendID(callKey, collection, mutation)
+	prefix := binary.LittleEndian.Uint64(id[:])
+	request := &WriteRequest{Collection: collection, Mutation: mutation, NeedsDeliveryNotice: true}
+	if s.isLookup() {
+		// An equal call to the former target's own name has that ID too, so it counts only without a delivery notice.
+		_, err := s.writeExcludingHashes(ctx, request, prefix, []uint64{prefix})
+		return err
+	}
+	if reusesID := history.recordNodeWrite(callKey, id); reusesID || history.hasRefusedHash(prefix) {
+		_, err := s.backend.Write(ctx, request)
+		return err
+	}
+	request.ResendID, request.ContentHash = id, prefix
+	wasLogged, err := s.hasLoggedPart(ctx, request, "")
+	if err != nil {
+		return err
+	}
+	// This also completes an attempt that only some logs have.
+	if _, err = s.backend.Write(ctx, request); err == nil && wasLogged {
+		err = s.writeIfInEffect(ctx, collection, mutation, errEqualNodeWrite)
+	}
+	if err == nil {
+		history.recordNodeSuccess(id)
+	} else if errors.Is(err, errEqualNodeWrite) {
+		history.recordRefusal(prefix)
+	}
+	return err
+}
