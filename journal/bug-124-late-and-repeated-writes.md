@@ -103,3 +103,29 @@ A call that shares a key is now refused, with an error, if the former target wou
 Every write would also parse and sort its JSON.
 
 **Remains.** Another order of keys, or an explicit null (`TestKnownBugResendWhoseDynamicKeysHadAnotherOrderOrANullIsAppliedToTheNewTarget`), another notation, as in Go's `json.RawMessage`, a first attempt in an older of several such targets, and a number with more digits than its Float field holds.
+
+## A key names one call
+
+**Problem.** The rebuilding above guessed the bytes of the first attempt, in 343 lines, and another order of keys still defeated it. The proof for lossy changes assumed that calls may share a key.
+
+**Decision.** They may not. A write logs a marker beside its ID: a hash of its key and requested name, and the prefix of that ID. A lookup by key then needs neither rows nor schema, and the rebuilding is deleted.
+The IDs are unchanged, so d58eb88 and this release recognize each other's resends. The marker is an ordinary request ID in the chunk.
+
+| Option, none of them measured | Verdict |
+| --- | --- |
+| An ID of the key and a digest of the rows | d58eb88 would not find it, and an insert with automatic keys needs the second half for its first key. |
+| A claim of the key in its own append, before the rows | Atomic, also on owners of d58eb88, but every keyed write would wait for two PUTs. |
+| A new field of the append | d58eb88 refuses unknown fields. |
+| A notice in a header of the append, or just before it in its batch (chosen) | No further call or PUT. An owner of d58eb88 ignores it. |
+
+A notice is stored also if the append is refused, as at an alias change or before an SDK reloads its schema. That would have spent the key, so the marker points to its write, and the lookup checks both.
+
+**Without a key,** pymilvus rebuilds its resend if another thread has reloaded the schema. The plan was to refuse while the former target has any undelivered write. But chunks do not store the collection of an ID,
+and a tag in the ID would leave too few random bits to keep equal writes apart. So such a write gets a marker of its primary keys and vectors, which no SDK encodes by the schema. Only requests that state a schema's version get one.
+
+**Cost.** One more ID per write and log, and for a keyed write one batched lookup per owner. A keyed write now needs every log of its collection to answer.
+
+**Tests.** `TestResendThatAnSDKHasRebuiltForAnotherSchemaIsFoundInTheFormerTarget` replaces the tests of the rebuilding, and their expected failure. Their cases in which a new call shared a key now are errors:
+`TestKeyOfAnotherCallIsRefusedAlsoAfterATakeover`. `test_unkeyed_resend_that_pymilvus_rebuilds_for_another_schema_writes_nothing` uses the SDK.
+
+**Remains.** A first attempt through a proxy or owner of d58eb88 has no marker, so it is found only if the resend has its columns. Without a key, a later write of the same keys and vectors hides the marker.

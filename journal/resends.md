@@ -13,7 +13,8 @@ A server can drop a resend only if it differs from a new, equal call. What each 
 | `client-request-id` | It is a trace ID, which a program may put on all of its calls. But it is the only header that pymilvus sets for one call. Used behind a collection property. |
 | `idempotency-key` | Unambiguous. Used always. |
 
-The payload and the collection are part of the hash, so a key that is reused for other rows loses nothing.
+The payload and the collection are part of the hash, so a key that is reused for other rows loses nothing. Such a call
+is [now refused](bug-124-late-and-repeated-writes.md#a-key-names-one-call).
 
 A resend must return the automatic keys of the first attempt. Chunks have no room for a response, but they store 16 bytes of
 request ID. So 8 bytes are the hash, and 8 are the first key. If the keys spanned logs, one attempt could win on one log and

@@ -65,7 +65,7 @@ func TestKeyedResendAcrossARepairWithALossWritesNothing(t *testing.T) {
 	sendWrites(requireUnknownOutcome)
 	for range 2 {
 		c.requireRESTData("entities/upsert", "new", formatUpsert(-2, 4))
-		c.requireRESTData("entities/insert", "new", insertion)
+		c.requireRESTData("entities/insert", "newer", insertion)
 	}
 	for label, expected := range map[int]int{1: insertCount + 1, 2: 0, 3: 1, 4: 1} {
 		c.requireRESTCount(expected, "items", fmt.Sprint("label == ", label))

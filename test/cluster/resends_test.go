@@ -83,13 +83,13 @@ func TestKeyedResendAfterAnAliasChangeIsNotAppliedToTheNewTarget(t *testing.T) {
 			c.requireRESTCount(count, name, fmt.Sprint("label == ", index+1))
 		}
 	}
-	sendWrites(func(path, body string) { c.requireRESTData(path, "a", body) })
+	sendWrites(func(path, body string) { c.requireRESTData(path, "a"+path, body) })
 	c.requireRESTData("aliases/alter", "", `{"collectionName":"second","aliasName":"live"}`)
 	// A proxy that has not learnt the change would answer for the former target.
 	requireCounts("live", 1, 1, 0)
-	sendWrites(func(path, body string) { c.requireFormerTargetError(path, "a", body) })
+	sendWrites(func(path, body string) { c.requireFormerTargetError(path, "a"+path, body) })
 	requireCounts("second", 1, 1, 0)
-	sendWrites(func(path, body string) { c.requireRESTData(path, "b", body) })
+	sendWrites(func(path, body string) { c.requireRESTData(path, "b"+path, body) })
 	requireCounts("second", 2, 0, 1)
 	requireCounts("first", 1, 0, 1)
 }
@@ -145,14 +145,14 @@ func TestKeyedResendKeepsTheRowsOfTheNewTargetAfterAReleaseOrDropOfTheFormerOne(
 			{"entities/delete", `,"filter":"id in [1]"`},
 			{"entities/upsert", `,"data":[{"id":1,"vector":[1,2],"label":2}]`},
 		}
-		for _, call := range calls {
-			c.requireRESTData(call[0], "a", makeBody(alias, call[1]))
+		for index, call := range calls {
+			c.requireRESTData(call[0], fmt.Sprint(index), makeBody(alias, call[1]))
 		}
 		c.requireRESTData("aliases/alter", "", makeBody(current, aliasField))
 		c.requireRESTData("collections/"+action, "", makeBody(former, ""))
 		c.requireRESTCount(1, alias, "label == 1")
-		for _, call := range calls {
-			c.requireFormerTargetError(call[0], "a", makeBody(alias, call[1]))
+		for index, call := range calls {
+			c.requireFormerTargetError(call[0], fmt.Sprint(index), makeBody(alias, call[1]))
 			c.requireRESTCount(1, current, "label == 1")
 		}
 		c.requireRESTData(calls[0][0], "b", makeBody(alias, calls[0][1]))
@@ -196,15 +196,15 @@ func (c *testCluster) checkResendsAfterDrop(afterDrop func()) {
 		{"entities/upsert", `{"collectionName":"items","data":[{"id":1,"vector":[1,2],"label":2}]}`},
 	}
 	createWithRow()
-	for _, call := range calls {
-		c.requireRESTData(call[0], "a", call[1])
+	for index, call := range calls {
+		c.requireRESTData(call[0], fmt.Sprint(index), call[1])
 	}
 	c.requireRESTData("collections/drop", "", `{"collectionName":"items"}`)
 	afterDrop()
 	createWithRow()
 	c.restartNodes(localcluster.RoleProxy)
-	for _, call := range calls {
-		c.requireFormerTargetError(call[0], "a", call[1])
+	for index, call := range calls {
+		c.requireFormerTargetError(call[0], fmt.Sprint(index), call[1])
 		c.requireRESTCount(1, "items", "label == 1")
 	}
 	c.requireRESTData(calls[0][0], "b", calls[0][1])
@@ -236,6 +236,40 @@ func TestKeyedRESTResendIsFoundInAFormerTargetWithAnotherSchema(t *testing.T) {
 	}
 	// These values fit only some of the former targets.
 	for _, value := range []string{`"text"`, `[1]`, `{"a":true}`, `1.5`, `5000000000`} {
-		c.requireRESTData("entities/upsert", "other", fmt.Sprintf(upsert, value))
+		c.requireRESTData("entities/upsert", "other"+value, fmt.Sprintf(upsert, value))
 	}
+}
+
+func TestKeyOfAnotherCallIsRefusedAlsoAfterATakeover(t *testing.T) {
+	t.Parallel()
+	config := makeMinimalConfig()
+	config.Generation, config.LogCount = localcluster.NewGeneration, 4
+	c := startCluster(t, config)
+	c.requireRESTData("collections/create", "",
+		`{"collectionName":"items","dimension":2,"autoID":true,"params":{"shardsNum":4}}`)
+	calls := [][2]string{
+		{"entities/insert", `{"collectionName":"items","data":[{"vector":[1,2],"label":1}]}`},
+		{"entities/insert", `{"collectionName":"items","data":[{"vector":[1,3],"label":1}]}`},
+		{"entities/delete", `{"collectionName":"items","filter":"label == 2"}`},
+		{"entities/delete", `{"collectionName":"items","filter":"id in [-9]"}`},
+	}
+	for id := range 4 {
+		body := fmt.Sprintf(`{"collectionName":"items","data":[{"id":%d,"vector":[1,2],"label":1}]}`, -1-id)
+		calls = append(calls, [2]string{"entities/upsert", body})
+	}
+	for index, call := range calls {
+		c.requireRESTData(call[0], fmt.Sprint(index), call[1])
+	}
+	c.restartNodes(localcluster.RoleStream, localcluster.RoleProxy)
+	for keyIndex := range calls {
+		for index, call := range calls {
+			answer := c.startRESTCall(call[0], fmt.Sprint(keyIndex), call[1])()
+			if index == keyIndex {
+				require.Empty(t, answer.Message)
+			} else {
+				require.Contains(t, answer.Message, "use a new key for each call")
+			}
+		}
+	}
+	c.requireRESTCount(6, "items", "label == 1")
 }

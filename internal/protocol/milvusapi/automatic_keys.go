@@ -80,12 +80,10 @@ func listLogRanges(shards []*seguepb.Shard, hash uint64) (hashRanges []*seguepb.
 	return hashRanges
 }
 
-// insertWithAutomaticKeys writes rows, and sets their keys. With an idempotency key, every attempt takes only IDs
+// insertWithAutomaticKeys writes request, and sets its keys. With an idempotency key, every attempt takes only IDs
 // of the log that the key selects. That log keeps one attempt, whose first ID determines all of its keys.
-func (s *Server) insertWithAutomaticKeys(
-	ctx context.Context, collection *Collection, rows column.Batch, rowCount int,
-) error {
-	request := &WriteRequest{Collection: collection, Mutation: record.Mutation{Operation: record.Insert, Rows: rows}}
+func (s *Server) insertWithAutomaticKeys(ctx context.Context, request *WriteRequest, rowCount int) error {
+	collection := request.Collection
 	generator := keyGenerator{field: schema.FindPrimaryKey(getSchema(collection)), rowCount: rowCount}
 	callKey := findIdempotencyKey(ctx, collection)
 	if callKey != "" {

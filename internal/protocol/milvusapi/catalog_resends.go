@@ -1,6 +1,9 @@
 package milvusapi
 
-import "context"
+import (
+	"context"
+	"strings"
+)
 
 // ResendHeaders is what the headers of a gRPC catalog call state about its resends.
 type ResendHeaders struct {
@@ -14,9 +17,10 @@ type ResendHeaders struct {
 
 // ParseResendHeaders returns the ResendHeaders of the call of ctx.
 func ParseResendHeaders(ctx context.Context) ResendHeaders {
+	isGoSDK := isGoSDKCall(ctx) && strings.HasPrefix(getHeader(ctx, userAgentHeader), "grpc-go")
 	return ResendHeaders{
 		IdempotencyKey: getHeader(ctx, "idempotency-key"),
 		NodeCallKey:    findNodeCallKey(ctx),
-		IsFirstAttempt: identifyResendingSDK(ctx) == goSDK && !IsMarkedAsResend(ctx),
+		IsFirstAttempt: isGoSDK && !IsMarkedAsResend(ctx),
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
@@ -17,15 +16,13 @@ const KeepStoredRowsHeader = "segue-keep-stored-rows"
 // ErrKeyHoldsOtherValues ends a write with KeepStoredRowsHeader. An earlier attempt may have written its other rows.
 var ErrKeyHoldsOtherValues = NewError(ErrAlreadyExists, "a key of the request holds a row with other values")
 
-// writeUnlessRowsDiffer writes mutation if each of its keys is unused or holds an equal row.
-func (s *Server) writeUnlessRowsDiffer(ctx context.Context, collection *Collection, mutation record.Mutation) error {
+// writeUnlessRowsDiffer writes request if each of its keys is unused or holds an equal row.
+func (s *Server) writeUnlessRowsDiffer(ctx context.Context, request *WriteRequest) error {
+	collection, mutation := request.Collection, request.Mutation
 	if err := s.checkWritesBeforeLosses(ctx, collection, mutation); err != nil {
 		return err
 	}
-	request := &WriteRequest{
-		Collection: collection, Mutation: mutation,
-		ResendID: deriveResendID(findIdempotencyKey(ctx, collection), collection, mutation),
-	}
+	request.ResendID = deriveResendID(findIdempotencyKey(ctx, collection), collection, mutation)
 	lastRows := indexLastRows(mutation.Rows.Keys())
 	request.CheckKeys = func(ctx context.Context, keys *column.Column) error {
 		for rows := range slices.Chunk(listRowIndexes(keys.Len()), maxLookupKeyCount) {

@@ -2,7 +2,6 @@ package milvusapi
 
 import (
 	"context"
-	"strings"
 
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
@@ -16,11 +15,10 @@ var errWriteBeforeLoss = NewError(ErrOutcomeUnknown, "this call wrote nothing, b
 
 // listKeysBeforeLosses returns the result of findIdempotencyKey under each former loss mark of collection.
 func listKeysBeforeLosses(ctx context.Context, collection *Collection) (callKeys []string) {
-	callKey := findIdempotencyKey(ctx, collection)
-	if callKey == "" {
+	unmarkedKey := findApplicationKey(ctx, collection)
+	if unmarkedKey == "" {
 		return nil
 	}
-	unmarkedKey := strings.TrimPrefix(callKey, catalog.GetLossMark(collection.GetCollection()))
 	for _, mark := range catalog.ListFormerLossMarks(collection.GetCollection()) {
 		callKeys = append(callKeys, mark+unmarkedKey)
 	}

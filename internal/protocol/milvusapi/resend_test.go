@@ -67,7 +67,8 @@ func TestOnlyARecognizedResendIsDropped(t *testing.T) {
 	}
 }
 
-func TestCallsThatShareAKeyButNotTheirPayloadAllApply(t *testing.T) {
+// The mock has no markers, like an owner of d58eb88. Even then, a reused key must lose no write.
+func TestCallsThatShareAKeyButNotTheirPayloadHaveDifferentIDs(t *testing.T) {
 	server, backend := newTestServer(t, makeSchema())
 	ctx, changed := addHeaders(t, "idempotency-key=a"), makeInsert()
 	changed.FieldsData[1] = makeVectors(2, 1, 2, 3, 5)

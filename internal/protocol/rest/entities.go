@@ -277,16 +277,6 @@ func (c *call) writeRows(
 		return nil, milvusapi.NewError(milvusapi.ErrUnsupported, "partial upsert (partialUpdate)")
 	}
 	request := &milvuspb.InsertRequest{CollectionName: parameters.CollectionName, PartitionName: parameters.PartitionName}
-	lookupReservation := c.budget.NewReservation()
-	defer lookupReservation.Release()
-	ctx = milvusapi.WithRowDecoder(ctx, func(formerSchema *schemapb.CollectionSchema) ([]*schemapb.FieldData, error) {
-		lookupReservation.Release()
-		columns, _, err := decodeRows(formerSchema, c.data, &lookupReservation)
-		if errors.Is(err, errMalformed) {
-			return nil, newInvalidError("%v", err)
-		}
-		return columns, err
-	})
 	var decodedSchema *schemapb.CollectionSchema
 	for attemptCount := 1; ; attemptCount++ {
 		description, err := c.server.DescribeCollection(ctx, &milvuspb.DescribeCollectionRequest{CollectionName: parameters.CollectionName})

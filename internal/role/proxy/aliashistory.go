@@ -112,21 +112,7 @@ func (h *aliasHistory) ListFormerTargets(
 			targets = append(targets, &milvusapi.Collection{Name: name, Collection: stored.record})
 		}
 	}
-	h.sortLatestFirst(targets, collection)
 	return targets, nil
-}
-
-// sortLatestFirst orders targets by the changes that this proxy has seen, and then as in the record of collection.
-func (h *aliasHistory) sortLatestFirst(targets []*milvusapi.Collection, collection *milvusapi.Collection) {
-	name := milvusapi.GetRequestedName(collection)
-	recordedIDs := catalog.ListFormerTargets(collection.GetCollection(), name)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	slices.SortStableFunc(targets, func(left, right *milvusapi.Collection) int {
-		leftID, rightID := left.GetCollection().GetId(), right.GetCollection().GetId()
-		return cmp.Or(h.changeTimes[aliasTarget{name, rightID}].Compare(h.changeTimes[aliasTarget{name, leftID}]),
-			slices.Index(recordedIDs, leftID)-slices.Index(recordedIDs, rightID))
-	})
 }
 
 // storedTarget is a former target of which this proxy has no route, because it was dropped.

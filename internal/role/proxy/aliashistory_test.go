@@ -62,17 +62,6 @@ func TestProxyThatStartsAfterAnAliasChangeFindsTheFormerTargetInTheRecord(t *tes
 	assert.Equal(t, "first", listTargets(t, history, current)[0].GetName())
 }
 
-func TestFormerTargetsAreListedLatestFirst(t *testing.T) {
-	f := newNameFixture(t)
-	history := newAliasHistory(f.source.router)
-	current := &milvusapi.Collection{Name: "third", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 3}}
-	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 2}, {Id: 1}}))
-	require.Len(t, listTargets(t, history, current), 2)
-	assert.Equal(t, "second", listTargets(t, history, current)[0].GetName())
-	history.changeTimes[aliasTarget{"live", 1}] = time.Now()
-	assert.Equal(t, "first", listTargets(t, history, current)[0].GetName())
-}
-
 func TestOldProxyFindsAFormerTargetThatItsTablesNeverHad(t *testing.T) {
 	f := newNameFixture(t)
 	current := &milvusapi.Collection{Name: "first", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 1}}

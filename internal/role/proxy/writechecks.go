@@ -67,6 +67,14 @@ func (o *writeOperation) matchesFilter(encodedFilter []byte) bool {
 	return false
 }
 
+// checkEarlierWrites makes the lookups of a write that depends on no read.
+func (o *writeOperation) checkEarlierWrites(ctx context.Context) error {
+	if err := o.checkKeyReuse(ctx); err != nil {
+		return err
+	}
+	return o.checkExcludedContent(ctx)
+}
+
 // checkExcludedContent returns ErrEqualWrite if a log has a write with one of the request's ExcludedContentHashes.
 func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
 	if len(o.request.ExcludedContentHashes) == 0 {
@@ -78,7 +86,7 @@ func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
 		if o.isBlindAppendNext() {
 			logs = slices.DeleteFunc(logs, func(log uint32) bool { return o.findPart(log) == nil })
 		}
-		logs = o.listPossibleMatches(ctx, logs)
+		logs = o.listPossibleMatches(ctx, logs, o.request.ExcludedContentHashes...)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, log := range logs {
@@ -107,12 +115,14 @@ func (o *writeOperation) makePrefixLookup(log uint32, prefix uint64) *wal.Reques
 	return lookup
 }
 
-// listPossibleMatches omits the logs that, by one call to each owner, have none of the ExcludedContentHashes.
-func (o *writeOperation) listPossibleMatches(ctx context.Context, logs []uint32) (remainingLogs []uint32) {
+// listPossibleMatches omits the logs that, by one call to each owner, have no request ID with one of prefixes.
+func (o *writeOperation) listPossibleMatches(
+	ctx context.Context, logs []uint32, prefixes ...uint64,
+) (remainingLogs []uint32) {
 	var lookups []*wal.Request
 	for _, log := range logs {
-		for _, hash := range o.request.ExcludedContentHashes {
-			lookups = append(lookups, o.makePrefixLookup(log, hash))
+		for _, prefix := range prefixes {
+			lookups = append(lookups, o.makePrefixLookup(log, prefix))
 		}
 	}
 	for index, isAbsent := range o.logs.RuleOutRequests(ctx, lookups, o.isBlindAppendNext()) {
@@ -157,6 +167,9 @@ func (o *writeOperation) findExcludedContent(ctx context.Context, lookup wal.Req
 // deleteAfterRead is writeAfterRead, but logs the content hash of a keyed delete also if no row matches. Otherwise a
 // resend, or a delayed first attempt, would delete the rows that have come to match.
 func (o *writeOperation) deleteAfterRead(ctx context.Context) error {
+	if err := o.checkKeyReuse(ctx); err != nil {
+		return err
+	}
 	err := o.writeAfterRead(ctx)
 	isLogged := slices.ContainsFunc(o.parts, func(part *logPart) bool { return part.isLogged })
 	if err != nil || isLogged || o.request.ContentHash == 0 || o.request.NeedsDeliveryNotice {

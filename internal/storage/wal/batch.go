@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/chunk"
 )
 
 // The owner of a busy log states a batch interval. Each client then sends its small appends for that owner together,
@@ -58,6 +59,8 @@ type batchedAttempt struct {
 	route     *route
 	message   *seguepb.AppendIfRequest
 	byteCount int
+	// marker, unless it is nil, is the notice with the request's MarkerID, since a batch has no headers.
+	marker *batchedAttempt
 	// result has capacity 1.
 	result chan attemptResult
 }
@@ -119,6 +122,10 @@ func (c *Client) prepareBatchedAttempts(requests []*Request) (attempts []batched
 			route: c.getLog(request.Log).route.Load(), message: message, byteCount: byteCount,
 			result: make(chan attemptResult, 1),
 		}
+		if request.MarkerID != (chunk.RequestID{}) {
+			marker := &Request{Log: request.Log, ID: request.MarkerID, CollectionID: request.CollectionID}
+			attempts[index].marker = c.prepareEmptyAttempt(marker.makeEmptyAttempt(), statuses[index])
+		}
 	}
 	return attempts, interval
 }
@@ -172,6 +179,9 @@ func (c *Client) addToBatchLocked(key batchKey, attempt *batchedAttempt) {
 		delay := key.interval - time.Duration(time.Now().Add(key.leadTime).UnixNano())%key.interval
 		batch.timer = time.AfterFunc(delay, func() { c.sendBatch(key, batch) })
 		c.batches.byKey[key] = batch
+	}
+	if attempt.marker != nil {
+		batch.attempts = append(batch.attempts, attempt.marker)
 	}
 	batch.attempts = append(batch.attempts, attempt)
 	batch.byteCount += attempt.byteCount

@@ -67,15 +67,18 @@ func findNoticeToken(response *seguepb.AppendResponse) *seguepb.AppendToken {
 	return response.GetStatus().GetToken()
 }
 
+func (c *Client) prepareEmptyAttempt(request *Request, status *appendStatus) *batchedAttempt {
+	message := request.encodeMessage()
+	request.prepareAttempt(message, status)
+	return &batchedAttempt{route: c.getLog(request.Log).route.Load(), message: message, result: make(chan attemptResult, 1)}
+}
+
 // sendEmptyAttempts returns the response to each request, or nil if it has none. It sets the address of key.
 func (c *Client) sendEmptyAttempts(ctx context.Context, requests []*Request, key batchKey) []*seguepb.AppendResponse {
 	attempts := make([]*batchedAttempt, len(requests))
 	for index, request := range requests {
-		state := c.getLog(request.Log)
-		if status := state.getCachedStatus(); status != nil {
-			message := request.encodeMessage()
-			request.prepareAttempt(message, status)
-			attempts[index] = &batchedAttempt{route: state.route.Load(), message: message, result: make(chan attemptResult, 1)}
+		if status := c.getLog(request.Log).getCachedStatus(); status != nil {
+			attempts[index] = c.prepareEmptyAttempt(request, status)
 		}
 	}
 	c.batches.mutex.Lock()

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/chunk"
@@ -21,6 +23,8 @@ const (
 	noticeHeader = "segue-delivery-notice"
 	// undeliveredHeader makes a lookup by prefix prefer a request without a notice.
 	undeliveredHeader = "segue-undelivered-lookup"
+	// markerHeader has the MarkerID of a request.
+	markerHeader = "segue-marker-bin"
 	// noticeCommitDelay is how long a notice waits for the chunk of a write. An earlier chunk of its own would delay
 	// the next write of a sequential caller.
 	noticeCommitDelay = 2 * time.Second
@@ -188,6 +192,15 @@ func (t *term) addNotice(id chunk.RequestID) *seguepb.AppendResponse {
 		t.requests.indexRequests(chunkRequests{sequence: t.tail.getEnd(), ids: []chunk.RequestID{id}})
 	}
 	return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED}
+}
+
+// addMarkers precedes the admission of a request, so no chunk has the request before its marker.
+func (t *term) addMarkers(ctx context.Context) {
+	for _, marker := range metadata.ValueFromIncomingContext(ctx, markerHeader) {
+		if len(marker) == len(chunk.RequestID{}) {
+			t.addNotice(chunk.RequestID([]byte(marker)))
+		}
+	}
 }
 
 // takeNotices removes the notices for the next chunk.

@@ -249,3 +249,21 @@ func TestLookupsOnABusyLogEndShortlyBeforeTheBatchOfAppends(t *testing.T) {
 		assert.GreaterOrEqual(c, offset, maxBatchInterval-maxBatchInterval/lookupLeadDivisor)
 	})
 }
+
+func TestMarkerIsLoggedWithItsRequest(t *testing.T) {
+	for _, isBatched := range []bool{false, true} {
+		runCluster(t, func(c *testCluster) {
+			previous := c.startOwner("a", Limits{})
+			if isBatched {
+				c.markBusy(previous)
+			}
+			request := c.makeKeyRequest(c.client, "1")
+			request.MarkerID = NewRequestID()
+			require.Equal(c, isBatched, c.client.AppendInBatches(c.ctx, []*Request{request}))
+			require.NoError(c, c.appendIf(request))
+			previous.kill()
+			c.startOwner("b", Limits{})
+			assert.True(c, c.hasRequestPrefix(&Request{ID: request.MarkerID}))
+		})
+	}
+}

@@ -10,10 +10,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import grpc
 import pytest
 from fault_relay import BreakPoint, Fault, Relay, start_relay
 from local_cluster import BIN_DIRECTORY, LocalCluster
 from pymilvus import Collection, DataType, MilvusClient, connections
+from pymilvus.client.cache import GlobalCache
 
 CLIENTS_DIRECTORY = Path(__file__).parents[1]
 COMMANDS = {
@@ -60,6 +62,13 @@ def writer(
                 yield Writer(process, relay)
             finally:
                 process.kill()
+
+
+def connect_through(relay: Relay) -> MilvusClient:
+    # With a shared pool, a reconnect can reuse the broken connection, and then fails.
+    options = {"grpc.use_local_subchannel_pool": 1}
+    uri = f"http://{relay.get_address()}"
+    return MilvusClient(uri, dedicated=True, grpc_options=options)
 
 
 def create_collection(
@@ -153,7 +162,7 @@ def test_resend_of_pymilvus_without_a_request_id_writes_nothing(
     create_collection(client, name, auto_id=True)
     row = {"vector": [1, 2], "label": LABEL}
     with start_relay(cluster.read_state()["endpoint"]) as relay:
-        interrupted = MilvusClient(f"http://{relay.get_address()}", dedicated=True)
+        interrupted = connect_through(relay)
         relay.fault = Fault(BreakPoint.RESPONSE, LABEL.encode())
         with pytest.raises(Exception, match="may be the resend"):
             interrupted.insert(name, [row] * 3)
@@ -186,11 +195,10 @@ def test_resend_of_the_first_insert_on_a_connection_writes_nothing(
     create_collection(client, name, auto_id=True)
     row = {"vector": [1, 2], "label": LABEL}
     with start_relay(cluster.read_state()["endpoint"]) as relay:
-        uri = f"http://{relay.get_address()}"
         # Each later client has the cached schema, like one that has reconnected.
-        with closing(MilvusClient(uri, dedicated=True)) as first_client:
+        with closing(connect_through(relay)) as first_client:
             first_client.insert(name, {**row, "label": "first"})
-        with closing(MilvusClient(uri, dedicated=True)) as interrupted:
+        with closing(connect_through(relay)) as interrupted:
             relay.fault = Fault(BreakPoint.RESPONSE, LABEL.encode())
             with pytest.raises(Exception, match="may be the resend"):
                 interrupted.insert(name, row)
@@ -206,7 +214,7 @@ def delete_and_upsert_despite_refusal(
         client.delete(name, filter=expression)
     try:
         client.delete(name, filter=expression)
-    except Exception:
+    except grpc.RpcError:
         # The connection has been renewed since the refusal.
         client.delete(name, filter=expression)
     assert read_labels(client, name) == {}
@@ -224,7 +232,7 @@ def test_resend_of_a_first_delete_keeps_a_row_that_follows_an_equal_delete(
         delete_and_upsert_despite_refusal(client, name, row, expression)
 
     with start_relay(cluster.read_state()["endpoint"]) as relay:
-        interrupted = MilvusClient(f"http://{relay.get_address()}", dedicated=True)
+        interrupted = connect_through(relay)
         relay.fault = Fault(
             BreakPoint.RESPONSE, LABEL.encode(), repeat_delete_and_upsert
         )
@@ -244,7 +252,7 @@ def test_resend_of_a_delete_keeps_a_row_that_follows_an_equal_delete(
         delete_and_upsert_despite_refusal(client, name, row, expression)
 
     with start_relay(cluster.read_state()["endpoint"]) as relay:
-        interrupted = MilvusClient(f"http://{relay.get_address()}", dedicated=True)
+        interrupted = connect_through(relay)
         interrupted.upsert(name, row)
         relay.fault = Fault(
             BreakPoint.RESPONSE, LABEL.encode(), repeat_delete_and_upsert
@@ -259,14 +267,14 @@ def test_equal_deletes_of_short_lived_clients_all_apply(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
     create_collection(client, name)
-    # The relay's address gives each client a connection of its own.
-    with start_relay(cluster.read_state()["endpoint"]) as relay:
-        for _ in range(10):
-            client.upsert(name, {"id": 1, "vector": [1, 2], "label": LABEL})
-            uri = f"http://{relay.get_address()}"
-            with closing(MilvusClient(uri, dedicated=True)) as new_client:
-                new_client.delete(name, filter="id > 0")
-            assert read_labels(client, name) == {}
+    # A proxy's own address gives each client a connection of its own. A relay would
+    # separate the response from its PING.
+    uri = f"http://{cluster.read_state()['proxies'][0]}"
+    for _ in range(10):
+        client.upsert(name, {"id": 1, "vector": [1, 2], "label": LABEL})
+        with closing(MilvusClient(uri, dedicated=True)) as new_client:
+            new_client.delete(name, filter="id > 0")
+        assert read_labels(client, name) == {}
 
 
 @pytest.mark.parametrize(
@@ -290,6 +298,28 @@ def test_unkeyed_resend_keeps_the_rows_of_a_collection_that_has_taken_the_name(
     with pytest.raises(json.JSONDecodeError):
         writer.run_with_fault(fault, operation)
     assert fault.has_broken.is_set()
+    assert read_labels(client, name) == {1: "newer"}
+
+
+def test_unkeyed_resend_that_pymilvus_rebuilds_for_another_schema_writes_nothing(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    # The label is a key of the dynamic field, and then a field.
+    client.create_collection(name, 2, metric_type="L2")
+
+    def replace_collection() -> None:
+        client.drop_collection(name)
+        create_collection(client, name)
+        client.upsert(name, {"id": 1, "vector": [3, 4], "label": "newer"})
+        # Another thread of the application has reloaded the schema.
+        GlobalCache.schema.clear()
+
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        interrupted = connect_through(relay)
+        relay.fault = Fault(BreakPoint.RESPONSE, LABEL.encode(), replace_collection)
+        with pytest.raises(Exception, match="an earlier collection"):
+            interrupted.upsert(name, {"id": 1, "vector": [1, 2], "label": LABEL})
+        interrupted.close()
     assert read_labels(client, name) == {1: "newer"}
 
 

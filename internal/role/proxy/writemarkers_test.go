@@ -1,0 +1,78 @@
+package proxy
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/wal"
+)
+
+// makeMarkedUpsert returns a keyed call whose ResendID depends on key.
+func (f *logFixture) makeMarkedUpsert(callHash uint64, key int64) *milvusapi.WriteRequest {
+	return &milvusapi.WriteRequest{
+		Collection: f.collection, Mutation: record.Mutation{Operation: record.Upsert, Rows: makeRows(1, key)},
+		CallHash: callHash, ResendID: chunk.RequestID{1, byte(key)},
+	}
+}
+
+func (f *logFixture) findCall(w *writer, callHash uint64, needsDeliveryNotice bool) bool {
+	lookup := &milvusapi.WriteRequest{Collection: f.collection, CallHash: callHash, NeedsDeliveryNotice: needsDeliveryNotice}
+	isLogged, err := w.FindCall(f.Context(), lookup, "former")
+	require.NoError(f, err)
+	return isLogged
+}
+
+func TestKeyOfALoggedWriteIsRefusedForOtherRowsOfAnyLog(t *testing.T) {
+	f := startLogFixture(t)
+	w := f.addWriter()
+	for range 2 {
+		_, err := w.Write(t.Context(), f.makeMarkedUpsert(5, 0))
+		require.NoError(t, err)
+		for key := int64(1); key <= 20; key++ {
+			_, err := w.Write(t.Context(), f.makeMarkedUpsert(5, key))
+			require.ErrorIs(t, err, milvusapi.ErrKeyReused)
+			require.Zero(t, f.readValue(key))
+		}
+	}
+	assert.True(t, f.findCall(w, 5, false))
+	assert.False(t, f.findCall(w, 6, false))
+}
+
+func TestKeyOfARefusedAttemptRemainsUnused(t *testing.T) {
+	f := startLogFixture(t)
+	w, other := f.addWriter(), f.addWriter()
+	isAbandoned := false
+	w.confirmCaller = func(context.Context) error {
+		if isAbandoned {
+			return context.Canceled
+		}
+		isAbandoned = true
+		return f.upsertRows(other, 2, 7)
+	}
+	_, err := w.Write(t.Context(), f.makeMarkedUpsert(5, 7))
+	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+	assert.False(t, f.findCall(other, 5, false))
+	_, err = other.Write(t.Context(), f.makeMarkedUpsert(5, 8))
+	require.NoError(t, err)
+	assert.True(t, f.findCall(other, 5, false))
+}
+
+func TestUnkeyedCallIsFoundOnlyUntilItsDeliveryNotice(t *testing.T) {
+	f := startLogFixture(t)
+	w, request := f.addWriter(), f.makeMarkedUpsert(5, 7)
+	request.ContentHash, request.NeedsDeliveryNotice = 9, true
+	_, err := w.Write(t.Context(), request)
+	require.NoError(t, err)
+	require.True(t, f.findCall(w, 5, true))
+
+	shards := f.collection.Collection.Shards
+	log := shards[findShardIndex(shards, request.Rows.Keys().Bytes(0))].Log
+	w.logs.ForgetRequestPrefix(&wal.Request{Log: log, ID: chunk.RequestID{9}, CollectionID: f.collection.Collection.Id})
+	assert.False(t, f.findCall(w, 5, true))
+}
