@@ -33,7 +33,7 @@ func runBackground(t *testing.T, background *Background, activeCount *atomic.Int
 func TestBackgroundWorkGetsAQuarterOfTheTimeWhileReadsOccupyHalfOfTheSlots(t *testing.T) {
 	for clientCount, expectedShare := range map[int]float64{0: 1, 1: 1, 2: 0.25, 16: 0.25} {
 		synctest.Test(t, func(t *testing.T) {
-			node := New(4)
+			node := New(t.Context(), 4)
 			clients := startClients(node, clientCount, Task{}, 2*time.Second)
 			synctest.Wait()
 			share, _ := runBackground(t, node.NewBackground(), new(atomic.Int64))
@@ -50,7 +50,7 @@ func TestReplicasThatAnswerReadsTakeTurns(t *testing.T) {
 			var replicas sync.WaitGroup
 			var activeCount atomic.Int64
 			for index := range uint32(turnCount) {
-				node := New(4)
+				node := New(t.Context(), 4)
 				background := node.NewBackground()
 				background.SetOrdinal(index + 1)
 				clients := startClients(node, clientCount, Task{}, time.Millisecond)

@@ -4,6 +4,7 @@
 package scheduler
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,10 +48,11 @@ type Task struct {
 	worker *Worker
 }
 
-// Scheduler runs at most slotCount reads at a time. It has no goroutine of its own.
+// Scheduler runs at most slotCount reads at a time.
 type Scheduler struct {
 	slotCount   int
 	clockOrigin time.Time
+	goroutines  goroutinePool
 	// backgroundPollTime is when background work last polled the network.
 	backgroundPollTime atomic.Int64
 
@@ -65,8 +67,18 @@ type Scheduler struct {
 	fairQueue       fairQueue
 }
 
-// New returns a scheduler for slotCount processors.
-func New(slotCount int) *Scheduler { return &Scheduler{slotCount: slotCount, clockOrigin: time.Now()} }
+// idleGoroutinesPerSlot covers the workers, and the receivers that have passed their connections to others.
+const idleGoroutinesPerSlot = 2
+
+// New returns a scheduler for slotCount processors. It keeps idle goroutines until ctx ends.
+func New(ctx context.Context, slotCount int) *Scheduler {
+	return &Scheduler{slotCount: slotCount, clockOrigin: time.Now(), goroutines: goroutinePool{
+		done: ctx.Done(), jobs: make(chan func()), maxIdleCount: int64(idleGoroutinesPerSlot * slotCount),
+	}}
+}
+
+// StartJob runs job on another goroutine, if possible one whose stack has grown in earlier reads.
+func (s *Scheduler) StartJob(job func()) { s.goroutines.startJob(job) }
 
 // ReadClock returns the scheduler's monotonic time.
 func (s *Scheduler) ReadClock() time.Duration { return time.Since(s.clockOrigin) }
@@ -121,7 +133,7 @@ func (s *Scheduler) transferSlot(task *Task) {
 		task.worker.resume <- struct{}{}
 		return
 	}
-	go s.NewWorker(nil).runTasks(task, s.ReadClock())
+	s.StartJob(func() { s.NewWorker(nil).runTasks(task, s.ReadClock()) })
 }
 
 // takeTaskLocked returns the next task of the collection that has used the least time, or nil.

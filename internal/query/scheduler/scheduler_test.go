@@ -18,7 +18,7 @@ func (f *countingFlusher) Flush() { f.flushCount++ }
 
 func TestShortBatchRunsInlineWithOneFlushAndNoAllocation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node, output, executedCount := New(4), &countingFlusher{}, 0
+		node, output, executedCount := New(t.Context(), 4), &countingFlusher{}, 0
 		worker := node.NewWorker(func() { t.Error("the worker has detached") })
 		work := funcWork{execute: func() { executedCount++ }, finish: func(bool) {}}
 		tasks := []Task{{Work: work, Output: output}, {Work: work, Output: output, Class: Strong}}
@@ -35,7 +35,7 @@ func TestShortBatchRunsInlineWithOneFlushAndNoAllocation(t *testing.T) {
 func TestInlineWorkerDetachesAndFillsTheFreeSlotsAfterOneSlice(t *testing.T) {
 	for class, expectedDelay := range map[Class]time.Duration{Light: timeSlice, Scan: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			node := New(4)
+			node := New(t.Context(), 4)
 			var tasks sync.WaitGroup
 			for range 4 {
 				tasks.Add(1)
@@ -56,7 +56,7 @@ func TestLongReadsDelayALightReadByAtMostTwoSlices(t *testing.T) {
 		"scans of the same collection":   {Class: Scan},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			node := New(2)
+			node := New(t.Context(), 2)
 			clients := startClients(node, 256, heavy, 50*time.Millisecond)
 			for range 1000 {
 				time.Sleep(4300 * time.Microsecond)
@@ -80,7 +80,7 @@ func (f *funcFlusher) Flush() { f.flush() }
 func TestBatchOfAnotherCollectionRunsAndIsFlushedWithoutAnInterruptionByABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const taskCount, cost = 4, 100 * time.Microsecond
-		node := New(1)
+		node := New(t.Context(), 1)
 		clients := startClients(node, 16, Task{CollectionID: 1}, 7*cost)
 		for range 100 {
 			time.Sleep(4300 * time.Microsecond)
@@ -108,7 +108,7 @@ func TestBatchOfAnotherCollectionRunsAndIsFlushedWithoutAnInterruptionByABacklog
 
 func TestCollectionsGetEqualTimeWhateverTheirClientsAndCosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := New(3)
+		node := New(t.Context(), 3)
 		costs := []time.Duration{100 * time.Microsecond, 700 * time.Microsecond, 10 * time.Millisecond}
 		var groups []*closedLoop
 		for index, cost := range costs {
@@ -127,7 +127,7 @@ func TestCollectionsGetEqualTimeWhateverTheirClientsAndCosts(t *testing.T) {
 func TestEveryTaskEndsOnceAndNoneIsRefusedWhileASlotIsFree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slotCount = 3
-		node, random := New(slotCount), rand.New(rand.NewPCG(3, 4))
+		node, random := New(t.Context(), slotCount), rand.New(rand.NewPCG(3, 4))
 		var openCount, refusedCount atomic.Int64
 		for range 40 {
 			interval := time.Duration(100+random.IntN(3000)) * time.Microsecond
@@ -156,7 +156,7 @@ func TestEveryTaskEndsOnceAndNoneIsRefusedWhileASlotIsFree(t *testing.T) {
 
 func TestDescheduledNodeRefusesNoTask(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := New(1)
+		node := New(t.Context(), 1)
 		var tasks sync.WaitGroup
 		for index := range 10_000 {
 			tasks.Add(1)
@@ -179,7 +179,7 @@ func TestDescheduledNodeRefusesNoTask(t *testing.T) {
 func TestTaskIsRefusedOnArrivalIfTheQueuedWorkTakesHalfOfItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost, slotCount = 50 * time.Millisecond, 2
-		node := New(slotCount)
+		node := New(t.Context(), slotCount)
 		var answeredCount atomic.Int64
 		// The tasks arrive at 3 times the capacity.
 		for node.ReadClock() < 20*time.Second {
@@ -199,7 +199,7 @@ func TestTaskIsRefusedOnArrivalIfTheQueuedWorkTakesHalfOfItsTimeout(t *testing.T
 }
 
 func TestQueueOfTasksWithoutAMeasuredCostIsBounded(t *testing.T) {
-	node := New(1)
+	node := New(t.Context(), 1)
 	for range maxWaitingCount {
 		require.True(t, node.Submit(&Task{}, 0))
 	}
@@ -210,7 +210,7 @@ func TestQueueOfTasksWithoutAMeasuredCostIsBounded(t *testing.T) {
 
 func TestBacklogAgeStartsWhenTheQueueWasLastEmpty(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node, queueTimes := New(1), make(chan [2]time.Duration, 4)
+		node, queueTimes := New(t.Context(), 1), make(chan [2]time.Duration, 4)
 		// Each task takes 10 ms without a Yield, like a descheduled one, and so is charged for 4 ms.
 		// The third arrives while the second waits, and the fourth while none does.
 		for _, arrivalTime := range []time.Duration{0, 2, 5, 24} {

@@ -106,7 +106,7 @@ func (c *component) startStrongRead(r *read) (isRefused bool) {
 		r.queueError(seguepb.ReadError_READ_ERROR_OVERLOADED, "has %d waiting strong reads", maxStrongReads)
 		return true
 	}
-	go func() {
+	c.scheduler.StartJob(func() {
 		defer c.strongReadCount.Add(-1)
 		startTime, output := c.scheduler.ReadClock(), r.connection.responder
 		if err := c.waitForReadIndexes(r); err != nil {
@@ -116,7 +116,7 @@ func (c *component) startStrongRead(r *read) (isRefused bool) {
 		}
 		r.readIndexWait = c.scheduler.ReadClock() - startTime
 		r.runAfterWait()
-	}()
+	})
 	return false
 }
 

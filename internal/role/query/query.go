@@ -64,11 +64,12 @@ type component struct {
 
 // New returns the query component.
 func New(env *node.Env) node.Component {
-	c := &component{env: env, codebooks: shard.NewCodebookCache(), scheduler: scheduler.New(runtime.GOMAXPROCS(0))}
+	c := &component{env: env, codebooks: shard.NewCodebookCache()}
 	// All replicas of a shard download a new file at the same time, so a hedge cannot avoid a node that
 	// its downloads saturate. One download occupies about one core (journal/sixty-machines.md).
 	env.Cache.LimitDownloads(runtime.GOMAXPROCS(0) / 2)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.scheduler = scheduler.New(c.ctx, runtime.GOMAXPROCS(0))
 	c.replicas.Store(&map[replicaKey]*replica{})
 	c.resultBytes = semaphore.NewWeighted(maxNodeResultBytes)
 	c.budget = memory.NewBudget()
