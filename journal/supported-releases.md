@@ -51,3 +51,5 @@ that keeps a proxy's first directive below the 1 GiB of a message, so it stays f
 
 **Tests.** `unsupported_release_test.go` and `stored_data_test.go` in `test/cluster` use the real binaries. On a shared 32-core host, the former target's two runs took 50 s and 54 s,
 and the one run that replaces them 56 s. The rollback test first waited for a purged collection's whole prefix, and timed out in 2 of 6 runs: the collection with the highest ID keeps its record.
+Each of the three refusals was removed in turn, and its test then failed for both releases. At a load average of 270, the rolling restart failed once in both generations:
+a search got EOF while a proxy of d58eb88 stopped. That was not analysed further; the run before and the run after it passed.
