@@ -85,6 +85,8 @@ A numbered row replaces no row with other values unless `--replace` is given; `-
 chunk's keys before it sends the chunk, although the proxy checks them too: with 16 concurrent requests, later chunks would be written after the refused one.
 A row with its own key that would replace a numbered row of the same import is refused as well.
 
+**Mistake.** The refusal of one file under two paths was deleted with the hashed keys. An independent tester (a model) stored 200 rows of 100 with overlapping shell patterns. It is back.
+
 **Tests.** `numbering_test.go`. They replace the tests of hashed keys. `TestAnInterruptedImportWithoutKeysCanBeRepeated` now repeats with `--first-key 0`.
 
 **Cost.** A repetition needs a flag. `--first-key` without `--replace` now reads each key twice, as `npy` imports did. About 250 lines are deleted.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strconv"
 
@@ -152,6 +153,24 @@ func (i *importer) checkKeysNotNumbered(decoded decodedChunk) error {
 			return &RowError{rowNumber, fmt.Errorf(
 				"--first-key has assigned its key %d to a row of an earlier file; pass one above the files' keys", key)}
 		}
+	}
+	return nil
+}
+
+// checkNumberedFilesDistinct refuses a file that two paths name, such as those of overlapping shell patterns.
+func (i *importer) checkNumberedFilesDistinct(isNumbered func(layout) bool) error {
+	pathsBySize := map[int64][]string{}
+	for index, path := range i.options.Paths {
+		if !isNumbered(i.layouts[index]) {
+			continue
+		}
+		info := i.surveyedFiles[path].info
+		for _, other := range pathsBySize[info.Size()] {
+			if os.SameFile(info, i.surveyedFiles[other].info) {
+				return fmt.Errorf("%s and %s are the same file, whose rows have no keys and would be stored twice", other, path)
+			}
+		}
+		pathsBySize[info.Size()] = append(pathsBySize[info.Size()], path)
 	}
 	return nil
 }

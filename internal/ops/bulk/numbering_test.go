@@ -3,6 +3,7 @@ package bulk
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -79,4 +80,14 @@ func TestRowsOfOneImportWithAndWithoutKeysDoNotReplaceEachOther(t *testing.T) {
 func TestReplaceNeedsFirstKey(t *testing.T) {
 	err := (&memoryService{}).importWithOptions(t, ImportOptions{Replace: true}, writeInput(t, "a.jsonl", rowsWithoutKeys))
 	require.ErrorContains(t, err, "--replace needs --first-key")
+}
+
+func TestFileWithTwoPathsInOneImportIsRefused(t *testing.T) {
+	path, link := writeInput(t, "rows.jsonl", rowsWithoutKeys), filepath.Join(t.TempDir(), "latest")
+	require.NoError(t, os.Symlink(filepath.Dir(path), link))
+	for _, other := range []string{path, filepath.Join(link, "rows.jsonl")} {
+		service := &memoryService{}
+		require.ErrorContains(t, service.importFile(t, path, other), "same file")
+		require.Empty(t, service.rowsByKey)
+	}
 }

@@ -191,7 +191,7 @@ func (i *importer) checkFlags(target *definition) error {
 	case options.FirstKey != nil && !slices.ContainsFunc(i.layouts, lacksKeys):
 		return errors.New("--first-key numbers the rows of files without keys, and every file has keys; see --ignore")
 	}
-	return nil
+	return i.checkNumberedFilesDistinct(func(file layout) bool { return file.hasRows && lacksKeys(file) })
 }
 
 func (d *definition) getMetric(fieldName string) string {
