@@ -2,6 +2,7 @@ package milvusapi
 
 import (
 	"context"
+	"sync"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -26,19 +27,20 @@ func (*memoryBackend) FindCall(context.Context, *WriteRequest, string) (bool, er
 // markerBackend keeps the CallHash of each write. It delivers no response.
 type markerBackend struct {
 	movedAliasBackend
+	mutex      sync.Mutex
 	callHashes []uint64
 }
 
 func (b *markerBackend) Write(_ context.Context, request *WriteRequest) (WriteResult, error) {
-	b.rowsMutex.Lock()
-	defer b.rowsMutex.Unlock()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	b.callHashes = append(b.callHashes, request.CallHash)
 	return WriteResult{}, nil
 }
 
 func (b *markerBackend) FindCall(_ context.Context, request *WriteRequest, _ string) (bool, error) {
-	b.rowsMutex.Lock()
-	defer b.rowsMutex.Unlock()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	return b.callHashes[0] == request.CallHash, nil
 }
 
@@ -60,6 +62,8 @@ func makePriceVersion(dataType, scalarsText string) schemaVersion {
 
 // moveName gives the name "live" to a new collection of version, and returns an upsert that is built for it.
 func moveName(t *testing.T, backend *markerBackend, version schemaVersion) *milvuspb.UpsertRequest {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
 	collectionSchema, request := &schemapb.CollectionSchema{}, &milvuspb.UpsertRequest{}
 	require.NoError(t, prototext.Unmarshal([]byte(version.schemaText), collectionSchema))
 	collectionSchema.Fields = append(collectionSchema.Fields, makeSchema().Fields[:2]...)

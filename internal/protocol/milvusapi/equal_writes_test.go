@@ -263,10 +263,12 @@ func TestCallThatEqualsAnUndeliveredWriteIsRefusedOnceOnEachConnection(t *testin
 
 func TestSuccessfulEqualCallDoesNotExemptAResendOnItsConnection(t *testing.T) {
 	server, backend := newRowServer(t, true)
-	successor := dialSDK(t, server, "grpc-java")
 	backend.deliversResponses = true
+	successor := dialSDK(t, server, "grpc-java")
 	require.NoError(t, successor.insertRow(1))
+	backend.rowMutex.Lock()
 	backend.deliversResponses = false
+	backend.rowMutex.Unlock()
 	require.NoError(t, startSDK(t, server, "grpc-java").insertRow(1))
 	assert.Equal(t, codes.DeadlineExceeded, status.Code(successor.insertRow(1)))
 	assert.Equal(t, 2, backend.countRows(1))
