@@ -132,6 +132,9 @@ The proofs above show that no server can both apply that call and drop the resen
 
 The profile of the third row had no hot spot, only the cost of calls. Owners of d58eb88 answer batched lookups, and reject batched notices, which are then sent alone.
 
+Every such write now also waits until a new owner has loaded the request IDs. With an upgrade after 100 s of that load, the longest write stall was 1.2 s, against 1.3 s without the check.
+Each is one run, and the second had a much busier machine. A full window of 5 minutes was not measured.
+
 **Rejected, without an implementation.** A check inside the append needs no call. But two equal writes can then each win one log, and each would wait for the other's response.
 Refusing one call for each undelivered write, instead of one per connection, would refuse 16 repetitions after a crash under 16 equal callers.
 
