@@ -42,6 +42,16 @@ Audits cannot protect the first 300 queries after a shift at 2,000 searches/s: t
 Two faults were found on the way. The time of a strong search includes its wait for a read index, so strong searches earned one audit in 7; a class now also needs a number of searches per audit.
 And the fast calls of audits lowered the hedge delay of scans, whose class they share; they are no longer counted there.
 
+## Audits under overload
+
+In one of two full runs of `headline` on a 32-core AMD EPYC, the cluster stayed overloaded for 80 s at a recall of 0.992, which is that of effort 8. We had no trace of that run.
+Reading the code showed three ways in which overload slowed the audits that should have ended it:
+
+1. A proxy ran one audit at a time, and an audit is at least two searches in sequence. Each of those takes several time slices on a node, and waits after each. At 250 ms per audit, a simulated
+   proxy finished 39 audits in 10 s although it had credit for 500. A class that is not settled now runs up to 16 at once.
+2. `execution_us` included those waits. The short searches that earn the credit rarely have one, so only the audits became more expensive. It now excludes them.
+3. A class that had settled above effort 5 had no audit during a backlog, so it could never leave it. It now keeps its 2%.
+
 ## Results
 
 The quarter with one proxy; four proxies would audit four times as fast. No search failed in the last two runs.

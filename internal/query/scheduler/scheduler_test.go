@@ -208,6 +208,19 @@ func TestQueueOfTasksWithoutAMeasuredCostIsBounded(t *testing.T) {
 	assert.True(t, node.Submit(&Task{CollectionID: 1}, 0))
 }
 
+func TestSuspendedTimeIsThatOfTheOtherTasks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, task := New(t.Context(), 1), &Task{}
+		for _, otherCost := range []time.Duration{3 * timeSlice, 0} {
+			submitTask(node, task, 10*timeSlice, func(bool) {})
+			submitTask(node, &Task{}, otherCost, func(bool) {})
+			node.StartWorkers()
+			time.Sleep(time.Second)
+			assert.Equal(t, otherCost, task.GetSuspendedTime())
+		}
+	})
+}
+
 func TestBacklogAgeStartsWhenTheQueueWasLastEmpty(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, queueTimes := New(t.Context(), 1), make(chan [2]time.Duration, 4)

@@ -95,6 +95,9 @@ func (t *Task) GetQueueTimes() (waitTime, backlogAge time.Duration) {
 	return max(t.GetStartTime()-t.arrivalTime, 0), t.backlogAge / time.Duration(t.worker.scheduler.slotCount)
 }
 
+// GetSuspendedTime returns how long the task has waited in Yield.
+func (t *Task) GetSuspendedTime() time.Duration { return t.suspendedTime }
+
 // Yield lets other tasks use the slot if the time slice has ended, and returns the current time.
 func (t *Task) Yield() (now time.Duration) {
 	w, s := t.worker, t.worker.scheduler
@@ -114,7 +117,9 @@ func (t *Task) Yield() (now time.Duration) {
 	if next != t {
 		s.transferSlot(next)
 		<-w.resume
+		suspendTime := now
 		now = s.ReadClock()
+		t.suspendedTime += now - suspendTime
 	}
 	w.account, w.sliceStart, w.chargeStart = t.account, now, now
 	return now

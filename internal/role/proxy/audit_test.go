@@ -62,8 +62,14 @@ func TestAuditedClassGetsTheEffortOfTheCalibration(t *testing.T) {
 }
 
 func TestOnlyAnAuditThatCanLowerAnEffortStartsDuringABacklog(t *testing.T) {
-	for name, test := range map[string]struct{ isBusy, isSettled, isAudited bool }{
-		"not busy": {}, "settled": {isBusy: true, isSettled: true}, "unsettled": {isBusy: true, isAudited: true},
+	for name, test := range map[string]struct {
+		effort                       uint32
+		isBusy, isSettled, isAudited bool
+	}{
+		"not busy":      {effort: 8},
+		"lowest effort": {effort: 5, isBusy: true, isSettled: true},
+		"settled":       {effort: 8, isBusy: true, isSettled: true, isAudited: true},
+		"unsettled":     {effort: 8, isBusy: true, isAudited: true},
 	} {
 		mock := startNodes(t, 1)[0]
 		// An audit that has started keeps its grant.
@@ -73,7 +79,7 @@ func TestOnlyAnAuditThatCanLowerAnEffortStartsDuringABacklog(t *testing.T) {
 		search.admittedRoute = r.router.table.Load().byID[1]
 		classID := search.computeClassID(1, 9)
 		r.auditor.applyCalibration(&seguepb.EffortCalibration{
-			Classes: []*seguepb.ClassEffort{{ClassId: classID, Effort: 8, IsSettled: test.isSettled}},
+			Classes: []*seguepb.ClassEffort{{ClassId: classID, Effort: test.effort, IsSettled: test.isSettled}},
 		}, readClock())
 		if test.isBusy {
 			r.auditor.findAccount(classID).AddSearch(1000, time.Second, test.isSettled)

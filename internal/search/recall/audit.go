@@ -1,6 +1,8 @@
 package recall
 
 import (
+	"sync/atomic"
+
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
@@ -22,10 +24,11 @@ const (
 	fullAuditInterval = 32
 )
 
-// ReferenceSchedule selects the references of one class's audits. The zero value begins with ivf.ReferenceEffort.
+// ReferenceSchedule selects the references of one class's audits. The zero value begins with ivf.ReferenceEffort. It is
+// safe for concurrent use.
 type ReferenceSchedule struct {
-	// remainingCount is the number of audits with the usual reference if it is positive, and otherwise without it.
-	remainingCount int
+	// auditCount audits have started. Those with an index below fullEndIndex have ivf.ReferenceEffort.
+	auditCount, fullEndIndex atomic.Uint64
 }
 
 // MeasureLosses returns RecallAudit.losses for a query that was searched at servedEffort, or nil if no row matches it.
@@ -35,20 +38,17 @@ func (s *ReferenceSchedule) MeasureLosses(servedEffort ivf.Effort, search Search
 		efforts = append(efforts, effort)
 	}
 	usualReference := min(efforts[len(efforts)-1]+referenceSteps, ivf.ReferenceEffort)
-	if s.remainingCount > 0 || usualReference == ivf.ReferenceEffort {
-		s.remainingCount = max(s.remainingCount-1, 0)
+	auditIndex := s.auditCount.Add(1) - 1
+	isFull := auditIndex%fullAuditInterval == 0 || auditIndex < s.fullEndIndex.Load()
+	if !isFull || usualReference == ivf.ReferenceEffort {
 		return compareEfforts(efforts, usualReference, search)
 	}
 	losses, err := compareEfforts(append(efforts, usualReference), ivf.ReferenceEffort, search)
-	switch {
-	case losses == nil:
+	if losses == nil {
 		return nil, err
-	case losses[len(efforts)] > 0:
-		s.remainingCount = 1 - fullAuditInterval
-	case s.remainingCount == 0:
-		s.remainingCount = fullAuditInterval - 1
-	default:
-		s.remainingCount++
+	}
+	if losses[len(efforts)] > 0 {
+		s.fullEndIndex.Store(s.auditCount.Load() + fullAuditInterval)
 	}
 	return losses[:len(efforts)], nil
 }

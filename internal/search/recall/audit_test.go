@@ -39,7 +39,8 @@ func TestMeasureLosses(t *testing.T) {
 		},
 	} {
 		searchCount := 0
-		schedule := ReferenceSchedule{remainingCount: 1}
+		var schedule ReferenceSchedule
+		schedule.auditCount.Store(1)
 		losses, err := schedule.MeasureLosses(test.servedEffort, func(ivf.Effort) ([]Hit, error) {
 			searchCount++
 			return test.results[searchCount-1], nil

@@ -36,7 +36,29 @@ func TestAuditsStayWithinTheirBudget(t *testing.T) {
 	}
 }
 
-func TestOneAuditRunsAtATimeAndRepresentsTheSearchesSinceTheLast(t *testing.T) {
+// Each audit waits in the queues of overloaded nodes for much longer than it runs.
+func TestSlowAuditsOfAnUnsettledClassUseTheirBudget(t *testing.T) {
+	const searchTime, auditTime, auditLatency = 2 * time.Millisecond, 10 * time.Millisecond, 250 * time.Millisecond
+	const searchCount, searchInterval = 20_000, 500 * time.Microsecond
+	var budget Budget
+	var account Account
+	grantsByEndTime, auditCount := map[time.Duration]Grant{}, 0
+	for now := time.Duration(0); now < searchCount*searchInterval; now += searchInterval {
+		if grant, isFound := grantsByEndTime[now]; isFound {
+			delete(grantsByEndTime, now)
+			budget.Release(grant, auditTime, now)
+			auditCount++
+		}
+		if grant, isGranted := budget.TryAcquire(&account, false, now); isGranted {
+			grantsByEndTime[now+auditLatency] = grant
+		}
+		require.LessOrEqual(t, len(grantsByEndTime), maxUrgentAudits)
+		account.AddSearch(1, searchTime, false)
+	}
+	require.InEpsilon(t, float64(searchCount*searchTime/urgentDivisor/auditTime), auditCount, 0.25)
+}
+
+func TestOneOrdinaryAuditRunsAtATimeAndRepresentsTheSearchesSinceTheLast(t *testing.T) {
 	var budget Budget
 	var account Account
 	first, isGranted := budget.TryAcquire(&account, false, 0)
