@@ -14,7 +14,7 @@ keeps aliases of one bucket usable. A deliberate move omits or deletes the objec
 A second object records each location: a hash of the endpoint, and the store's modification time of the name's object. Another endpoint of the same
 store changes only the first, and a restore in place only the second. A node without a witness is refused if it shares neither with any recorded location.
 
-**Tests.** `TestACopyOfTheBucketIsRefusedOnAnEmptyEtcdUntilItsNameIsDeleted`, `TestCopyAtAnotherEndpointIsRefusedUntilAWitnessConfirmsIt` and
+**Tests.** `TestACopyOfTheBucketIsRefusedOnAnEmptyEtcdUntilItsNameIsDeleted`, `TestCopyAtAnotherEndpointIsRefusedUntilAVerifyingPeerConfirmsIt` and
 `TestBucketIsAcceptedAfterARestoreInPlaceAndThroughAnotherEndpoint`.
 
 **Cost.** One listing per start, and one object per name and per location, which released nodes ignore.
@@ -26,7 +26,7 @@ the bucket's name. All ten nodes of that case exit with 77, and a cluster that k
 
 A starting node could also be the witness of another on the same copy, just before its own refusal. Only a witness that has passed its checks now admits an unknown name or location. That was shown only in a package test.
 
-**Tests.** `TestUnknownEndpointWithEqualModificationTimesNeedsTheClustersEtcd` and `TestStartingWitnessDoesNotAdmitACopyOfTheBucket`.
+**Tests.** `TestUnknownEndpointWithEqualModificationTimesNeedsTheClustersEtcd` and `TestStartingVerifyingPeerDoesNotAdmitACopyOfTheBucket`.
 
 **Cost.** An operator who changes the store's address and empties etcd in one stop must delete `bucket-names/`.
 

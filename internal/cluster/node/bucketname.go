@@ -12,10 +12,10 @@ import (
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
-// recordBucketName stores the bucket's name and endpoint in the bucket. Unless hasWitness is set, it returns
+// recordBucketName stores the bucket's name and endpoint in the bucket. Unless hasVerifyingPeer is set, it returns
 // ErrBucketCopy if the bucket has only other names, or only other endpoints. A replica at another endpoint cannot be
 // told from a new address of the same store, so an operator must accept both.
-func (p *process) recordBucketName(ctx context.Context, hasWitness bool) error {
+func (p *process) recordBucketName(ctx context.Context, hasVerifyingPeer bool) error {
 	objects, err := objstore.List(ctx, p.store, catalog.BucketNamesPrefix, "", 0)
 	if err != nil {
 		return err
@@ -33,7 +33,7 @@ func (p *process) recordBucketName(ctx context.Context, hasWitness bool) error {
 	}
 	nameKey := catalog.BucketNamesPrefix + p.config.S3.Bucket
 	if findKey(func(key string) bool { return key == nameKey }) == "" {
-		if len(objects) > 0 && !hasWitness {
+		if len(objects) > 0 && !hasVerifyingPeer {
 			return newBucketCopyError(fmt.Sprintf("--s3-bucket is %q", p.config.S3.Bucket), objects[0].Key)
 		}
 		if err := p.createBucketMarker(ctx, nameKey); err != nil {
@@ -47,7 +47,7 @@ func (p *process) recordBucketName(ctx context.Context, hasWitness bool) error {
 		return nil
 	}
 	otherKey := findKey(func(key string) bool { return strings.HasPrefix(key, nameKey+"=") })
-	if otherKey != "" && !hasWitness {
+	if otherKey != "" && !hasVerifyingPeer {
 		return newBucketCopyError("no node has used this --s3-endpoint", otherKey)
 	}
 	return p.createBucketMarker(ctx, endpointKey)

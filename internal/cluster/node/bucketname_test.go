@@ -19,9 +19,9 @@ func connectStore(t *testing.T, config objstore.S3Config) *objstore.S3 {
 	return store
 }
 
-func recordBucketName(t *testing.T, config objstore.S3Config, hasWitness bool) error {
+func recordBucketName(t *testing.T, config objstore.S3Config, hasVerifyingPeer bool) error {
 	p := &process{config: Config{S3: config}, store: connectStore(t, config)}
-	return p.recordBucketName(t.Context(), hasWitness)
+	return p.recordBucketName(t.Context(), hasVerifyingPeer)
 }
 
 func listBucketMarkers(t *testing.T, config objstore.S3Config) (keys []string) {
@@ -39,7 +39,7 @@ func renameEndpoint(config objstore.S3Config) objstore.S3Config {
 	return config
 }
 
-func TestCopyAtAnotherEndpointIsRefusedUntilAWitnessConfirmsIt(t *testing.T) {
+func TestCopyAtAnotherEndpointIsRefusedUntilAVerifyingPeerConfirmsIt(t *testing.T) {
 	original := emulatortest.StartStore(t)
 	require.NoError(t, recordBucketName(t, original, false))
 	keys, copied := listBucketMarkers(t, original), renameEndpoint(original)

@@ -136,12 +136,12 @@ func TestARestartedNodeDoesNotWaitForTheRegistrationsOfDeadProcesses(t *testing.
 	f.waitForStart()
 }
 
-func TestAWitnessOnAnotherBucketRefusesTheNodeWhileTheOthersArePaused(t *testing.T) {
+func TestAVerifyingPeerOnAnotherBucketRefusesTheNodeWhileTheOthersArePaused(t *testing.T) {
 	f := newFixture(t)
 	f.registerPeer("paused-1", feature.Baseline)
 	f.registerPeer("paused-2", feature.Baseline)
-	servePeer(t, f.registerPeer("witness", feature.Baseline), objstore.NewMemory())
-	f.requireRefusal(ErrBucketCopy, "node witness does not find")
+	servePeer(t, f.registerPeer("peer", feature.Baseline), objstore.NewMemory())
+	f.requireRefusal(ErrBucketCopy, "node peer does not find")
 	storedName, err := f.registry.GetValue(t.Context(), bucketNameValue)
 	require.NoError(t, err)
 	require.Nil(t, storedName)
@@ -189,14 +189,14 @@ func TestACopyOfTheBucketIsRefusedOnAnEmptyEtcdUntilItsNameIsDeleted(t *testing.
 	require.NoError(t, err)
 }
 
-func TestStartingWitnessDoesNotAdmitACopyOfTheBucket(t *testing.T) {
+func TestStartingVerifyingPeerDoesNotAdmitACopyOfTheBucket(t *testing.T) {
 	f := newFixture(t)
 	store, err := objstore.NewS3(f.config.S3)
 	require.NoError(t, err)
 	require.NoError(t, objstore.Create(t.Context(), store, "bucket-names/original", []byte("original"), nil))
-	// The witness uses the same copy, and exits at its own check.
-	witnessContext, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	// The verifying peer uses the same copy, and exits at its own check.
+	peerContext, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	servePeer(t, f.keepPeerRegistered(witnessContext, "witness", feature.Baseline, true), store)
+	servePeer(t, f.keepPeerRegistered(peerContext, "peer", feature.Baseline, true), store)
 	f.requireRefusal(ErrBucketCopy, `it has the object "bucket-names/original"`)
 }

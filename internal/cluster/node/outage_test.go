@@ -35,7 +35,7 @@ func TestARunningNodeRegistersAgainAfterTheStoreHasRejectedIt(t *testing.T) {
 	}, waitTimeout, 10*time.Millisecond)
 }
 
-func TestANodeStartsAlthoughItsOnlyWitnessIsUnreachable(t *testing.T) {
+func TestANodeStartsAlthoughItsOnlyVerifyingPeerIsUnreachable(t *testing.T) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()

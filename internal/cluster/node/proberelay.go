@@ -9,23 +9,24 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
-// A starting node that can connect to no witness asks through etcd. Otherwise an unreachable first node would keep
-// every other from starting. Starting nodes replace each other's request; the first to succeed is the next witness.
+// A starting node that can connect to no verifying peer asks through etcd. Otherwise an unreachable first node would
+// keep every other from starting. Starting nodes replace each other's request; the first to succeed is the next
+// verifying peer.
 const (
 	probeRequestValue = "probe-request"
 	probeAnswerValue  = "probe-answer"
-	// probeRelayDelay exceeds the time after which a dead witness's registration expires.
+	// probeRelayDelay exceeds the time after which a dead verifying peer's registration expires.
 	probeRelayDelay    = 8 * time.Second
 	probeRelayInterval = time.Second
 )
 
 type probeAnswer struct {
-	Key       string `json:"key"`
-	WitnessID string `json:"witness_id"`
-	IsFound   bool   `json:"is_found"`
+	Key     string `json:"key"`
+	PeerID  string `json:"witness_id"`
+	IsFound bool   `json:"is_found"`
 }
 
-// relayProbe reports whether a witness has answered in time.
+// relayProbe reports whether a verifying peer has answered in time.
 func (p *process) relayProbe(ctx context.Context, key string) (answer probeAnswer, isAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, 3*probeRelayInterval)
 	defer cancel()
@@ -60,7 +61,7 @@ func (p *process) answerProbe(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(probeAnswer{Key: key, WitnessID: p.config.ID, IsFound: response.GetFound()})
+	encoded, err := json.Marshal(probeAnswer{Key: key, PeerID: p.config.ID, IsFound: response.GetFound()})
 	if err != nil {
 		return err
 	}

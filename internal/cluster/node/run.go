@@ -76,10 +76,10 @@ type process struct {
 	env     *Env
 	store   *objstore.S3
 	binding *binding
-	// hasProvenBucket and witnessFailureTime are used only by the registration's goroutine.
+	// hasProvenBucket and verificationFailureTime are used only by the registration's goroutine.
 	hasProvenBucket bool
-	// witnessFailureTime is when no witness answered for the first time.
-	witnessFailureTime time.Time
+	// verificationFailureTime is when no verifying peer answered for the first time.
+	verificationFailureTime time.Time
 	// fail ends the process without draining.
 	fail          context.CancelCauseFunc
 	gateChecked   atomic.Bool

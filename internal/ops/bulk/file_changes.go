@@ -33,12 +33,12 @@ func (i *importer) checkUnchanged(file *input) error {
 	if err := unix.Fstat(int(file.file.Fd()), &status); err != nil {
 		return err
 	}
-	surveyed := i.surveyedFiles[file.file.Name()]
+	inspected := i.inspectedFiles[file.file.Name()]
 	switch {
-	case surveyed == nil:
-	case current.Size() != surveyed.info.Size() || !current.ModTime().Equal(surveyed.info.ModTime()):
+	case inspected == nil:
+	case current.Size() != inspected.info.Size() || !current.ModTime().Equal(inspected.info.ModTime()):
 		return errFileChanged
-	case status.Ctim == surveyed.changeTime && os.SameFile(current, surveyed.info):
+	case status.Ctim == inspected.changeTime && os.SameFile(current, inspected.info):
 		return nil
 	}
 	digest := xxhash.New()
@@ -48,9 +48,9 @@ func (i *importer) checkUnchanged(file *input) error {
 			return err
 		}
 	}
-	if surveyed != nil && digest.Sum64() != surveyed.contentHash {
+	if inspected != nil && digest.Sum64() != inspected.contentHash {
 		return errFileChanged
 	}
-	i.surveyedFiles[file.file.Name()] = &fileState{current, digest.Sum64(), status.Ctim}
+	i.inspectedFiles[file.file.Name()] = &fileState{current, digest.Sum64(), status.Ctim}
 	return nil
 }

@@ -98,12 +98,12 @@ type importer struct {
 	// layouts has an element for each of options.Paths.
 	layouts          []layout
 	partitionsByPath map[string][]partition
-	// surveyedFiles has the state of each path when it was first opened.
-	surveyedFiles map[string]*fileState
-	checkCanceled func() error
-	totalBytes    int64
-	writers       *errgroup.Group
-	pending       []pendingWrite
+	// inspectedFiles has the state of each path when it was first opened.
+	inspectedFiles map[string]*fileState
+	checkCanceled  func() error
+	totalBytes     int64
+	writers        *errgroup.Group
+	pending        []pendingWrite
 	// numberedRowCount is the number of rows that have received sequential keys.
 	numberedRowCount int64
 }
@@ -120,8 +120,8 @@ func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options I
 		options.isNameFound[name] = &atomic.Bool{}
 	}
 	i := &importer{options: &options, client: newClient(service, options.RetryTimeout, options.Observer)}
-	i.surveyedFiles, i.checkCanceled = map[string]*fileState{}, ctx.Err
-	if err := i.surveyInputs(); err != nil {
+	i.inspectedFiles, i.checkCanceled = map[string]*fileState{}, ctx.Err
+	if err := i.inspectInputs(); err != nil {
 		return 0, err
 	}
 	if err := i.prepareCollection(ctx); err != nil {

@@ -164,9 +164,9 @@ func (i *importer) checkNumberedFilesDistinct(isNumbered func(layout) bool) erro
 		if !isNumbered(i.layouts[index]) {
 			continue
 		}
-		info := i.surveyedFiles[path].info
+		info := i.inspectedFiles[path].info
 		for _, other := range pathsBySize[info.Size()] {
-			if os.SameFile(info, i.surveyedFiles[other].info) {
+			if os.SameFile(info, i.inspectedFiles[other].info) {
 				return fmt.Errorf("%s and %s are the same file, whose rows have no keys and would be stored twice", other, path)
 			}
 		}

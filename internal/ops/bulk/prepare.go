@@ -20,9 +20,9 @@ import (
 
 const metricKey = "metric_type"
 
-// surveyInputs opens each file, so that an absent one, a damaged header or a wrong checksum stops the import
+// inspectInputs opens each file, so that an absent one, a damaged header or a wrong checksum stops the import
 // before its first change.
-func (i *importer) surveyInputs() (err error) {
+func (i *importer) inspectInputs() (err error) {
 	if i.partitionsByPath, err = listPartitions(i.options); err != nil {
 		return err
 	}

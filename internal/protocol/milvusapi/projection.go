@@ -96,7 +96,7 @@ func (p *projection) listNames() []string {
 // hasRedundantKeys reports whether the request names dynamic keys beside the whole dynamic field.
 func (p *projection) hasRedundantKeys() bool { return len(p.dynamicKeys) > 0 && !p.selectsKeys }
 
-// getMaxRowCount returns how many rows a result may have, judged by its columns of fixed width.
+// getMaxRowCount returns how many rows a result may have, estimated from its columns of fixed width.
 func (p *projection) getMaxRowCount() int {
 	rowBytes := 8
 	for _, field := range p.fields {

@@ -69,7 +69,7 @@ func (q *latencyQuantile) addDuration(class readClass, duration time.Duration) {
 // hedgeBudget is a token bucket that first calls fill. The zero value is full.
 type hedgeBudget struct{ debt atomic.Int64 }
 
-func (b *hedgeBudget) earnTokens(callCount int) {
+func (b *hedgeBudget) addTokens(callCount int) {
 	if b.debt.Load() > 0 {
 		b.debt.Add(-int64(callCount))
 	}

@@ -209,7 +209,7 @@ func TestHedgeDelayTracksTheTailAndTheBudgetBoundsHedges(t *testing.T) {
 	var budget hedgeBudget
 	hedgeCount := 0
 	for range 10000 {
-		if budget.earnTokens(1); budget.trySpend() {
+		if budget.addTokens(1); budget.trySpend() {
 			hedgeCount++
 		}
 	}

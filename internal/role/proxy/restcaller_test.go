@@ -45,7 +45,7 @@ func connectWrappedREST(t *testing.T, wrap func(net.Listener) net.Listener, hand
 	})
 	queue := newConnectionQueue(listener.Addr())
 	go func() { _ = server.Serve(queue) }()
-	go splitConnections(wrap(rawsocket.WrapListener(listener)), nil, queue, slog.Default())
+	go demultiplexConnections(wrap(rawsocket.WrapListener(listener)), nil, queue, slog.Default())
 	connection, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = errors.Join(connection.Close(), listener.Close(), server.Close()) })

@@ -139,7 +139,7 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 	}
 	// The restoration of a manifest that has passed the audit loses nothing, so it counts as no divergence.
 	if damage != nil && stored.record.GetHeader() != nil && (at.kind != format.KindManifest || m.hasOtherBlockingDamage(at)) {
-		damage = m.judgeEarlierEpoch(entry, stored.record, damage)
+		damage = m.checkEarlierEpoch(entry, stored.record, damage)
 	}
 	if damage != nil {
 		return m.reportRecordDamage(ctx, entry, stored.etag, damage)
@@ -162,10 +162,10 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 	return nil
 }
 
-// judgeEarlierEpoch returns the damage of an intact record that is older than damage.Copy, or nil to accept it. If a
+// checkEarlierEpoch returns the damage of an intact record that is older than damage.Copy, or nil to accept it. If a
 // leader has continued from an outdated version, the last version looks like a rollback once an operator puts it back.
 // It accepts no manifest, whose files may have been deleted as orphans.
-func (m *Mirror) judgeEarlierEpoch(entry *mirrorEntry, stored Record, damage *Damage) *Damage {
+func (m *Mirror) checkEarlierEpoch(entry *mirrorEntry, stored Record, damage *Damage) *Damage {
 	header, copyHeader := stored.GetHeader(), damage.Copy.GetHeader()
 	followsInherited := entry.inherited != nil && header.GetEpoch() < m.epoch && isOlder(entry.inherited, stored)
 	if followsInherited && damage.at.kind != format.KindManifest && hasSameContent(entry.inherited, damage.Copy) {

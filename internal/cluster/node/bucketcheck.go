@@ -15,45 +15,45 @@ import (
 
 const (
 	bucketNameValue = "bucket-name"
-	// witnessCount nodes are asked at once, so that a dead or paused one causes no delay.
-	witnessCount   = 3
-	witnessTimeout = 2 * time.Second
+	// verifyingPeerCount nodes are asked at once, so that a dead or paused one causes no delay.
+	verifyingPeerCount  = 3
+	verificationTimeout = 2 * time.Second
 )
 
 // ErrBucketCopy reports a bucket that has the cluster's records, but is not the one that its nodes use.
 var ErrBucketCopy = errors.New("the bucket is a copy of the cluster's bucket")
 
-// checkBucket writes a probe, which a witness must find in its own bucket. The starting node is the writer,
-// because a replication target also has what the running nodes write. The cluster's only node has no witness,
+// checkBucket writes a probe, which a verifying peer must find in its own bucket. The starting node is the writer,
+// because a replication target also has what the running nodes write. The cluster's only node has no verifying peer,
 // and compares the bucket's name instead.
 func (p *process) checkBucket(ctx context.Context, others []*seguepb.NodeRegistration) (err error) {
 	others = slices.DeleteFunc(others, func(node *seguepb.NodeRegistration) bool {
 		return node.GetId() == p.config.ID
 	})
-	witnesses := selectWitnesses(others)
-	if len(witnesses) > 0 {
+	peers := selectVerifyingPeers(others)
+	if len(peers) > 0 {
 		err = objstore.RunProbe(ctx, p.store, func(ctx context.Context, key string) error {
-			return p.confirmProbe(ctx, key, witnesses)
+			return p.confirmProbe(ctx, key, peers)
 		})
 	}
 	if err != nil {
 		return err
 	}
-	hasCheckedWitness := slices.ContainsFunc(witnesses, (*seguepb.NodeRegistration).GetGateChecked)
-	if !hasCheckedWitness {
+	hasCheckedPeer := slices.ContainsFunc(peers, (*seguepb.NodeRegistration).GetGateChecked)
+	if !hasCheckedPeer {
 		err = p.checkBucketProgress(ctx)
 	}
 	if err == nil {
-		err = p.recordBucketName(ctx, hasCheckedWitness)
+		err = p.recordBucketName(ctx, hasCheckedPeer)
 	}
-	if errors.Is(err, ErrBucketCopy) && len(witnesses) > 0 {
-		// The caller retries until the starting witness has passed its own check, or has exited.
-		return fmt.Errorf("node %s has not finished its check of the bucket", witnesses[0].GetId())
+	if errors.Is(err, ErrBucketCopy) && len(peers) > 0 {
+		// The caller retries until the starting verifying peer has passed its own check, or has exited.
+		return fmt.Errorf("node %s has not finished its check of the bucket", peers[0].GetId())
 	} else if err != nil {
 		return err
 	}
 	storedName, err := p.storeBucketName(ctx)
-	if err == nil && len(witnesses) == 0 && storedName != p.config.S3.Bucket {
+	if err == nil && len(peers) == 0 && storedName != p.config.S3.Bucket {
 		return fmt.Errorf("%w: --s3-bucket is %q, and this etcd's nodes have used %q; "+
 			"to move the cluster, start an empty etcd", ErrBucketCopy, p.config.S3.Bucket, storedName)
 	}
@@ -75,9 +75,9 @@ func (p *process) restoreBucketName(ctx context.Context) (err error) {
 	return err
 }
 
-// selectWitnesses returns a sample of the nodes that have passed their checks. If all still start, it returns
+// selectVerifyingPeers returns a sample of the nodes that have passed their checks. If all still start, it returns
 // the first, which waits for no other node.
-func selectWitnesses(others []*seguepb.NodeRegistration) []*seguepb.NodeRegistration {
+func selectVerifyingPeers(others []*seguepb.NodeRegistration) []*seguepb.NodeRegistration {
 	var starting, checked []*seguepb.NodeRegistration
 	for _, node := range others {
 		if node.GetGateChecked() {
@@ -90,21 +90,21 @@ func selectWitnesses(others []*seguepb.NodeRegistration) []*seguepb.NodeRegistra
 		return starting[:min(len(starting), 1)]
 	}
 	rand.Shuffle(len(checked), func(left, right int) { checked[left], checked[right] = checked[right], checked[left] })
-	return checked[:min(len(checked), witnessCount)]
+	return checked[:min(len(checked), verifyingPeerCount)]
 }
 
-func (p *process) confirmProbe(ctx context.Context, key string, witnesses []*seguepb.NodeRegistration) error {
+func (p *process) confirmProbe(ctx context.Context, key string, peers []*seguepb.NodeRegistration) error {
 	if err := objstore.Create(ctx, p.store, key, []byte(p.config.ID), nil); err != nil {
 		return err
 	}
-	witness, isFound, err := p.findProbe(ctx, key, witnesses)
-	witnessID := witness.GetId()
+	peer, isFound, err := p.findProbe(ctx, key, peers)
+	peerID := peer.GetId()
 	if err != nil {
-		p.witnessFailureTime = cmp.Or(p.witnessFailureTime, time.Now())
+		p.verificationFailureTime = cmp.Or(p.verificationFailureTime, time.Now())
 	}
-	if err != nil && time.Since(p.witnessFailureTime) > probeRelayDelay {
+	if err != nil && time.Since(p.verificationFailureTime) > probeRelayDelay {
 		if answer, isAnswered := p.relayProbe(ctx, key); isAnswered {
-			witnessID, isFound, err = answer.WitnessID, answer.IsFound, nil
+			peerID, isFound, err = answer.PeerID, answer.IsFound, nil
 		}
 	}
 	if err != nil || isFound {
@@ -115,33 +115,33 @@ func (p *process) confirmProbe(ctx context.Context, key string, witnesses []*seg
 		return err
 	}
 	return fmt.Errorf("%w: node %s does not find %s, which this node has written to %q; "+
-		"check --s3-bucket and --s3-endpoint", ErrBucketCopy, witnessID, key, p.config.S3.Bucket)
+		"check --s3-bucket and --s3-endpoint", ErrBucketCopy, peerID, key, p.config.S3.Bucket)
 }
 
-// findProbe returns the first answer of a witness.
+// findProbe returns the first answer of a verifying peer.
 func (p *process) findProbe(
-	ctx context.Context, key string, witnesses []*seguepb.NodeRegistration,
-) (witness *seguepb.NodeRegistration, isFound bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	ctx context.Context, key string, peers []*seguepb.NodeRegistration,
+) (peer *seguepb.NodeRegistration, isFound bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, verificationTimeout)
 	defer cancel()
 	type answer struct {
-		witness  *seguepb.NodeRegistration
+		peer     *seguepb.NodeRegistration
 		response *seguepb.FindProbeResponse
 		err      error
 	}
-	answers := make(chan answer, len(witnesses))
-	for _, witness := range witnesses {
+	answers := make(chan answer, len(peers))
+	for _, peer := range peers {
 		go func() {
-			response, err := p.connectPeer(witness).FindProbe(ctx, &seguepb.FindProbeRequest{Key: key})
-			answers <- answer{witness, response, err}
+			response, err := p.connectPeer(peer).FindProbe(ctx, &seguepb.FindProbeRequest{Key: key})
+			answers <- answer{peer, response, err}
 		}()
 	}
-	for range witnesses {
+	for range peers {
 		received := <-answers
 		if received.err == nil {
-			return received.witness, received.response.GetFound(), nil
+			return received.peer, received.response.GetFound(), nil
 		}
-		err = errors.Join(err, fmt.Errorf("node %s: %w", received.witness.GetId(), received.err))
+		err = errors.Join(err, fmt.Errorf("node %s: %w", received.peer.GetId(), received.err))
 	}
 	return nil, false, err
 }

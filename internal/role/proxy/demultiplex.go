@@ -18,7 +18,7 @@ const (
 	firstBytesTimeout = 30 * time.Second
 )
 
-// connectionQueue is a net.Listener whose connections come from splitConnections.
+// connectionQueue is a net.Listener whose connections come from demultiplexConnections.
 type connectionQueue struct {
 	address     net.Addr
 	connections chan net.Conn
@@ -56,9 +56,9 @@ func (q *connectionQueue) addConnection(connection net.Conn) {
 	}
 }
 
-// splitConnections passes each connection of listener to the server of its protocol, until listener is closed.
+// demultiplexConnections passes each connection of listener to the server of its protocol, until listener is closed.
 // A connection that has sent nothing is closed with the HTTP/1 queue, which closes last.
-func splitConnections(listener net.Listener, http2 *unary.Server, http1 *connectionQueue, logger *slog.Logger) {
+func demultiplexConnections(listener net.Listener, http2 *unary.Server, http1 *connectionQueue, logger *slog.Logger) {
 	rawsocket.AcceptConnections(listener, logger, func(connection net.Conn) {
 		cancelClose := context.AfterFunc(http1.ctx, func() { connection.Close() })
 		acceptTime := time.Now()
