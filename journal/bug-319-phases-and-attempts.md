@@ -2,7 +2,7 @@
 
 **Finder.** A developer (a model). The [first file](bug-319-saturated-host.md) has the symptom and the earlier runs.
 
-**State.** Open. No server code was changed.
+**State.** These runs precede [the admission of reads](read-admission.md).
 
 ## Cause
 

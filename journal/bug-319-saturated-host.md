@@ -2,7 +2,9 @@
 
 **Finder.** The developers' own benchmark runs.
 
-**State.** Open. A lock convoy in `bench` was removed. [Cheaper checksums](#the-cost-of-a-search) have reduced the outage of `headline`, but have not removed it:
+**State.** The collapse is fixed by [the admission of reads](read-admission.md). A load that exceeds the host for long enough still fails searches. The rest of this file describes d58eb88 and earlier.
+
+A lock convoy in `bench` was removed. [Cheaper checksums](#the-cost-of-a-search) have reduced the outage of `headline`, but have not removed it:
 [all three runs of f6fd9ab](#headline-on-f6fd9ab) failed searches, and [more fail](../docs/performance.md) since the partial fix of [BUG-794](bug-794-recall-of-loose-groups.md). [Another file](bug-319-phases-and-attempts.md) has their phases, and four more failed attempts.
 
 **Symptom.** One run each of bc8222b, on an otherwise idle 32-core AMD EPYC virtual machine, with `--dir` on tmpfs. Neither had a violation.

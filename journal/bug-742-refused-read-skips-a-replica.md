@@ -2,7 +2,8 @@
 
 **Finder.** A review of the narrowed promises by a model.
 
-**State.** Open.
+**State.** Fixed by [the admission of reads](read-admission.md). A proxy now bounds its running reads, and a node refuses only a queue of seconds of work, so a refused read can afford to ask every replica.
+The history of refusals is deleted. A replica that is silent for 1 s still counts as unreachable. The test is `TestRefusedReadsFailOnlyAfterEachHasAskedEveryReplica`. The rest of this file describes the earlier design.
 
 **Symptom.** a3fa6a5 promised that a read fails only after every replica has refused it. A read that one replica has refused now also fails with `UNAVAILABLE` if each other replica has
 meanwhile refused a later read, of any collection, or is silent for over 1 s. It was reproduced in a package test.

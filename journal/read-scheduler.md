@@ -1,5 +1,7 @@
 # The read scheduler
 
+The shedding and the `cpuQueue` that this entry describes have been deleted: see [read-admission.md](read-admission.md). The fair queueing and the preemption remain.
+
 ## Problem
 
 The proxy's controller ([overload.md](overload.md)) limited concurrency from a throughput that it had measured earlier. After a burst it kept refusing
@@ -82,3 +84,42 @@ the wall clock: a delay by the replica's index needs the load's duration in adva
 by itself.
 
 A fifth of `pangolin` (4 shards x 4 replicas, 1,800 searches/s) upgraded with no failed search and no retry. Its worst window was 105 ms, beside 33 ms for the echo.
+
+## Isolation from an overloaded collection
+
+In `overload` with two nodes of one core, the other collection's p50 rose from 2 ms to 7 or 8 ms beside 64 closed-loop clients, and its p99 from 5 ms to between 16 and 40. Three waits were found by reading:
+
+- Its batch alternated with the backlog's tasks, because fair queueing saved no time for an idle user. A user may now save 2 ms.
+- Its responses waited for the end of the worker's slice. They are now flushed when the collection's last task ends.
+- The proxy held a batch for half of the nodes' latency, which the backlog had raised to the maximum of 4 ms. A read now limits that to a quarter of its own collection's hedge delay.
+
+With all three, the p50 rose from 1 ms to 2 or 3 ms, and the p99 from 3 ms to between 6 and 9. That is one run each, with 600,000 and 400,000 rows, and the changes were not timed one by one.
+The ratios of whole stages are in [read-admission.md](read-admission.md#results), and still miss the target of 2 in the surge.
+
+## Reused goroutines
+
+A batch that runs for over 1 ms starts another receiver and more workers. Their stacks grew inside the search. The profiles are `perf record -g` of a quarter of `headline`: 4 million rows, one proxy,
+2,250 searches/s, seed 1, on 10 cores of a busy Intel Xeon host. CPU µs per search on the query nodes, one run each:
+
+| | New goroutines | A pool of 2 per core |
+| --- | --- | --- |
+| `runtime.newstack` | 25 | 0 |
+| `runtime.schedule` | 51 | 55 |
+| All, which varies more than the gain | 1,584 | 1,506 |
+
+The guess was 80 to 100 µs. A parked goroutine needs the same wakeup of a thread as a new one, so only the stacks were saved. The other fixed costs are the sockets' writes (41 µs), the decoding
+and admission (30), the ends of slices (23) and the runtime's monitor thread (22).
+
+## The cost of a restart
+
+A restart was thought to raise a search's cost by 45 to 60%. The same two profiles separate it from the moving region of the queries, because the second run restarted 20 s later:
+
+| Seconds | 12 to 24 | 24 to 36 | 36 to 44 |
+| --- | --- | --- | --- |
+| `executeSearch`, with a restart from second 24 | 1,181 | 1,202 | 1,557 |
+| `executeSearch`, with a restart from second 44 | 1,126 | 1,336 | 1,686 |
+| The rest of the query nodes, with a restart from second 24 | 403 | 651 | 425 |
+| The rest, with a restart from second 44 | 380 | 406 | 416 |
+
+So a search itself costs no more in or after a restart. With this seed, the queries become 30 to 50% dearer at that time. The restart adds about 250 µs per search at this rate, or 7 CPU seconds for 12 nodes:
+the merged indexes take 69 µs, the verification of the cached files 57, the replay of the log 54, and the scalar indexes 43. That work grows with the rows and not with the searches.

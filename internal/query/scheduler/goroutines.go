@@ -2,8 +2,8 @@ package scheduler
 
 import "sync/atomic"
 
-// goroutinePool keeps goroutines between jobs. A new one copies its stack several times during its first search, which
-// costs about 8 µs (journal/read-scheduler.md).
+// goroutinePool keeps goroutines between jobs. New ones copy their stacks several times during their first read, which
+// cost 25 µs per search of six shards (journal/read-scheduler.md).
 type goroutinePool struct {
 	// done ends the idle goroutines.
 	done         <-chan struct{}

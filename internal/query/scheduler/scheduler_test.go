@@ -79,7 +79,7 @@ func (f *funcFlusher) Flush() { f.flush() }
 
 func TestBatchOfAnotherCollectionRunsAndIsFlushedWithoutAnInterruptionByABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const taskCount, cost = 4, 100 * time.Microsecond
+		const taskCount, cost = 15, 100 * time.Microsecond
 		node := New(t.Context(), 1)
 		clients := startClients(node, 16, Task{CollectionID: 1}, 7*cost)
 		for range 100 {

@@ -189,6 +189,24 @@ func TestReadsAboveTheLimitWaitInTheProxyAndDelayNoOtherQueue(t *testing.T) {
 	assert.Zero(t, queue.waiting.Len())
 }
 
+func TestOnlyTheFirstAttemptOfARefusedSearchCountsAsAnArrival(t *testing.T) {
+	collection := makeCollection(startNodes(t, 1))
+	r := newTestReader(t, Config{}, collection)
+	queue := &r.router.table.Load().byID[1].queues[lightRead]
+	for range defaultReadLimit + defaultReadLimit {
+		_, err := queue.addRead(&queueTicket{}, true, readClock(), readClock()+time.Hour)
+		require.NoError(t, err)
+	}
+	queue.rates.isSurge = true
+	for _, query := range []float32{1, 2, 1, 1, 2, 3} {
+		_, err := r.Search(t.Context(), collection, makeSearch(0, 5, query))
+		require.ErrorIs(t, err, errSurge)
+		require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+	}
+	assert.Equal(t, 3, queue.rates.current.arrivalCount)
+	assert.Zero(t, r.inFlight.used.Load())
+}
+
 func TestReadsOfAShardWithoutReplicasHoldNoTurn(t *testing.T) {
 	const readCount = 2 * defaultReadLimit
 	nodes := startNodes(t, 1)

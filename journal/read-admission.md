@@ -1,0 +1,61 @@
+# The admission of reads
+
+## Problem
+
+On a saturated host, d58eb88 failed up to 691,833 searches in a run of `headline` ([BUG-319](bug-319-saturated-host.md)). It reproduces on 8 cores with 1 million rows, 6 query nodes and 5,000 searches/s, which is
+about the capacity. One burst of 1 s started the shedding, and it never ended: a tenth of the searches failed each second, and two thirds during the restart. The run had 601,014 retries, and the proxies went from 0.8 to 1.4 cores, and up to 2.9.
+
+Proxies and nodes refused every read that had waited for 10 ms, once a queue had reached 500 ms. A busy host deschedules a process for longer than that, so the shedding sustained itself. Each refusal came back up to 8 times.
+
+## Design
+
+[docs/read-path.md](../docs/read-path.md#overload) has the rules. Two targets conflict: a burst of seconds must fail no search, which needs a long queue, and a surge of 3 times the capacity must keep a p99 of 50 ms, which needs a short one.
+A client that retries gains nothing from a refusal in a slight overload: the backlog only moves into its backoff, in random order and at a higher cost. So the ratio of new reads to answers selects the queue's length, and no wait does.
+
+| Part | Reason |
+| --- | --- |
+| The queue is in the proxy, per collection and class. | All shards then answer the same reads, without the ranks that the nodes needed. A waiting read has cost no ranking, call or hedge timer. |
+| The limit follows the nodes' queues. | No constant suits both 100 and 20,000 reads/s, and latency is no signal: [an earlier controller](overload.md) fell to its floor on a busy host while cores were idle. |
+| A node reports its backlog in processor time. | A descheduled node accumulates none. Nodes of d58eb88 report nothing, so the limit rises and they shed as before; the proxy still sends them a rank. |
+| A surge needs three consecutive windows. | A stall of a node, or the burst of a descheduled client, fills one or two. |
+| Retries are recognized by a hash. | Otherwise they keep the ratio above 2 in a slight overload. Without the hash, 3,109 reads fail in `TestSlightOverloadAfterASurgeFailsNoRetriedRead`. |
+
+## What failed
+
+The simulation is that of `readqueue_simulation_test.go`. Each row is one run.
+
+| Attempt | Result | Change |
+| --- | --- | --- |
+| A backlog is a node's queue that has not been empty for 100 ms of wall time. | It repeated the old fault. With nodes that run for 50 of every 200 ms, the simulated goodput was 9%. | Processor time, and a slow increase after a long wait without a backlog: 95%. |
+| The proxies share the nodes by their limits alone. | In the simulation, limits of 564 and 8 had not converged after 5 s. In a cluster, p50 was 156 ms and p99 2.5 s. | One more turn per 8 waiting reads. The two queues of a cluster then stayed within a fifth of each other. |
+| A window lasts until a quarter of the queue has drained. | At 10 times the capacity, the queue tripled in each window, and the goodput was 71%. | Arrivals count towards the window. |
+| The wait is estimated from that of the last started read. | After a stall of 3 s, 2,978 reads were refused. | The rate of the last three windows. Their best rate admitted waits of 8.3 s, so it is the median. |
+| A surge ends when the ratio falls below 2. | A proxy with a long queue took the share of one in a surge, whose ratio therefore stayed high. In a cluster, a restarted proxy refused reads for 4 s with a limit of 8. | The capacity at the surge's start counts too, and no surge starts behind long queues. |
+| The limit of 8,192 reads in progress stays. | One proxy reached its share at a wait of 1.3 s, and the retries began: 30,644 searches failed in a restart. | 32,768, with a unit of 32 KiB, so large reads have the same bound. |
+| Each admitted read starts. | When the capacity fell to a third under a long queue, the goodput was 62%, because the reads at the head expired while they ran. | Such a read is left to time out: over 90%. |
+| One gain for the limit's increase, without the wait on the node. | The simulated p99 of a surge rose from 24 to 50 ms. | Two gains. |
+
+## Results
+
+RESULTS
+
+## Write stalls
+
+Writes wait behind the retries of searches, and mostly outside the log. In the collapse above, their p99 followed that of the load generator's own loopback echo, second by second: 0.7 s at 0.2 s, and 4 to 5 s at 2 to 3 s.
+The generator has one scheduler group's share of a saturated host, needs two or three times its usual cores for the retries, and sends writes on the same connections.
+
+| Suspect | Finding |
+| --- | --- |
+| The generator's mutexes | In a collapse of d58eb88, the slowest 200 writes took 2,231 ms on average: 192 before they started, 142 for the model's mutex, 1,875 in the call, and 19 after it. A stall of 17 s with a timeout of 10 s and no failed write must have spent 7 s outside the call, which was not reproduced. A write's time now ends with its response, as that of a search does. |
+| Log owners at a lower priority | They need less than their share. In a saturated run of the new code with a stall of 2.0 s, the proxies measured 40 of 3,529 writes above 1 s, and none above 2 s. |
+| Write admission, backpressure, handovers | Not seen: the five slowest writes of that collapse were not retried. |
+
+Raising the nice value of all servers by 9 kept the echo's worst window at 0.3 s in an overload. But other work on the host then starved the servers, and writes stalled for 9.7 s. That was one run, and it is not kept.
+
+## Limits
+
+- An overload that lasts still fails searches, and its retries still cost capacity and delay writes.
+- A cluster whose reads wait for over 100 ms on the nodes detects no surge, and answers after up to 5 s.
+- In the simulation, the p99 of a surge is 24 ms at 5,000 reads/s, 55 to 72 ms at 2,500, and about 200 ms at 1,000: the backlog of the surge's start is answered, not refused.
+- If one proxy of several is in a surge and leaves it, the other's rate halves under its queue. At 1.9 times the capacity, 1 of 200 simulated reads timed out for that probable reason, before the last three changes above.
+- Compaction is not paused while reads queue. It used under a tenth of the host in the failing runs, and its budget already follows the searches' latency.
