@@ -33,11 +33,38 @@ The simulation is that of `readqueue_simulation_test.go`. Each row is one run.
 | A surge ends when the ratio falls below 2. | A proxy with a long queue took the share of one in a surge, whose ratio therefore stayed high. In a cluster, a restarted proxy refused reads for 4 s with a limit of 8. | The capacity at the surge's start counts too, and no surge starts behind long queues. |
 | The limit of 8,192 reads in progress stays. | One proxy reached its share at a wait of 1.3 s, and the retries began: 30,644 searches failed in a restart. | 32,768, with a unit of 32 KiB, so large reads have the same bound. |
 | Each admitted read starts. | When the capacity fell to a third under a long queue, the goodput was 62%, because the reads at the head expired while they ran. | Such a read is left to time out: over 90%. |
+| A proxy is busy while it uses 90% of its processors' time. | A proxy that was both the bottleneck and descheduled never was. Its limit rose to 532, the backlog stayed in its sockets, and answers took 2.5 s. | It is busy if a read waits for 5 ms after it has got its turn. |
 | One gain for the limit's increase, without the wait on the node. | The simulated p99 of a surge rose from 24 to 50 ms. | Two gains. |
 
 ## Results
 
-RESULTS
+All runs shared a 32-core Intel Xeon host with other work, at a load average of 40 to 200. They show collapses, and not targets.
+
+**`overload --rows 400000 --query-cores 1 --search-rate 500 --write-rate 500`** on 6 cores, three alternated pairs. The capacity was 3,600 to 4,000 searches/s, and 1,947 in the last run of d58eb88, whose echo had a p99 of 1.9 s.
+
+| | d58eb88 | New | Target |
+| --- | --- | --- | --- |
+| Goodput, of the capacity | 72%, 85%, 58% | 90%, 93%, 88% | 90% |
+| Admitted p99, ms | 395, 142, 961 | 105, 71, 71 | 50 |
+| Refusals from 1 s after the surge | 0, 0, 1,505 | 0, 0, 0 | 0 |
+| The other collection's p99 in the surge, of its baseline | 23, 17, 177 | 10, 4.0, 5.7 | 2 |
+| The same beside scans | 1.9, 3.0, 1.1 | 2.3, 1.7, 1.6 | 2 |
+
+In the first new run, the nodes got only 1.8 of their 2 cores during the surge. An earlier run of d58eb88 with 600,000 rows had a goodput of 95% and an admitted p99 of 40 ms.
+
+**`headline --until restarted`** with 600,000 rows, 3 shards, 6 query nodes, 2 proxies, 4,000 searches/s and 4,000 written rows/s on 5 cores:
+
+| | d58eb88 | New |
+| --- | --- | --- |
+| Failed searches | 44,315 | 0 |
+| Retries | 424,388 | 4,327 |
+| Longest write stall, s | 2.8 | 0.9 |
+| Server CPU µs per answered search, before and during the restart | 1,123 and 2,399 | 854 and 954 |
+
+The new binaries also have a cheaper search, so this does not measure the admission alone. With only that changed, and in the first version, the reproduction of the first section answered every search before the restart, with waits
+of up to 2.5 s. It failed 29,010 in the restart, against 101,540 in all.
+
+**A proxy of one core as the bottleneck**, with a surge of 12,000 searches/s for 5 s, in one concurrent pair: 1,834 answers/s against 1,260, but a p50 of 99 ms against 63, a p99 of 469 ms against 141, and a write p99 of 831 ms against 179.
 
 ## Write stalls
 
@@ -57,5 +84,5 @@ Raising the nice value of all servers by 9 kept the echo's worst window at 0.3 s
 - An overload that lasts still fails searches, and its retries still cost capacity and delay writes.
 - A cluster whose reads wait for over 100 ms on the nodes detects no surge, and answers after up to 5 s.
 - In the simulation, the p99 of a surge is 24 ms at 5,000 reads/s, 55 to 72 ms at 2,500, and about 200 ms at 1,000: the backlog of the surge's start is answered, not refused.
-- If one proxy of several is in a surge and leaves it, the other's rate halves under its queue. At 1.9 times the capacity, 1 of 200 simulated reads timed out for that probable reason, before the last three changes above.
+- If one proxy of several is in a surge and leaves it, the other's rate halves under its queue. At 1.9 times the capacity, 1 of 200 simulated reads timed out for that probable reason, in an earlier version.
 - Compaction is not paused while reads queue. It used under a tenth of the host in the failing runs, and its budget already follows the searches' latency.

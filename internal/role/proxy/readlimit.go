@@ -2,17 +2,13 @@ package proxy
 
 import (
 	"math"
-	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/cluster/node"
 )
 
 const (
-	// A node that starts a call within maxShortWait has spare capacity.
+	// A node that starts a call within maxShortWait has spare capacity, as has a proxy that starts a read so soon.
 	maxShortWait = 5 * time.Millisecond
 	// A limit starts at defaultReadLimit, and returns to it while it is not needed.
 	minReadLimit, defaultReadLimit = 8, 64
@@ -23,10 +19,6 @@ const (
 	slowLimitIncrease = 1.0
 	// A limit is not needed while it exceeds the running reads by a factor of unusedLimitRatio.
 	unusedLimitRatio = 4
-
-	processorSampleInterval = 100 * time.Millisecond
-	// A proxy is busy while it uses this fraction of its processors.
-	busyProcessorFraction = 0.9
 )
 
 // nodeLoad is what a read has learned about the busiest of its query nodes.
@@ -69,34 +61,4 @@ func (l *concurrencyLimit) update(load nodeLoad, isProxyBusy bool, runningCount,
 		}
 		l.offset += increase / math.Sqrt(defaultReadLimit+l.offset)
 	}
-}
-
-// processorMonitor measures the processor time of this process, which a descheduled one does not use.
-type processorMonitor struct {
-	sampleTime atomic.Int64
-	wasBusy    atomic.Bool
-
-	mutex   sync.Mutex
-	cpuTime time.Duration
-}
-
-// isBusy reports whether the process had no idle processor in the last interval.
-func (m *processorMonitor) isBusy(now time.Duration) bool {
-	if now-time.Duration(m.sampleTime.Load()) >= processorSampleInterval {
-		m.takeSample(now)
-	}
-	return m.wasBusy.Load()
-}
-
-func (m *processorMonitor) takeSample(now time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	elapsed := now - time.Duration(m.sampleTime.Load())
-	if elapsed < processorSampleInterval {
-		return
-	}
-	m.sampleTime.Store(int64(now))
-	cpuTime := node.ReadCPUTime()
-	m.wasBusy.Store(float64(cpuTime-m.cpuTime) > busyProcessorFraction*float64(elapsed)*float64(runtime.GOMAXPROCS(0)))
-	m.cpuTime = cpuTime
 }

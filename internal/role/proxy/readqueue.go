@@ -51,7 +51,8 @@ type queueTicket struct {
 	// element is set while the read waits.
 	element   *list.Element
 	isRunning bool
-	deadline  time.Duration
+	// turnTime is when a read that has waited got its turn.
+	deadline, turnTime time.Duration
 }
 
 // hasBacklog reports whether reads have been waiting for minBacklogAge without interruption.
@@ -110,7 +111,7 @@ func (q *readQueue) startReadsLocked(now time.Duration) {
 		if next.deadline-now < minRemainingRatio*q.rates.estimateWaitTime(q.runningCount) {
 			continue
 		}
-		next.isRunning = true
+		next.isRunning, next.turnTime = true, now
 		q.runningCount++
 		syncutil.Notify(next.wake)
 	}

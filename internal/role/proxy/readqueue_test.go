@@ -207,6 +207,24 @@ func TestOnlyTheFirstAttemptOfARefusedSearchCountsAsAnArrival(t *testing.T) {
 	assert.Zero(t, r.inFlight.used.Load())
 }
 
+func TestReadThatWaitsForAProcessorAfterItsTurnLowersTheLimit(t *testing.T) {
+	collection := makeCollection(startNodes(t, 1))
+	reader := newTestReader(t, Config{}, collection)
+	r, err := reader.admitRead(collection, &readPlan{isCount: true}, &reader.metrics.count, time.Time{})
+	require.NoError(t, err)
+	queue, other := r.getQueue(), &queueTicket{isRunning: true}
+	queue.limit.offset = defaultReadLimit
+	queue.runningCount = queue.limit.getCount()
+	isWaiting, err := r.enterQueue()
+	require.NoError(t, err)
+	require.True(t, isWaiting)
+	queue.removeRead(other, unknownNodeLoad, false, readClock()-maxShortWait)
+	require.NoError(t, r.waitForTurn(t.Context()))
+	earlierOffset := queue.limit.offset
+	r.finishRead(context.Canceled, nil)
+	assert.Less(t, queue.limit.offset, earlierOffset)
+}
+
 func TestReadsOfAShardWithoutReplicasHoldNoTurn(t *testing.T) {
 	const readCount = 2 * defaultReadLimit
 	nodes := startNodes(t, 1)

@@ -44,6 +44,7 @@ func (r *read) waitForTurn(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	r.wasProxyBusy = readClock()-r.ticket.turnTime >= maxShortWait
 	newest, err := r.reader.router.findRoute(r.admittedRoute.collection)
 	// A collection that has left the routing and returned has other queues and another readWeight.
 	if err == nil && newest.queues == r.admittedRoute.queues {
@@ -56,8 +57,7 @@ func (r *read) waitForTurn(ctx context.Context) error {
 func (r *read) leaveQueue() {
 	if r.isInQueue {
 		r.isInQueue = false
-		now := readClock()
-		r.getQueue().removeRead(&r.ticket, r.getNodeLoad(), r.reader.processors.isBusy(now), now)
+		r.getQueue().removeRead(&r.ticket, r.getNodeLoad(), r.wasProxyBusy, readClock())
 	}
 }
 
