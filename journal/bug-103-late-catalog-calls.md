@@ -57,6 +57,25 @@ its resend is then the call's only effect, exactly as if the first attempt had b
 **Cost.** One PUT before each change, and one after its response; the latency was not measured. A refusal takes up to 2 s, in which an equal call's notice may arrive. After a lost response, an equal new call of pymilvus or Java can be
 refused once per connection for 10 minutes: a second client's `release_collection` was in that run.
 
+## A timeout blocked every rerun
+
+**Symptom.** An independent tester (a model) let one drop of pymilvus time out, and closed its client. Each later run of a job that drops and creates the collection was refused, 5 of 5, since each has a new connection.
+
+**Cause.** The PING followed the client's reset, and the client had closed the connection by then. [BUG-705](bug-705-timeout-blocks-equal-writes.md) had the same limit for writes.
+
+| Option | Result |
+| --- | --- |
+| Take a reset for a delivery | Unsafe. pymilvus retries `CANCELLED`, and its asynchronous client closes the old channel, with its calls, after another call's `UNAVAILABLE` (read in 3.0.5). |
+| Take the deadline for a delivery | Unsafe. The connection may have broken unnoticed, and each resend of pymilvus and Java has a new deadline. |
+| Take a reset near the deadline for a delivery | It chooses by elapsed time, and needs a tolerance for the rounding of `grpc-timeout`. |
+| End the call shortly before the client's timeout | Chosen. The client gets `DEADLINE_EXCEEDED` and the PING in one write, and acknowledges it before its application continues. It needs no new inference. |
+
+Writes get the same margin. An `UNAVAILABLE` within it becomes `DEADLINE_EXCEEDED`, or pymilvus would resend the call with a whole new timeout.
+
+**Tests.** `TestCallWithADeliveryEndsBeforeTheTimeoutOfItsClient` and `TestFailureInTheDeliveryMarginIsNotRetriable`.
+
+**Cost.** A call that needs the last 100 ms plus 2% of its timeout now fails. A client that is killed, or cancels by hand, still leaves its record: its reset and its `Connect` are those of a resend.
+
 ## Remains
 
 A whole REST request that is delayed on a reused connection has the bytes and the timing of a new call, as in [BUG-112](bug-112-late-rest-writes.md).

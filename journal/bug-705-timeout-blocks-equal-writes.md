@@ -12,4 +12,4 @@ The fix of [BUG-111](bug-111-unkeyed-resends.md) caused it; no release had it.
 
 **Test.** `TestWriteWithAnUnknownOutcomeGetsADeliveryNotice` fails without the fix.
 
-**Limit.** A client that exits at its timeout can close the connection before that PING. The case is then that of [BUG-638](bug-638-false-resends.md).
+**Limit.** A client that exits at its timeout can close the connection before that PING. So the proxy now [ends the call before that timeout](bug-103-late-catalog-calls.md#a-timeout-blocked-every-rerun).

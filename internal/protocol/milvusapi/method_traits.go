@@ -15,15 +15,17 @@ func listMethodTraits() map[string]unary.MethodTraits {
 	for _, method := range milvuspb.MilvusService_ServiceDesc.Methods {
 		var traits unary.MethodTraits
 		switch name := method.MethodName; name {
-		case "Search", "Query", "Insert", "Upsert":
+		case "Search", "Query":
 			traits.IsShort = true
+		case "Insert", "Upsert":
+			traits.IsShort, traits.UsesDelivery = true, true
 		case "Delete":
 			// A delete by key is short. One by filter calls unary.DeferLongCall.
-			traits.IsShort, traits.IsLongWrite = true, true
+			traits.IsShort, traits.IsLongWrite, traits.UsesDelivery = true, true, true
 		default:
 			isPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
 			traits.IsShort = slices.ContainsFunc([]string{"Check", "Describe", "Get", "Has", "List", "Show"}, isPrefix)
-			traits.MayBeLocal = true
+			traits.MayBeLocal, traits.UsesDelivery = true, !traits.IsShort
 		}
 		traitsByMethod[MethodPrefix+method.MethodName] = traits
 	}

@@ -191,6 +191,10 @@ func (c *Call) queueError(err error) {
 	if !isStatus {
 		result = status.FromContextError(err)
 	}
+	if result.Code() == codes.Unavailable && c.hasReachedDeliveryMargin() {
+		// The client would use the margin to resend the call, with a new timeout.
+		result = status.New(codes.DeadlineExceeded, result.Message())
+	}
 	c.session.queueHeaders(c.id, true, ":status", "200", "content-type", contentType,
 		"grpc-status", strconv.Itoa(int(result.Code())), "grpc-message", encodeStatusMessage(result.Message()))
 	if result.Code() == codes.Unavailable || result.Code() == codes.DeadlineExceeded {

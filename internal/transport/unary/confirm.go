@@ -14,6 +14,13 @@ const maxDeliveryPingCount = 16
 // deliveryTimeout is how long a delivery is pending after the end of its call. The connection may be half-open.
 const deliveryTimeout = 3 * time.Second
 
+// computeDeliveryMargin returns the part of timeout that is left for the response. A client that reaches its own
+// timeout can close the connection before it reads a PING, and its reset proves nothing, because pymilvus resends a
+// call that it has canceled. The margin covers a round trip, and the 1% by which gRPC rounds a timeout up.
+func computeDeliveryMargin(timeout time.Duration) time.Duration {
+	return min(timeout/10, 100*time.Millisecond+timeout/50)
+}
+
 // delivery is one action of RunAfterDelivery.
 type delivery struct {
 	action func()
@@ -87,6 +94,10 @@ func RunAfterDelivery(ctx context.Context, action func()) (isPending func() bool
 		defer session.mutex.Unlock()
 		return !session.isClosed && !added.isAcknowledged && (added.deadline.IsZero() || time.Now().Before(added.deadline))
 	}
+}
+
+func (c *Call) hasReachedDeliveryMargin() bool {
+	return !c.deadline.IsZero() && c.method.traits.UsesDelivery && !time.Now().Before(c.deadline)
 }
 
 func (c *Call) queueDeliveryActions() {

@@ -7,6 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
 func TestDeliveryPingIsWrittenTogetherWithTheResponse(t *testing.T) {
@@ -119,4 +123,37 @@ func TestOnlyNginxGetsTheDeliveryPingBeforeTheTrailers(t *testing.T) {
 		client.flushFrames()
 		<-delivered
 	}
+}
+
+var deliveryConfig = Config{MethodTraits: map[string]MethodTraits{echoMethod: {UsesDelivery: true}}}
+
+func TestCallWithADeliveryEndsBeforeTheTimeoutOfItsClient(t *testing.T) {
+	deadlines := make(chan time.Time, 1)
+	client := connectClient(t, startServer(t, deliveryConfig, func(ctx context.Context) error {
+		deadline, _ := ctx.Deadline()
+		deadlines <- deadline
+		return status.Error(codes.Unavailable, "the margin has not begun")
+	}).address)
+	clientDeadline := time.Now().Add(time.Hour)
+	ctx, cancel := context.WithDeadline(t.Context(), clientDeadline)
+	defer cancel()
+	err := client.Invoke(ctx, echoMethod, &wrapperspb.BytesValue{}, &wrapperspb.BytesValue{})
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	require.WithinRange(t, <-deadlines, clientDeadline.Add(-2*time.Minute), clientDeadline.Add(-36*time.Second))
+}
+
+func TestFailureInTheDeliveryMarginIsNotRetriable(t *testing.T) {
+	delivered := make(chan struct{})
+	client := connectFrameClient(t, startServer(t, deliveryConfig, func(ctx context.Context) error {
+		RunAfterDelivery(ctx, func() { close(delivered) })
+		<-ctx.Done()
+		return status.Error(codes.Unavailable, "no leader")
+	}).address)
+	client.queueHeaders(1, echoMethod, hpack.HeaderField{Name: "grpc-timeout", Value: "10m"})
+	require.NoError(t, client.WriteData(1, true, makePrefix(0)))
+	client.flushFrames()
+	require.Equal(t, "4", client.waitForStatus())
+	require.NoError(t, client.WritePing(true, waitForFrame[*http2.PingFrame](client).Data))
+	client.flushFrames()
+	<-delivered
 }

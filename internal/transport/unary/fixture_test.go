@@ -145,13 +145,13 @@ func (c *frameClient) flushFrames() {
 	require.NoError(c.t, err)
 }
 
-func (c *frameClient) queueHeaders(streamID uint32, fullMethod string) {
+func (c *frameClient) queueHeaders(streamID uint32, fullMethod string, extraFields ...hpack.HeaderField) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for _, field := range []hpack.HeaderField{
+	for _, field := range append([]hpack.HeaderField{
 		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: fullMethod},
 		{Name: ":authority", Value: "test"}, {Name: "content-type", Value: contentType},
-	} {
+	}, extraFields...) {
 		field.Sensitive = true
 		require.NoError(c.t, encoder.WriteField(field))
 	}

@@ -77,6 +77,9 @@ func (c *Call) applyHeaders() error {
 	}
 	if text := c.getHeader("grpc-timeout"); text != "" {
 		timeout, err := parseTimeout(text)
+		if c.method.traits.UsesDelivery {
+			timeout -= computeDeliveryMargin(timeout)
+		}
 		c.deadline = time.Now().Add(timeout)
 		return err
 	}

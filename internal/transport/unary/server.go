@@ -67,7 +67,8 @@ type Config struct {
 	MethodTraits map[string]MethodTraits
 }
 
-// MethodTraits decides how the calls of a method affect the GOAWAY of a client with Config.NeedsIdleGoAway.
+// MethodTraits decides how the calls of a method end, and how they affect the GOAWAY of a client with
+// Config.NeedsIdleGoAway.
 type MethodTraits struct {
 	// IsShort lets a call start in a shutdown, while an earlier call delays the GOAWAY. See also DeferLongCall.
 	IsShort bool
@@ -75,6 +76,8 @@ type MethodTraits struct {
 	MayBeLocal bool
 	// IsLongWrite makes a renewal wait for a call, although other calls fail.
 	IsLongWrite bool
+	// UsesDelivery advances the deadline by computeDeliveryMargin, for a method that calls RunAfterDelivery.
+	UsesDelivery bool
 }
 
 type method struct {
