@@ -141,4 +141,8 @@ Refusing one call for each undelivered write, instead of one per connection, wou
 **Tests.** `TestCallThatEqualsAnUndeliveredWriteIsRefusedOnceOnEachConnection` covers five user agents and each way to start a connection, and replaces two expected failures.
 `TestEqualCallsOfPymilvusAllApply` and `TestEqualCallsOnTheFirstConnectionOfAnSDKAllApply` demanded the exemptions, since their mock delivered no response. `TestEqualCallsWithDeliveredResponsesAllApply` replaces them.
 
+**Go's first attempts are exempt after all.** An independent tester (a model) ran a Go program that writes once and returns from `main` without `Close`. 39 of 40 runs were refused, without any fault: grpc-go writes the PING's ACK
+on another goroutine, and the exit wins. The rule is for executions that look equal, and Go's do not, since the SDK always installs its retry interceptor, which marks each resend (read in 2.6.2). So an unmarked call of that SDK logs its hash,
+and makes no lookup (`TestGoCallThatEqualsAnUndeliveredWriteIsRefusedOnlyWithARetryHeader`). A balancer that itself repeats a call needs a key, as before.
+
 **Remains.** REST, and balancers that terminate HTTP/2. A second resend of equal content on a connection that has had its refusal, which equals the application's repetition.

@@ -1,9 +1,6 @@
 package milvusapi
 
-import (
-	"context"
-	"strings"
-)
+import "context"
 
 // ResendHeaders is what the headers of a gRPC catalog call state about its resends.
 type ResendHeaders struct {
@@ -17,10 +14,9 @@ type ResendHeaders struct {
 
 // ParseResendHeaders returns the ResendHeaders of the call of ctx.
 func ParseResendHeaders(ctx context.Context) ResendHeaders {
-	isGoSDK := isGoSDKCall(ctx) && strings.HasPrefix(getHeader(ctx, userAgentHeader), "grpc-go")
 	return ResendHeaders{
 		IdempotencyKey: getHeader(ctx, "idempotency-key"),
 		NodeCallKey:    findNodeCallKey(ctx),
-		IsFirstAttempt: isGoSDK && !IsMarkedAsResend(ctx),
+		IsFirstAttempt: isFirstAttempt(ctx),
 	}
 }

@@ -241,10 +241,28 @@ func TestEqualCallsWithDeliveredResponsesAllApply(t *testing.T) {
 	}
 }
 
-// No earlier call of either connection exempts a write.
+// A Go program can exit before grpc-go has acknowledged the PING of its last response.
+func TestGoCallThatEqualsAnUndeliveredWriteIsRefusedOnlyWithARetryHeader(t *testing.T) {
+	server, backend := newRowServer(t, true)
+	for range 3 {
+		require.NoError(t, startSDK(t, server, "grpc-go").deleteRows("id > 0"))
+		require.NoError(t, startSDK(t, server, "grpc-go").insertRow(1))
+		require.NoError(t, startSDK(t, server, "grpc-go").insertRow(1))
+		require.Equal(t, 2, backend.countRows(1))
+	}
+	for _, header := range []string{"x-retry-attempty", "grpc-previous-rpc-attempts"} {
+		resender := startSDK(t, server, "grpc-go")
+		resender.ctx = metadata.AppendToOutgoingContext(resender.ctx, header, "1")
+		require.Equal(t, codes.DeadlineExceeded, status.Code(resender.deleteRows("id > 0")), header)
+		require.Equal(t, codes.DeadlineExceeded, status.Code(resender.insertRow(1)), header)
+		require.Equal(t, 2, backend.countRows(1), header)
+	}
+}
+
+// No earlier call of either connection exempts a write of a client that does not mark its resends.
 func TestCallThatEqualsAnUndeliveredWriteIsRefusedOnceOnEachConnection(t *testing.T) {
 	connectors := []func(*testing.T, *Server, string) sdkClient{dialSDK, reconnectSDK, startSDK}
-	for _, userAgent := range userAgents {
+	for _, userAgent := range userAgents[1:] {
 		for _, connectFirst := range connectors {
 			for _, connectSecond := range connectors {
 				server, backend := newRowServer(t, true)
