@@ -51,6 +51,8 @@ type Budget struct {
 	CollectGarbage func()
 	// ObserveRefusal, if set, receives each ErrExhausted of RunAllocation. It must not block.
 	ObserveRefusal func(priority Priority, err error)
+	// EvictDownTo, if set, reduces the evictable memory to limitBytes before an admitted allocation needs the rest.
+	EvictDownTo func(limitBytes int64)
 
 	mutex sync.Mutex
 	// reservedBytes is the demand of the running allocations. finished is closed when the next of them ends.
@@ -107,8 +109,12 @@ func GetUsableBytes(limitBytes uint64) uint64 { return limitBytes - min(runtimeB
 // CheckRoom returns ErrExhausted unless demandBytes fit now, beside the running allocations.
 func (b *Budget) CheckRoom(priority Priority, demandBytes int64) error {
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.checkRoomLocked(priority, demandBytes)
+	err := b.checkRoomLocked(priority, demandBytes)
+	b.mutex.Unlock()
+	if err == nil {
+		b.evictFor(demandBytes)
+	}
+	return err
 }
 
 func (b *Budget) checkRoomLocked(priority Priority, demandBytes int64) error {
@@ -204,6 +210,7 @@ func RunAllocation(ctx context.Context, priority Priority, demandBytes int, allo
 			return err
 		}
 		defer b.release(int64(demandBytes))
+		b.evictFor(0)
 	}
 	return allocate()
 }

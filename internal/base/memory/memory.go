@@ -18,8 +18,8 @@ const pollInterval = time.Second
 type Usage struct {
 	// LimitBytes is the lowest limit.
 	LimitBytes uint64
-	// AvailableBytes is what the process can still allocate under every limit. Mapped files do not reduce it,
-	// because the kernel can evict them.
+	// AvailableBytes is what the process can still allocate under every limit. Mapped files and evictable
+	// memory do not reduce it.
 	AvailableBytes uint64
 	// MappableBytes is what RLIMIT_DATA leaves for an allocation that fits into no free part of the heap.
 	MappableBytes uint64

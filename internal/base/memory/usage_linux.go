@@ -16,11 +16,14 @@ func readUsage() Usage {
 	if process, err := procfs.Self(); err == nil {
 		status, _ = process.NewStatus()
 	}
-	if machine := readMachineMemory(); machine.MemTotalBytes != nil && machine.MemAvailableBytes != nil {
-		usage.applyLimit(*machine.MemTotalBytes, *machine.MemTotalBytes-*machine.MemAvailableBytes)
+	subtractEvictable := func(usedBytes uint64) uint64 {
+		return usedBytes - min(uint64(evictableBytes.Load()), usedBytes)
+	}
+	if machine, isKnown := readMachinePool(); isKnown {
+		usage.applyLimit(uint64(machine.limitBytes), subtractEvictable(uint64(machine.usedBytes)))
 	}
 	if limitBytes, err := memlimit.FromCgroup(); err == nil {
-		usage.applyLimit(limitBytes, status.RssAnon)
+		usage.applyLimit(limitBytes, subtractEvictable(status.RssAnon))
 	}
 	var dataLimit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_DATA, &dataLimit) == nil {
@@ -31,11 +34,4 @@ func readUsage() Usage {
 		usage.FragmentationBytes = usage.LimitBytes - min(reducedLimitBytes, usage.LimitBytes)
 	}
 	return usage
-}
-
-func readMachineMemory() (machine procfs.Meminfo) {
-	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
-		machine, _ = fileSystem.Meminfo()
-	}
-	return machine
 }

@@ -27,5 +27,5 @@ func RequestHugePages(data []byte) { adviseRange(data, HugePageBytes, unix.MADV_
 // MarkCold makes a part of a mapped file the first to be evicted.
 func MarkCold(data []byte) { adviseRange(data, uintptr(os.Getpagesize()), unix.MADV_COLD) }
 
-// DisableReadahead makes each page fault in a whole mapped file read one page.
+// DisableReadahead makes each page fault in whole pages of a mapped file read one page.
 func DisableReadahead(mapping []byte) { _ = unix.Madvise(mapping, unix.MADV_RANDOM) }

@@ -21,6 +21,9 @@ func (p *process) registerMetrics() {
 	}
 	addFlag("segue_node_ready", "Whether /readyz succeeds.", p.isReady)
 	addFlag("segue_node_registered", "Whether this node holds an etcd lease and has passed the gate check.", p.env.Membership.IsRegistered)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "segue_resident_bytes", Help: "Bytes of cache files that are served from verified copies in memory.",
+	}, func() float64 { return float64(p.env.Cache.GetResidency().GetResidentBytes()) })
 	registerStoreMetrics(p.env.Metrics, p.store)
 }
 

@@ -19,7 +19,9 @@ func (e *executor) addSource(table *filter.Table, rowCount int) *source {
 	added := &e.sources[len(e.sources)-1]
 	added.executor, added.rowCount, added.estimate = e, rowCount, -1
 	added.selection.Bind(e.program, table, rowCount, &e.checkpoint)
-	added.selection.RecordReads()
+	if !e.residency.skipsRecording {
+		added.selection.RecordReads()
+	}
 	return added
 }
 

@@ -55,18 +55,31 @@ func Execute(ctx context.Context, views []*shard.View, request *seguepb.ReadRequ
 // executeOnViews reads views. The current views of the same shards record the filter's use.
 func executeOnViews(ctx context.Context, views, current []*shard.View, request *seguepb.ReadRequest) *seguepb.ReadResponse {
 	e := executorPool.Get().(*executor)
+	response, err := e.attemptRequest(ctx, views, current, request)
+	if errors.Is(err, errEvicted) {
+		e.residency.isDisabled = true
+		response, err = e.attemptRequest(ctx, views, current, request)
+	}
+	executorPool.Put(e)
+	if err != nil {
+		return newErrorResponse(request, err)
+	}
+	return response
+}
+
+// attemptRequest leaves e reset.
+func (e *executor) attemptRequest(
+	ctx context.Context, views, current []*shard.View, request *seguepb.ReadRequest,
+) (*seguepb.ReadResponse, error) {
 	e.views, e.request, e.checkpoint = views, request, preempt.NewCheckpoint(ctx)
 	if len(current) > 0 {
 		e.binding = nodeindex.GetBinding(current[0])
 	}
 	response := responsePool.Get().(*seguepb.ReadResponse)
 	e.response, response.RequestId = response, request.GetRequestId()
-	if err := e.execute(ctx); err != nil {
-		response = newErrorResponse(request, err)
-	}
+	err := e.execute(ctx)
 	e.reset()
-	executorPool.Put(e)
-	return response
+	return response, err
 }
 
 func newErrorResponse(request *seguepb.ReadRequest, err error) *seguepb.ReadResponse {
@@ -110,7 +123,8 @@ type executor struct {
 	query         ivf.Query
 	vectorSources []ivf.Source
 	// readLog has the vectors, codes and keys that a search has read.
-	readLog filecache.ReadLog
+	readLog   filecache.ReadLog
+	residency residency
 	// compareHits is compareTies as a function value, which is allocated once.
 	compareHits func(left, right ivf.Hit) int
 }
@@ -134,6 +148,9 @@ func (e *executor) reset() {
 
 // compareTies implements ivf.Query.CompareTies.
 func (e *executor) compareTies(left, right ivf.Hit) int {
+	if e.residency.skipsRecording {
+		return e.compareKeys(left, right)
+	}
 	for _, hit := range []ivf.Hit{left, right} {
 		if part, row := e.locateHit(hit); part != nil {
 			part.RecordKey(&e.readLog, row, &e.checkpoint)
@@ -178,6 +195,7 @@ func (e *executor) execute(ctx context.Context) (err error) {
 	if e.program, err = filter.Compile(e.schema, remainder); err != nil {
 		return err
 	}
+	e.findResidentColumns()
 	if hasKeys {
 		e.bindKeys(&keys)
 	} else {
@@ -187,7 +205,7 @@ func (e *executor) execute(ctx context.Context) (err error) {
 	switch {
 	case e.request.GetCount():
 		e.executeCount(hasKeys)
-		return e.checkpoint.Err()
+		return cmp.Or(e.checkpoint.Err(), e.residency.checkSelection())
 	case e.request.GetSearch() != nil:
 		err = e.executeSearch(hasKeys)
 	case hasKeys:
@@ -195,7 +213,7 @@ func (e *executor) execute(ctx context.Context) (err error) {
 	default:
 		err = e.executeQuery()
 	}
-	if err := cmp.Or(err, e.checkpoint.Err()); err != nil {
+	if err := cmp.Or(e.residency.checkSelection(), err, e.checkpoint.Err()); err != nil {
 		return err
 	}
 	return e.copyOutputs(ctx)

@@ -115,12 +115,10 @@ func (e *executor) reserveColumns(ctx context.Context) error {
 // verifyRows checks each value of rows that the read has returned, filtered on or scored. It follows their use,
 // because an evicted page is read from the disk again.
 func (e *executor) verifyRows(rows []storedRow) error {
-	columns := e.program.GetColumns()
-	if search := e.request.GetSearch(); search != nil {
-		columns |= filter.GetColumnSet(filter.GetColumnIndex(e.schema, search.GetFieldId()))
-	}
-	for _, columnIndex := range e.outputs {
-		columns |= filter.GetColumnSet(columnIndex)
+	selecting, returned := e.listUsedColumns()
+	columns := (selecting | returned) &^ e.residency.getColumns()
+	if columns == 0 {
+		return nil
 	}
 	for columnIndex := range rows[0].part.Table.Columns {
 		if columns&filter.GetColumnSet(columnIndex) == 0 {

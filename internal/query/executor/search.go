@@ -76,7 +76,9 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		rows := &e.sources[index]
 		slices.Sort(rows.rows)
 		vectorSource := *rows.getVectors(columnIndex)
-		vectorSource.RowCount, vectorSource.Recorder = rows.rowCount, rows
+		if vectorSource.RowCount = rows.rowCount; !e.residency.skipsRecording {
+			vectorSource.Recorder = rows
+		}
 		if hasKeys || e.program != nil || rows.hasDeadRows {
 			vectorSource.Filter = rows
 		}

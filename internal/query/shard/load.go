@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,6 +44,7 @@ func (r *Replica) LoadManifest(ctx context.Context, collection *seguepb.Collecti
 	r.loadMutex.Lock()
 	defer r.loadMutex.Unlock()
 	l := &loader{Replica: r, next: &state{version: version{collection: collection, manifest: manifest}}}
+	l.next.residentColumns = new(atomic.Pointer[residentColumns])
 	r.mutex.Lock()
 	l.previous = r.state
 	l.start, _ = r.AcquireView()
@@ -293,6 +295,7 @@ func (l *loader) loadSegment(ctx context.Context, metadata *seguepb.Segment) (re
 	if err := l.config.Indexer.IndexTable(ctx, &result.Table); err != nil {
 		return result, err
 	}
+	l.inheritUses(result.openSegment)
 	l.advisePaging(ctx, result)
 	result.deleteRowsOutside(l.config.Shard.GetRange())
 	return result, nil

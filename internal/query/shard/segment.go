@@ -28,6 +28,8 @@ type openSegment struct {
 	reader   segment.Reader
 	scratch  segment.Scratch
 	verifier filecache.BlockVerifier
+	// ranges is indexed by column.
+	ranges []columnRanges
 }
 
 // hasSameFiles reports whether the segment was opened from the files of metadata.
@@ -77,11 +79,14 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 	for _, reference := range metadata.GetIndexes() {
 		openFiles = append(openFiles, l.next.files.byKey[reference.GetFile().GetKey()].File)
 	}
-	result.verifier = l.files.NewBlockVerifier(openFiles...)
+	result.verifier, result.ranges = l.files.NewBlockVerifier(openFiles...), make([]columnRanges, len(columns))
 	for _, reference := range metadata.GetIndexes() {
 		if err := l.decodeIndex(result, reference); err != nil {
 			return nil, fmt.Errorf("index %s: %w", reference.GetFile().GetKey(), err)
 		}
+	}
+	for index := range columns {
+		result.ranges[index].values = result.findValueRanges(openFiles, index)
 	}
 	return result, nil
 }
@@ -102,7 +107,8 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 		return err
 	}
 	codebook := l.codebooks[reference.GetCodebookId()]
-	index, err := indexCodec.Open(l.next.files.getData(reference.GetFile()), codebook.Codebook)
+	file := l.next.files.byKey[reference.GetFile().GetKey()].File
+	index, err := indexCodec.Open(file.Data, codebook.Codebook)
 	if err != nil {
 		return err
 	}
@@ -111,13 +117,14 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 	}
 	columnIndex := filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())
 	source := &target.Vectors[columnIndex]
+	target.ranges[columnIndex].index = filecache.FindRanges([]*filecache.File{file}, filecache.IndexPriority, file.Data)
 	// Searches and merges use the offsets without a check.
 	storedOffsets := index.Offsets
 	index.Offsets = slices.Clone(storedOffsets)
 	source.Index = ivf.NewIndex(codebook, index, source.Vectors)
 	if source.Index.DependsOnVectors() {
 		target.VerifyIndex(columnIndex, nil)
-		target.VerifyColumn(columnIndex, nil)
+		target.verifyInSteps(columnIndex, 0, index.RowCount(), nil)
 	}
 	return target.verifier.VerifyBytes(column.Cast[byte](storedOffsets))
 }

@@ -22,7 +22,7 @@ const (
 
 // VerifyValue returns filecache.ErrDamaged unless the stored form of one value has its original bytes.
 func (s *RowSet) VerifyValue(columnIndex, row int) error {
-	if s.segment == nil {
+	if !s.needsVerification(columnIndex) {
 		return nil
 	}
 	return s.verifyValues(columnIndex, row, row+1)
@@ -62,14 +62,14 @@ func (s *RowSet) VerifyIndex(columnIndex int, checkpoint *preempt.Checkpoint) {
 
 // VerifyColumn implements filter.Verifier.
 func (s *RowSet) VerifyColumn(columnIndex int, checkpoint *preempt.Checkpoint) {
-	if s.segment != nil {
+	if s.needsVerification(columnIndex) {
 		s.verifyInSteps(columnIndex, 0, s.GetKeys().Len(), checkpoint)
 	}
 }
 
 // VerifyRows implements filter.Verifier. Rows that are less than a block apart are verified as one range.
 func (s *RowSet) VerifyRows(columnIndex int, rows []uint32, checkpoint *preempt.Checkpoint) {
-	if s.segment == nil || len(rows) == 0 {
+	if len(rows) == 0 || !s.needsVerification(columnIndex) {
 		return
 	}
 	slices.Sort(rows)

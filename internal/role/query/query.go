@@ -73,7 +73,8 @@ func New(env *node.Env) node.Component {
 	c.replicas.Store(&map[replicaKey]*replica{})
 	c.resultBytes = semaphore.NewWeighted(maxNodeResultBytes)
 	c.budget = memory.NewBudget()
-	c.budget.ObserveRefusal = c.observeRefusal
+	c.budget.ObserveRefusal, c.budget.EvictDownTo = c.observeRefusal, env.Cache.GetResidency().EvictDownTo
+	env.Cache.GetResidency().Enable(c.budget.ReadEvictableLimits)
 	c.unflushed = c.newUnflushedLimiter()
 	return c
 }
@@ -86,6 +87,11 @@ func (c *component) Register(server grpc.ServiceRegistrar) {
 // Run needs no handover: the drain permit follows the proxies' switch to other replicas, and a proxy
 // retries whatever a closed connection leaves unanswered.
 func (c *component) Run(ctx context.Context) error {
+	stopWatching := c.budget.WatchCollections()
+	defer stopWatching()
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { c.env.Cache.GetResidency().Run(c.scheduler.NewBackground().WrapContext(ctx)) })
 	c.unflushed.run(ctx)
 	c.cancel()
 	return nil

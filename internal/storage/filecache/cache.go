@@ -1,7 +1,7 @@
 // Package filecache keeps verified copies of immutable objects on local disk and maps them into memory.
 // The disk is only a cache: a missing or damaged file is downloaded again, and a file that the disk
 // cannot hold is kept in anonymous memory, up to a limit. WatchFiles keeps verifying the open files,
-// and a Group tells their users of damage.
+// and a Group tells their users of damage. A Range that is read often can be resident, and then needs no verification.
 package filecache
 
 import (
@@ -42,6 +42,7 @@ type Cache struct {
 	// anonymousBytes is the size of the files that are held in memory.
 	anonymousBytes atomic.Int64
 	lock           directoryLock
+	residency      Residency
 
 	mutex sync.Mutex
 	// entries holds the files that are open or being opened, by path.
@@ -68,6 +69,7 @@ func New(directory string, store objstore.Store, logger *slog.Logger) (*Cache, e
 		directory: directory, store: store, logger: logger, created: time.Now(),
 		getMemoryUsage: new(memory.Monitor).GetUsage, entries: map[string]*entry{},
 	}
+	c.residency.cache = c
 	c.LimitDownloads(math.MaxInt32)
 	c.measureStoredBytes()
 	return c, nil

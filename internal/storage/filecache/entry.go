@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,6 +32,7 @@ type entry struct {
 }
 
 func (e *entry) addMapping(mapped *mapping) {
+	mapped.extents = make([]atomic.Pointer[extent], countChunks(len(mapped.data)))
 	e.cache.mutex.Lock()
 	defer e.cache.mutex.Unlock()
 	e.mappings = append(e.mappings, mapped)
@@ -68,6 +70,7 @@ func (e *entry) release() {
 	}
 	c.openBytes.Add(-e.sizeBytes)
 	for _, mapped := range e.mappings {
+		c.residency.removeMapping(mapped)
 		mapped.close()
 	}
 	// Errors are ignored: the file is absent if it was held in anonymous memory.

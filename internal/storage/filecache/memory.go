@@ -13,7 +13,11 @@ import (
 // verified. They would otherwise displace the indexes, which every search reads.
 func (c *Cache) shouldEvictAfterCheck(reference *seguepb.FileReference) bool {
 	isRarelyRead := format.Kind(reference.GetKind()) == format.KindSegment && format.HasRerankRows(reference.GetVersion())
-	return isRarelyRead && uint64(max(c.storedBytes.Load(), c.openBytes.Load())) > c.getMemoryUsage().LimitBytes/4*3
+	return isRarelyRead && c.hasMoreFilesThanMemory()
+}
+
+func (c *Cache) hasMoreFilesThanMemory() bool {
+	return uint64(max(c.storedBytes.Load(), c.openBytes.Load())) > c.getMemoryUsage().LimitBytes/4*3
 }
 
 // measureStoredBytes sets storedBytes, which tells a restarted node that its files exceed its memory

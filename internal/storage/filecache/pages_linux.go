@@ -29,6 +29,23 @@ func mapPages(file *os.File, size int) ([]byte, error) {
 	return region[start : start+size : start+size], nil
 }
 
+const canMovePages = true
+
+// movePages replaces the mapping at destination with that at source, atomically for the other threads.
+func movePages(source, destination []byte) error {
+	_, err := unix.MremapPtr(unsafe.Pointer(&source[0]), uintptr(len(source)),
+		unsafe.Pointer(&destination[0]), uintptr(len(destination)), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED)
+	return err
+}
+
+// populatePages allocates part of the anonymous mapping pages, as a huge page if possible. A system call releases its
+// processor to other goroutines while the kernel compacts memory, which a page fault would not.
+func populatePages(pages, part []byte) {
+	// Advice for a part would split the mapping, and movePages moves only one.
+	_ = unix.Madvise(pages, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(part, unix.MADV_POPULATE_WRITE) // Before Linux 5.14, the first writes allocate the pages.
+}
+
 func unmapPages(data []byte) {
 	if len(data) > 0 {
 		_ = unix.MunmapPtr(unsafe.Pointer(&data[0]), uintptr(len(data)))

@@ -3,6 +3,7 @@
 package filecache
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -13,5 +14,11 @@ func mapPages(file *os.File, size int) ([]byte, error) {
 	descriptor, protection, flags := getMappingArguments(file)
 	return unix.Mmap(descriptor, 0, size, protection, flags)
 }
+
+const canMovePages = false
+
+func movePages(_, _ []byte) error { return errors.ErrUnsupported }
+
+func populatePages(_, _ []byte) {}
 
 func unmapPages(data []byte) { _ = unix.Munmap(data) }

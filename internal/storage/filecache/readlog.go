@@ -38,7 +38,9 @@ func (l *ReadLog) AddRead(verifier *BlockVerifier, data []byte) (byteCount int) 
 		last.end += blockCount
 		return blockCount << added.mapped.shift
 	}
-	added.prefetchUnreadBytes(data)
+	if !added.isResident() {
+		added.prefetchUnreadBytes(data)
+	}
 	l.lastIndex = (l.lastIndex + 1) % readLogRanges
 	_ = l.ranges[l.lastIndex].verifyChecksum()
 	l.ranges[l.lastIndex] = added

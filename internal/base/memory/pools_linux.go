@@ -1,0 +1,85 @@
+package memory
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+)
+
+const controlGroupRoot = "/sys/fs/cgroup"
+
+// controlGroupFiles names the memory files of one version of control groups.
+type controlGroupFiles struct {
+	// directory is relative to controlGroupRoot.
+	directory, limitFile string
+	// usedKeys are the entries of memory.stat that the kernel cannot reclaim without swap.
+	usedKeys []string
+}
+
+var (
+	version1Files = controlGroupFiles{"memory", "memory.limit_in_bytes", []string{"total_rss", "total_shmem"}}
+	version2Files = controlGroupFiles{"", "memory.max", []string{"anon", "shmem"}}
+)
+
+func readMachinePool() (_ pool, isKnown bool) {
+	var machine procfs.Meminfo
+	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
+		machine, _ = fileSystem.Meminfo()
+	}
+	if machine.MemTotalBytes == nil || machine.MemAvailableBytes == nil {
+		return pool{}, false
+	}
+	return pool{int64(*machine.MemTotalBytes), int64(*machine.MemTotalBytes - *machine.MemAvailableBytes)}, true
+}
+
+// readPools ignores a pool that cannot be read.
+func readPools() (pools []pool) {
+	if machine, isKnown := readMachinePool(); isKnown {
+		pools = append(pools, machine)
+	}
+	var groups []procfs.Cgroup
+	if process, err := procfs.Self(); err == nil {
+		groups, _ = process.Cgroups()
+	}
+	for _, group := range groups {
+		if group.HierarchyID == 0 {
+			pools = version2Files.appendPools(pools, controlGroupRoot, group.Path)
+		} else if slices.Contains(group.Controllers, "memory") {
+			pools = version1Files.appendPools(pools, controlGroupRoot, group.Path)
+		}
+	}
+	return pools
+}
+
+// appendPools appends the limited groups among groupPath and its ancestors. A container may see only its own group,
+// at root.
+func (f controlGroupFiles) appendPools(pools []pool, root, groupPath string) []pool {
+	// Version 1 reports the absence of a limit as a number near 2^63.
+	const maxLimitBytes = 1 << 55
+	for groupPath = filepath.Join("/", groupPath); ; groupPath = filepath.Dir(groupPath) {
+		directory := filepath.Join(root, f.directory, groupPath)
+		text, _ := os.ReadFile(filepath.Join(directory, f.limitFile))
+		limitBytes, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+		if err == nil && limitBytes < maxLimitBytes {
+			pools = append(pools, pool{limitBytes, f.readUsedBytes(directory)})
+		}
+		if groupPath == "/" {
+			return pools
+		}
+	}
+}
+
+func (f controlGroupFiles) readUsedBytes(directory string) (usedBytes int64) {
+	text, _ := os.ReadFile(filepath.Join(directory, "memory.stat"))
+	for line := range strings.Lines(string(text)) {
+		if key, value, _ := strings.Cut(strings.TrimSpace(line), " "); slices.Contains(f.usedKeys, key) {
+			byteCount, _ := strconv.ParseInt(value, 10, 64)
+			usedBytes += byteCount
+		}
+	}
+	return usedBytes
+}

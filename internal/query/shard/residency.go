@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/storage/filecache"
+)
+
+// maxNarrowValueBytes is the mean size of a value up to which a column has filecache.IndexPriority.
+const maxNarrowValueBytes = 64
+
+// columnRanges is the file ranges of one column of a segment.
+type columnRanges struct {
+	// values is empty for a column on the heap, and index for one without a vector index.
+	values, index []*filecache.Range
+}
+
+// residentColumns caches the state of the ranges of one manifest's segments. It is immutable.
+type residentColumns struct {
+	// version is the filecache.GetResidencyVersion from before the ranges were read.
+	version uint64
+	// searched has the columns whose ranges were marked as used, and resident those that are resident in every segment.
+	searched, resident filter.ColumnSet
+}
+
+func areResident(ranges []*filecache.Range) bool {
+	return !slices.ContainsFunc(ranges, func(r *filecache.Range) bool { return !r.IsResident() })
+}
+
+func (c columnRanges) markUsed(useTime time.Time) {
+	for _, r := range slices.Concat(c.values, c.index) {
+		r.MarkUsed(useTime)
+	}
+}
+
+// findValueRanges returns the ranges of a column in files.
+func (s *openSegment) findValueRanges(files []*filecache.File, columnIndex int) []*filecache.Range {
+	values, vectors := &s.Table.Columns[columnIndex], &s.Vectors[columnIndex]
+	parts := [][]byte{values.Data, values.Nulls, column.Cast[byte](values.Offsets)}
+	for _, page := range vectors.Vectors.Pages {
+		parts = append(parts, column.Cast[byte](page))
+	}
+	priority := filecache.ResultPriority
+	if len(vectors.Vectors.Pages) == 0 && s.estimateValueBytes(columnIndex) <= maxNarrowValueBytes {
+		priority = filecache.IndexPriority
+	} else if len(vectors.Vectors.Pages) > 0 && (vectors.Index == nil || !vectors.Index.HasRefiner()) {
+		priority = filecache.RerankPriority
+	}
+	return filecache.FindRanges(files, priority, parts...)
+}
+
+// inheritUses marks each column of a new segment as used when the same column of the replica's segments was.
+func (l *loader) inheritUses(added *openSegment) {
+	if l.start == nil {
+		return
+	}
+	for columnIndex, ranges := range added.ranges {
+		var useTime time.Time
+		for _, previous := range l.start.segments {
+			for _, r := range previous.ranges[columnIndex].values {
+				if r.GetUseTime().After(useTime) {
+					useTime = r.GetUseTime()
+				}
+			}
+		}
+		ranges.markUsed(useTime)
+	}
+}
+
+// FindResidentColumns returns the columns whose values and vector indexes need no verification in any part, as long as
+// filecache.GetEvictionCount keeps the value that it had before the call. It asks for searched to become resident.
+func (v *View) FindResidentColumns(searched filter.ColumnSet) filter.ColumnSet {
+	version, cached := filecache.GetResidencyVersion(), v.residentColumns.Load()
+	if cached != nil && cached.version == version {
+		if searched&^cached.searched == 0 {
+			return cached.resident
+		}
+		searched |= cached.searched
+	}
+	result, now := &residentColumns{version, searched, ^filter.ColumnSet(0)}, time.Now()
+	for _, segment := range v.segments {
+		for columnIndex, ranges := range segment.ranges {
+			if searched&filter.GetColumnSet(columnIndex) != 0 {
+				ranges.markUsed(now)
+			}
+			if !areResident(ranges.values) || !areResident(ranges.index) {
+				result.resident &^= filter.GetColumnSet(columnIndex)
+			}
+		}
+	}
+	v.residentColumns.Store(result)
+	return result.resident
+}
+
+// needsVerification reports whether the values of a column that were read before the call can be damaged.
+func (s *RowSet) needsVerification(columnIndex int) bool {
+	return s.segment != nil && !areResident(s.segment.ranges[columnIndex].values)
+}
