@@ -52,14 +52,16 @@ All runs shared a 32-core Intel Xeon host with other work, at a load average of 
 
 In the first new run, the nodes got only 1.8 of their 2 cores during the surge. An earlier run of d58eb88 with 600,000 rows had a goodput of 95% and an admitted p99 of 40 ms.
 
-**`headline --until restarted`** with 600,000 rows, 3 shards, 6 query nodes, 2 proxies, 4,000 searches/s and 4,000 written rows/s on 5 cores:
+**`headline --until restarted`** with 600,000 rows, 3 shards, 6 query nodes, 2 proxies, 4,000 searches/s and 4,000 written rows/s on 5 cores, three alternated pairs. The host's load average was about 60 in the first, and 200 in the others, which ran at the same time on different cores.
 
 | | d58eb88 | New |
 | --- | --- | --- |
-| Failed searches | 44,315 | 0 |
-| Retries | 424,388 | 4,327 |
-| Longest write stall, s | 2.8 | 0.9 |
-| Server CPU µs per answered search, before and during the restart | 1,123 and 2,399 | 854 and 954 |
+| Answered searches/s | 2,661, 1,101, 1,346 | 4,015, 3,363, 4,009 |
+| Failed searches | 44,315, 154,848, 118,619 | 0, 24,414, 34 |
+| Retries | 424,388, 785,860, 710,197 | 4,327, 206,319, 47,108 |
+| Longest write stall, s | 2.8, 11.6, 9.8 | 0.9, 10.7, 8.9 |
+| Worst window of the echo, s | 1.2, 22, 17 | 0.06, 3.1, 3.8 |
+| Server CPU µs per answered search in the restart | 2,399, 4,229, 4,431 | 954, 1,039, 1,007 |
 
 The new binaries also have a cheaper search, so this does not measure the admission alone. With only that changed, and in the first version, the reproduction of the first section answered every search before the restart, with waits
 of up to 2.5 s. It failed 29,010 in the restart, against 101,540 in all.
@@ -68,14 +70,18 @@ of up to 2.5 s. It failed 29,010 in the restart, against 101,540 in all.
 
 ## Write stalls
 
-Writes wait behind the retries of searches, and mostly outside the log. In the collapse above, their p99 followed that of the load generator's own loopback echo, second by second: 0.7 s at 0.2 s, and 4 to 5 s at 2 to 3 s.
+One cause is removed, and one is open. Writes waited behind the retries of searches. In the collapse above, their p99 followed that of the load generator's own loopback echo, second by second: 0.7 s at 0.2 s, and 4 to 5 s at 2 to 3 s.
 The generator has one scheduler group's share of a saturated host, needs two or three times its usual cores for the retries, and sends writes on the same connections.
 
 | Suspect | Finding |
 | --- | --- |
 | The generator's mutexes | In a collapse of d58eb88, the slowest 200 writes took 2,231 ms on average: 192 before they started, 142 for the model's mutex, 1,875 in the call, and 19 after it. A stall of 17 s with a timeout of 10 s and no failed write must have spent 7 s outside the call, which was not reproduced. A write's time now ends with its response, as that of a search does. |
-| Log owners at a lower priority | They need less than their share. In a saturated run of the new code with a stall of 2.0 s, the proxies measured 40 of 3,529 writes above 1 s, and none above 2 s. |
+| Log owners at a lower priority | Open, see below. In a saturated run of the new code with a stall of 2.0 s, the proxies measured 40 of 3,529 writes above 1 s, and none above 2 s. |
 | Write admission, backpressure, handovers | Not seen: the five slowest writes of that collapse were not retried. |
+
+The second and third new runs above still stalled, and a quarter of the second's written rows failed. Both stalls began when the last old data node handed over its logs. In the third, writes took 4 to 6.5 s for five seconds,
+in three of which the echo took under 40 ms, so the generator was not the cause. The log owners used 0.03 to 0.3 cores and the store 0.03 to 0.2, about their share at nice 3 on that host. These two runs also were the first with the lookup of
+each unkeyed write ([BUG-111](bug-111-unkeyed-resends.md)), which waits for the request IDs after a takeover. The next experiment is the same run with log owners and the store at nice 0, and one without that lookup.
 
 Raising the nice value of all servers by 9 kept the echo's worst window at 0.3 s in an overload. But other work on the host then starved the servers, and writes stalled for 9.7 s. That was one run, and it is not kept.
 
