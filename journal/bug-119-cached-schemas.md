@@ -46,8 +46,12 @@ so the fixes above for concurrent writes, and those of [BUG-801](bug-801-go-relo
 | The leader stores the schema revision after the swap, and the name's version invalidates it before. | Storing "current revision + 1" before the swap | Snapshots and restores swap the directory outside the editor's slot, so a client could connect at that revision and still see the earlier collection. |
 | The leader fills in missing schema revisions every 2 s. | Each proxy notes when it first saw the name | A proxy's restart would refuse every long-lived client. The previous release's leader stores none, so without this, its moves would refuse omissions for ever. |
 | `DescribeCollection` is at least as new as the caller's identifier, and reads the bucket if needed. | Nothing | Before the barrier, one proxy can answer `Connect` with the new revision and another describe the earlier collection. |
-| An alias change without a further added field inherits the schema revision. | A new one at each move | Added fields are inherited for ever, so a nightly alias change would refuse omissions until each client's restart. The name history does not say which collection had a name last, so other moves get a new one. |
+| A move without a further added field inherits the schema revision. | A new one at each move | Added fields are inherited for ever, so a nightly alias change would refuse omissions until each client's restart. A restore gets a new one. |
 | The identifier has the revision's bit length, and random bits in the rest. | Fixed widths | A repaired directory has a revision of 41 bits. A proxy of the previous release keys its markers by the identifier, so identifiers must stay distinct. |
+
+At first only an alias change inherited, because the name history does not say which collection had a name last. An independent tester (a model) then ran a Go job that connects, drops, creates and omits a nullable field.
+Once any earlier collection had lacked that field, every run was refused, 4 of 4. The leader now remembers the last holder of each removed name from its own swaps (`TestGoClientMayOmitAFieldOfACollectionThatItCreatesAgain`).
+A failover between the drop and the creation costs one refused run. Taking the last dropped collection was rejected: an alias or a renamed collection can have had the name since.
 
 A restore stored the added fields only after the collection had its name, so a write in between was not checked. They are now in its first record.
 

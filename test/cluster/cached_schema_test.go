@@ -175,6 +175,34 @@ func TestGoClientMayOmitAFieldUntilItsAliasHasHadACollectionWithoutIt(t *testing
 	}
 }
 
+func TestGoClientMayOmitAFieldOfACollectionThatItCreatesAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, makeMinimalConfig())
+	c := newCachingClient(cluster)
+	c.name = "items"
+	c.createVersion("without_price", false)
+	c.createVersion("items", false)
+	createAgain := func() {
+		c.drop()
+		c.createVersion("items", true)
+	}
+	createAgain()
+	earlierClient := c
+	c = c.connectAsGoSDK()
+	for range 2 {
+		createAgain()
+		require.Zero(t, c.sendUpsertWithoutPrice("items"))
+		require.EqualValues(t, schemaMismatchCode, earlierClient.sendUpsertWithoutPrice("items"))
+	}
+
+	// The last dropped collection is not the last one with the name.
+	c.drop()
+	c.requireSuccess(c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "items", CollectionName: "without_price"}))
+	c.requireSuccess(c.client.DropAlias(c.ctx, &milvuspb.DropAliasRequest{Alias: "items"}))
+	c.createVersion("items", true)
+	c.requireOmissionOnlyFromNewClient("items")
+}
+
 func TestGoIdentifierHoldsOnEveryProxyAndAfterAFailover(t *testing.T) {
 	t.Parallel()
 	config := makeMinimalConfig()

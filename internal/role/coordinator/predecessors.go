@@ -20,10 +20,10 @@ func (e *catalogEditor) storePredecessors(ctx context.Context, collectionID uint
 	if err != nil {
 		return err
 	}
-	record, aliased := e.mirror.GetCollection(collectionID), e.mirror.GetCollection(e.mirror.GetDirectory().GetAliases()[name])
+	record, previous := e.mirror.GetCollection(collectionID), e.mirror.FindLastPredecessor(name, predecessors)
 	addPredecessors := func(record *seguepb.CollectionRecord) error {
 		err := catalog.AddPredecessors(record, name, predecessors)
-		catalog.InheritSchemaRevision(record, aliased, name)
+		catalog.InheritSchemaRevision(record, previous, name)
 		return err
 	}
 	// An update of a damaged record would fail also if it changed nothing.

@@ -23,7 +23,8 @@ import (
 //
 // A collection's record and manifests are written first, and the directory entry last.
 type Mirror struct {
-	lossMarks lossMarkState
+	lossMarks   lossMarkState
+	lastHolders lastHolders
 
 	catalog    *Catalog
 	epoch      uint64
@@ -273,6 +274,9 @@ func (m *Mirror) swap(
 	// The ETag stays when the copy of a missing record is no longer required.
 	previous := entry.stored.Load()
 	if previous == nil || stored.etag != previous.etag || isOlder(stored.record, previous.record) {
+		if directory, isDirectory := stored.record.(*seguepb.Directory); isDirectory {
+			m.lastHolders.observeSwap(m.GetDirectory(), directory)
+		}
 		entry.stored.Store(&stored)
 		m.notifySubscribers(at.collectionID)
 	}

@@ -29,8 +29,20 @@ func SetSchemaRevision(record *seguepb.CollectionRecord, name string, revision u
 		nil, schemaRevisionFormat, record.GetId(), getNameVersion(record, name), revision)
 }
 
-// InheritSchemaRevision follows AddPredecessors if name passes directly from previous, which may be nil. It keeps the
-// schema revision if the move adds no further field.
+// FindLastPredecessor returns the record of the collection that has name or has had it last, or nil if that is unknown.
+// predecessors is the result of ListPredecessors, which has the purged ones.
+func (m *Mirror) FindLastPredecessor(name string, predecessors []*seguepb.CollectionRecord) *seguepb.CollectionRecord {
+	collectionID := m.findLastHolder(name)
+	for _, predecessor := range predecessors {
+		if predecessor.GetId() == collectionID {
+			return predecessor
+		}
+	}
+	return m.GetCollection(collectionID)
+}
+
+// InheritSchemaRevision follows AddPredecessors, with the result of FindLastPredecessor. record must have its ID. It
+// keeps the schema revision if the move adds no further field.
 func InheritSchemaRevision(record, previous *seguepb.CollectionRecord, name string) {
 	addedNames, previousNames := ListAddedFields(record, name), ListAddedFields(previous, name)
 	isNew := func(fieldName string) bool { return !slices.Contains(previousNames, fieldName) }
