@@ -33,7 +33,7 @@ type source struct {
 
 var (
 	_ ivf.ScanningFilter = (*source)(nil)
-	_ ivf.IndexedFilter  = (*source)(nil)
+	_ ivf.OrderedFilter  = (*source)(nil)
 )
 
 // maxPooledRows bounds the scratch memory that a pooled executor keeps per source.
@@ -150,6 +150,15 @@ func (s *source) MaskRows(first, end uint32) []uint64 { return s.selection.MaskR
 
 // PrefetchMasks implements ivf.IndexedFilter.
 func (s *source) PrefetchMasks(first, end uint32) { s.selection.PrefetchMasks(first, end) }
+
+// SelectBuckets implements ivf.OrderedFilter.
+func (s *source) SelectBuckets() (selection ivf.BucketSelection, isFound bool) {
+	sketch, buckets, rowCount := s.selection.FindLeadingBuckets()
+	if sketch == nil {
+		return selection, false
+	}
+	return ivf.BucketSelection{Buckets: buckets, RowCount: rowCount, Codes: nodeindex.GetOrderedCodes(sketch)}, true
+}
 
 // AppendRows appends the matching rows.
 func (s *source) AppendRows(rows []uint32) []uint32 { return append(rows, s.findRows()...) }

@@ -182,17 +182,20 @@ func (m *Merged) verifyColumn(columnIndex int, checkpoint *preempt.Checkpoint) {
 	}
 }
 
-// prepare builds the missing scalar indexes of Table. It may run while searches use m.
+// prepare builds the missing scalar indexes of Table, and their ordered codes. It may run while searches use m.
 func (m *Merged) prepare(ctx context.Context, needed *needs) error {
 	if err := buildScalarIndexes(ctx, &m.Table, needed); err != nil {
 		return ignoreExhaustion(err)
 	}
 	checkpoint := preempt.NewCheckpoint(ctx)
-	return ignoreExhaustion(memory.RunAllocation(ctx, memory.Optional, m.Table.EstimateCoverBytes(needed.scalarTargets),
-		func() error {
-			m.Table.CoverIndexes(needed.scalarTargets, &checkpoint)
-			return checkpoint.Err()
-		}))
+	err := memory.RunAllocation(ctx, memory.Optional, m.Table.EstimateCoverBytes(needed.scalarTargets), func() error {
+		m.Table.CoverIndexes(needed.scalarTargets, &checkpoint)
+		return checkpoint.Err()
+	})
+	if err == nil {
+		err = m.orderCodes(ctx, needed)
+	}
+	return ignoreExhaustion(err)
 }
 
 // listMemberColumns returns a column of each member. That of the zero member is one null in the form of layout.

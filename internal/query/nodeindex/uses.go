@@ -41,6 +41,8 @@ type use struct {
 	isPrimaryKey bool
 	// isRead is set by a read, and cleared when expiryTime is extended for it.
 	isRead atomic.Bool
+	// isConfirmed is set once a read on any node has had the use.
+	isConfirmed atomic.Bool
 
 	// useList.mutex guards the fields below. expiryTime follows the reads of all nodes, and sharedExpiryTime is
 	// its value on the coordinator. Both are zero if no read has had the use.
@@ -80,6 +82,22 @@ func (n *needs) findUse(target filter.IndexTarget, structure seguepb.FilterStruc
 		}
 	}
 	return nil
+}
+
+// listSearchedTargets returns those of scalarTargets that a read has used, and on whose field a search has filtered.
+func (n *needs) listSearchedTargets() (targets []filter.IndexTarget) {
+	var searchedColumns filter.ColumnSet
+	for _, known := range n.uses {
+		if known.structure == copiedColumn && known.isConfirmed.Load() {
+			searchedColumns |= known.target.GetColumns()
+		}
+	}
+	for _, known := range n.uses {
+		if known.structure == scalarIndex && known.isConfirmed.Load() && known.target.GetColumns()&searchedColumns != 0 {
+			targets = append(targets, known.target)
+		}
+	}
+	return targets
 }
 
 func (n *needs) isFull(structure seguepb.FilterStructure) bool {
@@ -153,7 +171,7 @@ func encodeUse(target filter.IndexTarget, structure seguepb.FilterStructure) *se
 	return &seguepb.FilterUse{Structure: structure, FieldId: fieldID, Path: path, IsElements: isElements}
 }
 
-// recordRead reports whether the read has added a use.
+// recordRead reports whether the read has added or confirmed a use.
 func (l *useList) recordRead(targets []filter.IndexTarget, filteredColumns filter.ColumnSet) (isAdded bool) {
 	for _, target := range targets {
 		isAdded = l.recordUse(target, scalarIndex) || isAdded
@@ -173,7 +191,7 @@ func (l *useList) recordUse(target filter.IndexTarget, structure seguepb.FilterS
 		if !known.isRead.Load() {
 			known.isRead.Store(true)
 		}
-		return false
+		return !known.isConfirmed.Load() && !known.isConfirmed.Swap(true)
 	}
 	if needed.isFull(structure) && !target.Equal(l.keyTarget) {
 		return false
@@ -183,6 +201,7 @@ func (l *useList) recordUse(target filter.IndexTarget, structure seguepb.FilterS
 	added := l.admitUseLocked(encodeUse(target, structure))
 	if added != nil {
 		added.isRead.Store(true)
+		added.isConfirmed.Store(true)
 	}
 	return added != nil
 }
@@ -214,7 +233,7 @@ func (u *use) extendExpiry(expiryTime time.Time) {
 	}
 }
 
-// setExternalUses reports whether it has added a use.
+// setExternalUses reports whether it has added or confirmed a use.
 func (l *useList) setExternalUses(declared []filter.IndexTarget, shared []*seguepb.FilterUse) (isAdded bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -236,11 +255,12 @@ func (l *useList) setExternalUses(declared []filter.IndexTarget, shared []*segue
 		if known := l.admitUseLocked(encoded); known != nil {
 			known.sharedExpiryTime = time.Unix(encoded.GetExpiryUnixSeconds(), 0)
 			known.extendExpiry(known.sharedExpiryTime)
+			isAdded = !known.isConfirmed.Swap(true) || isAdded
 		}
 	}
 	l.expireUsesLocked()
 	isNew := func(known *use) bool { return !slices.Contains(previous.uses, known) }
-	return slices.ContainsFunc(l.getNeeds().uses, isNew)
+	return isAdded || slices.ContainsFunc(l.getNeeds().uses, isNew)
 }
 
 // SetExternalUses sets the targets that the collection declares, and the uses that the coordinator has from all nodes.

@@ -77,6 +77,7 @@ func TestProbingSearchesAreCompleteWhileTheMergedIndexIsOutdated(t *testing.T) {
 	replica := c.loadWithoutUpdates()
 	c.searchWithFilter(replica, "serial > 0 and label > ''")
 	c.updateIndex(replica)
+	require.NotNil(t, c.findOrderedCodes(replica))
 	compactEveryFourthSegment := func() {
 		segment := 0
 		c.compactSegments(c.flushLog(c.getEndSequence()).manifest.GetContents().GetFlushSequence(), func() bool { segment++; return segment%4 == 0 })

@@ -28,8 +28,9 @@ type sketch struct {
 	// Bucket i holds the ranks [bucketStarts[i], bucketStarts[i+1]).
 	bucketStarts []int
 	// buckets has the bucket of each row. It is nil in an element index.
-	buckets []byte
-	covers  atomic.Pointer[[]cover]
+	buckets    []byte
+	covers     atomic.Pointer[[]cover]
+	attachment atomic.Value
 }
 
 // cover has the buckets of another index, in the order of the ranks of the index that holds it.

@@ -124,7 +124,7 @@ func MergeIndexes(inputs []MergeInput, checkpoint *preempt.Checkpoint) *Index {
 	}
 	layout := rabitq.Layout{Offsets: make([]uint32, codebook.ListCount()+1), Codes: paging.Allocate[byte](rabitq.GetCodesSize(rowCount, codebook.Dimension()))}
 	origins := Origins{paging.Allocate[uint32](rowCount)[:0], uint32(shift)}
-	words, rowWords := column.Cast[uint32](layout.Codes), rabitq.GetCodeRowSize(codebook.Dimension())/4
+	rowWords := rabitq.GetCodeRowSize(codebook.Dimension()) / 4
 	var rows []mergedRow
 	for list := range uint32(codebook.ListCount()) {
 		if rows = appendListRows(rows[:0], inputs, list, checkpoint); checkpoint.Err() != nil {
@@ -135,11 +135,7 @@ func MergeIndexes(inputs []MergeInput, checkpoint *preempt.Checkpoint) *Index {
 				return nil
 			}
 			source := &inputs[row.member].Index.layout
-			to := words[simd.GetRowOffset(uint32(len(origins.entries)), rowWords):]
-			from := column.Cast[uint32](source.Codes)[simd.GetRowOffset(row.position, rowWords):]
-			for word := 0; word < rowWords*simd.GroupRows; word += simd.GroupRows {
-				to[word] = from[word]
-			}
+			copyCode(layout.Codes, uint32(len(origins.entries)), source.Codes, row.position, rowWords)
 			origins.entries = append(origins.entries, row.member<<shift|source.GetRow(row.position))
 		}
 		layout.Offsets[list+1] = uint32(len(origins.entries))
@@ -150,6 +146,14 @@ func MergeIndexes(inputs []MergeInput, checkpoint *preempt.Checkpoint) *Index {
 		merged.mergeRegions(inputs)
 	}
 	return merged
+}
+
+func copyCode(target []byte, targetPosition uint32, source []byte, sourcePosition uint32, rowWords int) {
+	to := column.Cast[uint32](target)[simd.GetRowOffset(targetPosition, rowWords):]
+	from := column.Cast[uint32](source)[simd.GetRowOffset(sourcePosition, rowWords):]
+	for word := 0; word < rowWords*simd.GroupRows; word += simd.GroupRows {
+		to[word] = from[word]
+	}
 }
 
 // mergeRegions builds the regions of a merged index. It reads only the vectors of their rows.

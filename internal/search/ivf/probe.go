@@ -99,6 +99,8 @@ func (p *plan) prefetchLookups(probes []probe) {
 					simd.PrefetchValue(list)
 				}
 			}
+		case probed.isOrdered():
+			probed.prefetchRuns(probes)
 		case probed.method == scanMasked:
 			probed.prefetchMasks(probes)
 		}
@@ -135,11 +137,14 @@ func (s *Searcher) collectSlices(p *plan, probes []probe) {
 			if probed.method == scanListed {
 				continue
 			}
-			if probed.locateSlice(&slice); probed.method == scanMasked {
+			switch probed.locateSlice(&slice); {
+			case probed.isOrdered():
+				s.collectOrderedRows(p, probed, &slice)
+			case probed.method == scanMasked:
 				s.collectMaskedRows(p, probed, &slice)
-				continue
+			default:
+				s.addSlice(p, &slice)
 			}
-			s.addSlice(p, &slice)
 		}
 	}
 }

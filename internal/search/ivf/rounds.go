@@ -1,9 +1,49 @@
 package ivf
 
+// A plan that mostly tests rows may spend this share of an exact scan's cost before it has found its results. The
+// number of its matches is a guess from a small sample.
+const maxSpeculativeShare = 0.25
+
+// isMostlyTesting reports whether p has no index for a filter that costs more to evaluate than its matches to score.
+func (p *plan) isMostlyTesting() bool {
+	var testCost, exactCost float32
+	for index := range p.sources {
+		if exactCost += p.sources[index].exactCost; p.sources[index].method == scanSlices {
+			testCost += p.sources[index].appendCost
+		}
+	}
+	return testCost > exactCost
+}
+
+// getSpeculativeCount returns the lists whose rows can be tested for maxSpeculativeShare of an exact scan's cost.
+func (p *plan) getSpeculativeCount() float32 {
+	return maxSpeculativeShare * filterCallCost / filterTestCost * float32(p.codebook.ListCount())
+}
+
+// planFirstRound sets the target count of p.
+func (s *Searcher) planFirstRound(p *plan) {
+	probeFactor := s.query.Effort.getProbeFactor()
+	p.targetCount = p.limitCount(probeFactor * s.getProbeCount(p))
+	// Each round of scanListed reads all remaining candidates, so it starts with the whole count.
+	if s.query.ProbeCount <= 0 && !p.hasMethod(scanListed) {
+		minCount := min(p.difficulty, 1) * p.codebook.getMinProbeCount()
+		p.setTargetCount(probeFactor * max(firstRoundShare*s.getProbeCount(p), minCount))
+	}
+	if s.query.ProbeCount <= 0 && p.isMostlyTesting() {
+		p.targetCount = min(p.targetCount, p.limitCount(p.getSpeculativeCount()))
+	}
+	p.targetCount = max(p.targetCount, min(s.query.MinProbeCount, p.codebook.ListCount()))
+}
+
+// lacksHits reports whether the search must continue, whatever its evidence.
+func (s *Searcher) lacksHits() bool {
+	return max(s.foundCount, len(s.results)) < s.hitCount && !s.hasMaxDistance
+}
+
 // getGrowth returns the factor by which the next round multiplies the probe count of p, which is 1 if p is done.
 func (s *Searcher) getGrowth(p *plan) float32 {
 	switch {
-	case max(s.foundCount, len(s.results)) < s.hitCount && !s.hasMaxDistance:
+	case s.lacksHits():
 		return maxGrowth
 	case s.query.ProbeCount > 0:
 		return 1
@@ -39,13 +79,17 @@ func (p *plan) setTargetCount(count float32) {
 	}
 }
 
-// abandonProbing moves every source to exactSources if that costs less than the next round.
+// abandonProbing moves every source to exactSources if that costs less than the next round, or if a plan has
+// spent maxSpeculativeShare in vain.
 func (s *Searcher) abandonProbing() bool {
 	var exactCost, probeCost float32
 	// The next round tests about the same share of its rows as the earlier rounds did.
 	testedShare := float32(s.rejectedCount) / float32(max(s.statistics.ScannedCodes-s.earlierCodeCount, 1))
 	for index := range s.plans {
 		p := &s.plans[index]
+		if s.lacksHits() && p.isMostlyTesting() && float32(p.probedCount) >= p.getSpeculativeCount() {
+			probeCost = infinity
+		}
 		listShare := float32(p.targetCount) / float32(p.codebook.ListCount())
 		for _, probed := range p.sources {
 			exactCost += probed.exactCost + probed.appendCost
@@ -55,7 +99,7 @@ func (s *Searcher) abandonProbing() bool {
 				continue
 			}
 			probeCost += listShare * (float32(probed.listCount)*sliceCost +
-				probed.rowCount*(p.getCodeCost()+testedShare*filterCallCost))
+				probed.rowCount*(p.getCodeCost()+testedShare*filterTestCost))
 		}
 	}
 	if exactCost > probeCost {

@@ -69,8 +69,7 @@ func (s *Searcher) scanBatch(p *plan) {
 	roundSize := 2*s.upperBounds.capacity + s.hitCount
 	if !s.hasLimits(p) {
 		// The best rows give a threshold that keeps most of the others from becoming candidates.
-		rowsPerMatch := p.depth * p.candidateShare / float32(s.query.K)
-		s.addCandidates(p, count, s.findCutoff(count, float32(max(roundSize, p.bestRows.capacity))*rowsPerMatch))
+		s.addCandidates(p, count, s.findCutoff(count, float32(max(roundSize, p.bestRows.capacity))*p.rowsPerMatch))
 		s.rerankCandidates(p, roundSize)
 	}
 	s.addCandidates(p, count, s.getCutoff(p))
@@ -90,7 +89,7 @@ func (s *Searcher) getCutoff(p *plan) float32 {
 // addCandidates moves those of the count scanned rows whose bound is at most cutoff to the candidates.
 func (s *Searcher) addCandidates(p *plan, count int, cutoff float32) {
 	s.maskOutput(count, cutoff)
-	inverseSlope := 1 / p.slope
+	inverseSlope, firstAdded := 1/p.slope, len(s.candidates)
 	for word, mask := range s.outputMasks[:(count+63)/64] {
 		for ; mask != 0; mask &= mask - 1 {
 			index := 64*word + bits.TrailingZeros64(mask)
@@ -101,9 +100,18 @@ func (s *Searcher) addCandidates(p *plan, count int, cutoff float32) {
 				bound = -infinity
 			}
 			s.output.Bounds[index] = infinity
-			if masks := s.states[slice.Source].masks; masks == nil || testBit(masks, position) {
+			state := &s.states[slice.Source]
+			if state.orderedRows != nil {
+				simd.PrefetchValue(&state.orderedRows[position])
+			}
+			if state.masks == nil || testBit(state.masks, position) {
 				s.candidates = append(s.candidates, candidate{bound, slice.Source, slice.List, position})
 			}
+		}
+	}
+	for index := firstAdded; len(s.stepRuns) > 0 && index < len(s.candidates); index++ {
+		if added := &s.candidates[index]; s.states[added.source].orderedRows != nil {
+			added.position = s.states[added.source].orderedRows[added.position]
 		}
 	}
 }

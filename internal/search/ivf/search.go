@@ -41,6 +41,8 @@ type Searcher struct {
 	keptCount int
 	listedScratch
 	rowCodes []simd.RowCode
+	// stepRuns holds the elements of each probedSource.stepRuns.
+	stepRuns []stepRun
 	// maskBuffers holds the memory of each source's masks.
 	maskBuffers           [][]uint64
 	candidates, reordered []candidate
@@ -186,6 +188,8 @@ func GetShareCount(k int, hashFraction float32) int {
 func (s *Searcher) dropReferences() {
 	s.query, s.sources, s.hits.compareTies = Query{}, nil, nil
 	clear(s.states)
+	clear(s.stepRuns)
+	s.stepRuns = s.stepRuns[:0]
 	for index := range s.plans {
 		s.plans[index].releaseRanker()
 		clear(s.plans[index].sources[:cap(s.plans[index].sources)])
