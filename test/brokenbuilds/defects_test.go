@@ -150,16 +150,17 @@ var defects = []defect{
 		faults:        []string{"isolation"}, faultRoles: []string{"query"},
 	},
 	{
-		name: "unknown-outcome-reported-as-refusal", path: "internal/role/proxy/writer.go",
+		name: "unknown-outcome-reported-as-refusal", path: "internal/role/proxy/writepath/writer.go",
 		original: `	err := operation.runWrite(ctx)
 	if errors.Is(err, wal.ErrConflict) {
-		recordRESTConflict(ctx)
+		precondition.RecordStallConflict(ctx)
 	}
 	err = operation.classifyError(err)
 `,
 		replacement: `	limited, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	err := operation.runWrite(limited)
+	_ = precondition.RecordStallConflict
 	if err != nil {
 		err = milvusapi.NewError(milvusapi.ErrUnavailable, "no row was written: %v", err)
 	}
@@ -191,7 +192,7 @@ var defects = []defect{
 		expectedRules: []history.Rule{history.RuleCallOrder},
 	},
 	{
-		name: "write-skips-ping", path: "internal/role/proxy/writeoperation.go",
+		name: "write-skips-ping", path: "internal/role/proxy/writepath/operation.go",
 		original:      "if err := o.confirmCaller(ctx); err != nil {",
 		replacement:   "if err := ctx.Err(); err != nil {",
 		expectedRules: []history.Rule{history.RuleCallOrder},

@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"sort"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -41,3 +43,21 @@ func MakePosition(sequence uint64, index int) Position {
 
 // Sequence returns the sequence of the position's chunk.
 func (p Position) Sequence() uint64 { return uint64(p) / MaxChunkRows }
+
+// CoversHashSpace reports whether the ranges of shards, in their order, partition the hash space.
+func CoversHashSpace(shards []*seguepb.Shard) bool {
+	var end uint64
+	for _, shard := range shards {
+		if shard.GetRange().GetStart() != end || shard.GetRange().GetEnd() <= end {
+			return false
+		}
+		end = shard.GetRange().GetEnd()
+	}
+	return end == HashSpace
+}
+
+// FindShardIndex returns the index of the shard that owns key. The shards cover the hash space.
+func FindShardIndex(shards []*seguepb.Shard, key []byte) int {
+	hash := HashKey(key)
+	return sort.Search(len(shards), func(index int) bool { return hash < shards[index].GetRange().GetEnd() })
+}

@@ -74,6 +74,11 @@ func NewError(sentinel error, message string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", sentinel, fmt.Sprintf(message, arguments...))
 }
 
+// NewIncompleteError refuses a request for a collection whose shards do not cover the hash space.
+func NewIncompleteError(collection *Collection) error {
+	return NewError(ErrUnavailable, "the shards of collection %q do not partition the hash space", collection.GetName())
+}
+
 func newInvalidError(message string, arguments ...any) error {
 	return NewError(ErrInvalid, message, arguments...)
 }

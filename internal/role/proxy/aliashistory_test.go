@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/format/chunk"
-	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -103,26 +101,4 @@ func TestRenamedCollectionIsAFormerTargetOfItsPreviousName(t *testing.T) {
 	targets := listTargets(t, history, history.routes.table.Load().byName["first"])
 	require.Len(t, targets, 1)
 	assert.Equal(t, "previous", targets[0].GetName())
-}
-
-func TestFindWriteRequiresEveryPartAndWritesNothing(t *testing.T) {
-	f := startLogFixture(t)
-	w := f.addWriter()
-	makeRequest := func(firstAutomaticID int64, keys ...int64) *milvusapi.WriteRequest {
-		return &milvusapi.WriteRequest{
-			Collection: f.collection, Mutation: record.Mutation{Operation: record.Insert, Rows: makeRows(1, keys...)},
-			ResendID: chunk.RequestID{1}, FirstAutomaticID: firstAutomaticID,
-		}
-	}
-	_, err := w.FindWrite(t.Context(), makeRequest(7, 7), "live")
-	require.ErrorIs(t, err, milvusapi.ErrWriteNotFound)
-	require.Zero(t, f.readValue(7))
-	_, err = w.Write(t.Context(), makeRequest(7, 7))
-	require.NoError(t, err)
-	require.EqualValues(t, 1, f.readValue(7))
-	result, err := w.FindWrite(t.Context(), makeRequest(8, 7), "live")
-	require.NoError(t, err)
-	assert.EqualValues(t, 7, result.FirstAutomaticID)
-	_, err = w.FindWrite(t.Context(), makeRequest(7, 1, 2, 3, 4, 5, 6, 7, 8, 9), "live")
-	assert.ErrorIs(t, err, milvusapi.ErrOutcomeUnknown, "one of two logs has the ID")
 }

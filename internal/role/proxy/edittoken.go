@@ -42,20 +42,20 @@ func withEditToken[Client, Request, Response any](
 			var trailer metadata.MD
 			token := cmp.Or(tokens.current, precondition.PlaceholderToken)
 			tokenContext := precondition.AppendValue(ctx, precondition.TokenKey, token)
-			if stallTime := getStallTime(ctx); !stallTime.IsZero() {
+			if stallTime := precondition.GetStallTime(ctx); !stallTime.IsZero() {
 				tokenContext = precondition.AppendValue(tokenContext, precondition.StallDurationKey, time.Since(stallTime).String())
 			}
 			response, err := method(client, tokenContext, request, grpc.Trailer(&trailer))
 			call.equalCallIDs = precondition.DecodeEqualCalls(trailer)
 			if err == nil {
 				// The request's next catalog call must not count this one as a later call.
-				clearStallTime(ctx)
+				precondition.ClearStallTime(ctx)
 			}
 			newToken := cmp.Or(trailer.Get(precondition.TokenKey)...)
 			if status.Code(err) != codes.Aborted || newToken == "" {
 				// The leader has stored no change, so a redirect repeats none.
-				if status.Code(err) == codes.Aborted && tokens.attempted == "" && !getStallTime(ctx).IsZero() {
-					recordRESTConflict(ctx)
+				if status.Code(err) == codes.Aborted && tokens.attempted == "" && !precondition.GetStallTime(ctx).IsZero() {
+					precondition.RecordStallConflict(ctx)
 					return nil, err
 				}
 				tokens.attempted = cmp.Or(tokens.attempted, tokens.current)

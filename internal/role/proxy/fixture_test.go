@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/membership"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/dev/writetest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/feature"
@@ -36,24 +37,12 @@ const (
 	testTimeout  = 20 * time.Second
 )
 
-func makeSchema() *seguepb.Schema {
-	return &seguepb.Schema{Fields: []*seguepb.Field{
-		{Id: 100, Name: "id", Type: seguepb.DataType_DATA_TYPE_INT64, PrimaryKey: true},
-		{Id: 101, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: 1, Metric: seguepb.Metric_METRIC_L2},
-	}}
-}
-
-// makeShard returns shard index of shardCount equal shards. The ID encodes both numbers.
-func makeShard(shardCount, index int) *seguepb.Shard {
-	getBound := func(index int) uint64 { return schema.HashSpace * uint64(index) / uint64(shardCount) }
-	return &seguepb.Shard{Id: uint32(100*shardCount + index), Log: uint32(index % 2), Range: &seguepb.HashRange{Start: getBound(index), End: getBound(index + 1)}}
-}
+var makeSchema, makeShard = writetest.MakeSchema, writetest.MakeShard
 
 // makeCollection returns a collection with one shard for each list of replicas.
 func makeCollection(replicas ...[]*mockNode) *milvusapi.Collection {
-	collection := &milvusapi.Collection{Name: "products", Collection: &seguepb.CollectionRecord{Id: 1, Schema: makeSchema()}}
-	for index, nodes := range replicas {
-		collection.Collection.Shards = append(collection.Collection.Shards, makeShard(len(replicas), index))
+	collection := writetest.MakeCollection(len(replicas))
+	for _, nodes := range replicas {
 		shardRoute := &seguepb.ShardRoute{}
 		for _, mock := range nodes {
 			shardRoute.Addresses = append(shardRoute.Addresses, mock.address)

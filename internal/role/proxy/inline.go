@@ -34,7 +34,7 @@ func (b backend) StartSearch(
 	if plan.class != lightRead || plan.queryCount > maxInlineQueryCount {
 		return false
 	}
-	r, err := b.admitRead(collection, &plan, &b.reader.metrics.search, caller.GetDeadline())
+	r, err := b.admitRead(collection, &plan, &b.metrics.search, caller.GetDeadline())
 	if err != nil {
 		caller.FinishSearch(milvusapi.SearchResult{}, err)
 		caller.Flush()

@@ -53,7 +53,7 @@ func startSearchPort(t *testing.T, collection *milvusapi.Collection) searchPort 
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		isIdle := func() bool { return proxy.backend.inFlight.used.Load() == 0 }
+		isIdle := func() bool { return proxy.backend.inFlight.GetUsed() == 0 }
 		assert.Eventually(t, isIdle, testTimeout, time.Millisecond)
 		connection.Close()
 		server.drainConnections(0)

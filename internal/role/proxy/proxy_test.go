@@ -15,8 +15,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
-	"github.com/segue-db/segue/internal/storage/catalog"
-	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func TestPublicPortOpensWithRoutingAndADrainFinishesItsRequests(t *testing.T) {
@@ -62,20 +60,6 @@ func TestPublicPortOpensWithRoutingAndADrainFinishesItsRequests(t *testing.T) {
 	assert.Equal(t, []int64{testRowCount}, result.FieldsData[0].GetScalars().GetLongData().GetData())
 	assert.True(t, nodes[0].lastRequest.Load().Strong)
 	assert.NoError(t, <-runResult)
-}
-
-func TestAutomaticIDsOfTwoProxiesNeverOverlap(t *testing.T) {
-	shared := catalog.New(objstore.NewMemory())
-	allocators := []*idAllocator{newIDAllocator(shared, testTimeout), newIDAllocator(shared, testTimeout)}
-	var blocks []idBlock
-	for index, count := range []int{1, 5, idBlockSize - 1, 3, 2, 2 * idBlockSize, 7, 7} {
-		first, err := allocators[index%2].AllocateIDs(t.Context(), count)
-		require.NoError(t, err)
-		for _, earlier := range blocks {
-			assert.True(t, first >= earlier.end || first+int64(count) <= earlier.next)
-		}
-		blocks = append(blocks, idBlock{first, first + int64(count)})
-	}
 }
 
 func TestSearchLatencySampleIsBoundedAndCountsEverySearch(t *testing.T) {

@@ -109,7 +109,7 @@ func TestCollectionWithoutReplicasLeavesReadSlotsToOthers(t *testing.T) {
 			}
 		})
 	}
-	require.Eventually(t, func() bool { return r.inFlight.used.Load() >= slotCount*3/4 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return r.inFlight.GetUsed() >= slotCount*3/4 }, testTimeout, time.Millisecond)
 	for range 20 {
 		requireExactCount(t, r, healthy)
 	}

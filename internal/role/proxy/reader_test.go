@@ -15,6 +15,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/search/filter"
 )
@@ -69,7 +70,7 @@ func TestKeyLookupGoesOnlyToTheShardsThatOwnTheKeys(t *testing.T) {
 		require.Equal(t, keys, column.Cast[int64](rows.Keys().Data))
 	}
 	lookUpKeys([]int64{42})
-	owner := nodes[findShardIndex(collection.Collection.Shards, encodeKey(42))]
+	owner := nodes[schema.FindShardIndex(collection.Collection.Shards, encodeKey(42))]
 	assert.EqualValues(t, 1, owner.requestCount.Load())
 	assert.EqualValues(t, 1, nodes[0].requestCount.Load()+nodes[1].requestCount.Load()+nodes[2].requestCount.Load())
 	lookUpKeys(listAllKeys())
@@ -226,7 +227,7 @@ func TestFilterQueryIsChargedForItsResultInsteadOfItsLimit(t *testing.T) {
 	for matchCount, expectedMaxWeight := range map[int]int64{1: 33, 200_000: 257} {
 		var maxWeight atomic.Int64
 		nodes[0].setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
-			maxWeight.Store(r.inFlight.used.Load())
+			maxWeight.Store(r.inFlight.GetUsed())
 			keys := make([]int64, min(matchCount, int(nodes[0].lastRequest.Load().GetLimit())))
 			for index := range keys {
 				keys[index] = int64(index)

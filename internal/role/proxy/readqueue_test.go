@@ -204,7 +204,7 @@ func TestOnlyTheFirstAttemptOfARefusedSearchCountsAsAnArrival(t *testing.T) {
 		require.ErrorIs(t, err, milvusapi.ErrUnavailable)
 	}
 	assert.Equal(t, 3, queue.rates.current.arrivalCount)
-	assert.Zero(t, r.inFlight.used.Load())
+	assert.Zero(t, r.inFlight.GetUsed())
 }
 
 func TestReadThatWaitsForAProcessorAfterItsTurnLowersTheLimit(t *testing.T) {

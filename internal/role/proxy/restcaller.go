@@ -9,6 +9,7 @@ import (
 	"path"
 	"time"
 
+	"github.com/segue-db/segue/internal/transport/precondition"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
@@ -16,18 +17,12 @@ import (
 // HTTP/1 has no PING, so a proxy cannot ask whether a REST client still waits. It has two signs that the client may
 // have left: a FIN in the socket, and a stall in the arrival of the request.
 
-// minStallDuration is the pause in a request's arrival during which its client may have timed out.
-const minStallDuration = 400 * time.Millisecond
-
 // requestArrival describes the current request of one REST connection. Only its handler uses it.
 type requestArrival struct {
 	// socket is below TLS, which returns only whole records. It is nil for a connection without a descriptor.
 	socket     *rawsocket.Conn
 	connection restConnection
-	// stallTime is the start of the request's first stall, or zero.
-	stallTime time.Time
-	// hasConflict is set if a log or the leader has refused the token of stallTime.
-	hasConflict bool
+	stall      precondition.Stall
 }
 
 type requestArrivalKey struct{}
@@ -51,19 +46,20 @@ func newRESTConnectionContext(ctx context.Context, connection net.Conn) context.
 	if hasDescriptor {
 		ctx = unary.WithCallerCheck(ctx, socket.CheckPeerOpen)
 	}
-	return context.WithValue(ctx, requestArrivalKey{}, &requestArrival{socket: socket, connection: accepted})
+	arrival := &requestArrival{socket: socket, connection: accepted}
+	return context.WithValue(precondition.WithStall(ctx, &arrival.stall), requestArrivalKey{}, arrival)
 }
 
-// observeArrival returns a copy of request whose stalls getStallTime reports, and the writer of its response.
+// observeArrival returns a copy of request whose stalls are recorded, and the writer of its response.
 func observeArrival(writer http.ResponseWriter, request *http.Request) (http.ResponseWriter, *http.Request) {
 	arrival := request.Context().Value(requestArrivalKey{}).(*requestArrival)
-	arrival.stallTime, arrival.hasConflict = time.Time{}, false
+	arrival.stall = precondition.Stall{}
 	if acceptTime := arrival.connection.acceptTime; !acceptTime.IsZero() {
-		if arrival.recordWait(acceptTime); !arrival.stallTime.IsZero() {
+		if arrival.stall.RecordWait(acceptTime); !arrival.stall.StartTime.IsZero() {
 			writer = redirectingWriter{writer, arrival, request.URL}
 		}
 	} else if arrival.socket != nil && arrival.socket.GetFirstByteTime() != nil {
-		arrival.recordWait(*arrival.socket.GetFirstByteTime())
+		arrival.stall.RecordWait(*arrival.socket.GetFirstByteTime())
 	}
 	observed := *request
 	observed.Body = observedBody{request.Body, arrival}
@@ -79,7 +75,7 @@ type redirectingWriter struct {
 }
 
 func (w redirectingWriter) WriteHeader(statusCode int) {
-	if statusCode == http.StatusServiceUnavailable && w.arrival.hasConflict {
+	if statusCode == http.StatusServiceUnavailable && w.arrival.stall.HasConflict {
 		// A relative reference keeps the scheme, host and path prefix of a reverse proxy.
 		location := url.URL{Path: path.Base(w.requestURL.Path), RawQuery: w.requestURL.RawQuery}
 		w.Header().Set("Location", location.String())
@@ -91,38 +87,12 @@ func (w redirectingWriter) WriteHeader(statusCode int) {
 // Unwrap serves http.ResponseController.
 func (w redirectingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-func recordRESTConflict(ctx context.Context) {
-	if arrival, isREST := ctx.Value(requestArrivalKey{}).(*requestArrival); isREST {
-		arrival.hasConflict = true
-	}
-}
-
-func (a *requestArrival) recordWait(startTime time.Time) {
-	if a.stallTime.IsZero() && time.Since(startTime) >= minStallDuration {
-		a.stallTime = startTime
-	}
-}
-
 type observedBody struct {
 	io.ReadCloser
 	arrival *requestArrival
 }
 
 func (b observedBody) Read(buffer []byte) (int, error) {
-	defer b.arrival.recordWait(time.Now())
+	defer b.arrival.stall.RecordWait(time.Now())
 	return b.ReadCloser.Read(buffer)
-}
-
-// getStallTime returns the time since which the REST client of ctx may have abandoned its request, or zero.
-func getStallTime(ctx context.Context) time.Time {
-	if arrival, isREST := ctx.Value(requestArrivalKey{}).(*requestArrival); isREST {
-		return arrival.stallTime
-	}
-	return time.Time{}
-}
-
-func clearStallTime(ctx context.Context) {
-	if arrival, isREST := ctx.Value(requestArrivalKey{}).(*requestArrival); isREST {
-		arrival.stallTime = time.Time{}
-	}
 }

@@ -17,9 +17,13 @@ import (
 
 	"github.com/segue-db/segue/internal/dev/certificates"
 	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/dev/writetest"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/format/record/recordv2"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
-	"github.com/segue-db/segue/internal/storage/wal"
+	"github.com/segue-db/segue/internal/role/proxy/writepath"
+	"github.com/segue-db/segue/internal/transport/precondition"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
@@ -63,16 +67,27 @@ func sendRESTRequest(t *testing.T, connection net.Conn, request string) {
 
 // delayRESTUpsert upserts the value 1 for key 7 over REST, after earlierCount such requests on the same connection.
 // The request stalls after sentBytes, while otherKey gets the value 2.
-func (f *logFixture) delayRESTUpsert(earlierCount, sentBytes int, otherKey int64) error {
-	w, results := f.addWriter(), make(chan error)
-	require.NoError(f, f.upsertRows(w, 3, 7))
+func delayRESTUpsert(f *writetest.LogFixture, earlierCount, sentBytes int, otherKey int64) error {
+	config, err := Config{}.applyDefaults()
+	require.NoError(f, err)
+	w := writepath.NewWriter(writepath.Config{
+		Logs:              f.AddClient(),
+		AcquireGeneration: func(context.Context) (format.Generation, error) { return 2, nil },
+		Codecs:            format.Codecs[record.Codec]{recordv2.Codec{}},
+		Metrics:           newMetrics(nil).getWriteMetrics(),
+		MaxWriteBytes:     config.MaxWriteBytes,
+		RetryTimeout:      config.RetryTimeout,
+	})
+	upsertRow := func(ctx context.Context, value float32, key int64) error {
+		mutation := record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(value, key)}
+		_, err := w.Write(ctx, &milvusapi.WriteRequest{Collection: f.Collection, Mutation: mutation})
+		return err
+	}
+	require.NoError(f, upsertRow(f.Context(), 3, 7))
 	// The owner's history of tokens has a resolution of 10 ms.
 	time.Sleep(50 * time.Millisecond)
-	connection := connectREST(f.T, func(ctx context.Context) {
-		mutation := record.Mutation{Operation: record.Upsert, Rows: makeRows(1, 7)}
-		_, err := w.Write(ctx, &milvusapi.WriteRequest{Collection: f.collection, Mutation: mutation})
-		results <- err
-	})
+	results := make(chan error)
+	connection := connectREST(f.T, func(ctx context.Context) { results <- upsertRow(ctx, 1, 7) })
 	sendText := func(text string) {
 		_, err := io.WriteString(connection, text)
 		require.NoError(f, err)
@@ -87,17 +102,17 @@ func (f *logFixture) delayRESTUpsert(earlierCount, sentBytes int, otherKey int64
 		time.Sleep(50 * time.Millisecond)
 	}
 	sendText(restRequest[:sentBytes])
-	time.Sleep(3 * minStallDuration)
-	require.NoError(f, f.upsertRows(w, 2, otherKey))
+	time.Sleep(3 * precondition.MinStallDuration)
+	require.NoError(f, upsertRow(f.Context(), 2, otherKey))
 	sendText(restRequest[sentBytes:])
 	return <-results
 }
 
 func TestStalledRESTWriteDoesNotUndoALaterWrite(t *testing.T) {
 	for _, test := range []struct{ earlierCount, sentBytes int }{{0, 0}, {1, 20}, {1, len(restRequest) - 1}} {
-		f := startLogFixture(t)
-		require.ErrorIs(t, f.delayRESTUpsert(test.earlierCount, test.sentBytes, 7), milvusapi.ErrUnavailable)
-		assert.EqualValues(t, 2, f.readValue(7))
+		f := writetest.StartLogFixture(t)
+		require.ErrorIs(t, delayRESTUpsert(f, test.earlierCount, test.sentBytes, 7), milvusapi.ErrUnavailable)
+		assert.EqualValues(t, 2, f.ReadValue(7))
 	}
 }
 
@@ -112,7 +127,7 @@ func (c *splittingConnection) Write(data []byte) (int, error) {
 		return c.Conn.Write(data)
 	}
 	firstCount, firstError := c.Conn.Write(data[:len(data)/2])
-	time.Sleep(3 * minStallDuration)
+	time.Sleep(3 * precondition.MinStallDuration)
 	secondCount, secondError := c.Conn.Write(data[len(data)/2:])
 	return firstCount + secondCount, errors.Join(firstError, secondError)
 }
@@ -128,14 +143,14 @@ func TestStallWithinATLSRecordOfALaterRequestIsDetected(t *testing.T) {
 	stallTimes := make(chan time.Time, 1)
 	socket := &splittingConnection{Conn: connectWrappedREST(t,
 		func(listener net.Listener) net.Listener { return tls.NewListener(listener, serverConfig) },
-		func(ctx context.Context) { stallTimes <- getStallTime(ctx) })}
+		func(ctx context.Context) { stallTimes <- precondition.GetStallTime(ctx) })}
 	connection := tls.Client(socket, clientConfig)
 	sendRequest := func() time.Time {
 		sendRESTRequest(t, connection, restRequest)
 		return <-stallTimes
 	}
 	sendRequest()
-	time.Sleep(2 * minStallDuration)
+	time.Sleep(2 * precondition.MinStallDuration)
 	socket.isStalling = true
 	sendTime := time.Now()
 	require.True(t, sendRequest().After(sendTime), "the stall begins with the request, and not with the idle time")
@@ -147,10 +162,10 @@ func TestIdleTimeAfterAnUnreadBodyIsNoStall(t *testing.T) {
 		"GET /unread HTTP/1.1\r\nHost: test\r\n\r\n",
 	} {
 		stallTimes := make(chan time.Time, 1)
-		connection := connectREST(t, func(ctx context.Context) { stallTimes <- getStallTime(ctx) })
+		connection := connectREST(t, func(ctx context.Context) { stallTimes <- precondition.GetStallTime(ctx) })
 		sendRESTRequest(t, connection, unreadRequest)
 		<-stallTimes
-		time.Sleep(2 * minStallDuration)
+		time.Sleep(2 * precondition.MinStallDuration)
 		sendTime := time.Now()
 		sendRESTRequest(t, connection, restRequest)
 		stallTime := <-stallTimes
@@ -160,82 +175,18 @@ func TestIdleTimeAfterAnUnreadBodyIsNoStall(t *testing.T) {
 
 func TestIdleTimeAfterAnOptionsRequestIsNoStall(t *testing.T) {
 	stallTimes := make(chan time.Time, 1)
-	connection := connectREST(t, func(ctx context.Context) { stallTimes <- getStallTime(ctx) })
+	connection := connectREST(t, func(ctx context.Context) { stallTimes <- precondition.GetStallTime(ctx) })
 	// The HTTP server answers this request without its handler.
 	sendRESTRequest(t, connection, "OPTIONS * HTTP/1.1\r\nHost: test\r\n\r\n")
-	time.Sleep(2 * minStallDuration)
+	time.Sleep(2 * precondition.MinStallDuration)
 	sendTime := time.Now()
 	sendRESTRequest(t, connection, restRequest)
 	stallTime := <-stallTimes
 	assert.True(t, stallTime.IsZero() || stallTime.After(sendTime), "a stall precedes its request")
 }
 
-// newStalledContext returns the context of a REST request whose stall begins now.
-func (f *logFixture) newStalledContext() context.Context {
-	// The owner's history of tokens has a resolution of 10 ms.
-	time.Sleep(50 * time.Millisecond)
-	ctx := context.WithValue(f.Context(), requestArrivalKey{}, &requestArrival{stallTime: time.Now()})
-	time.Sleep(minStallDuration)
-	return ctx
-}
-
-func (f *logFixture) upsertInContext(ctx context.Context, w *writer, value float32, keys ...int64) error {
-	mutation := record.Mutation{Operation: record.Upsert, Rows: makeRows(value, keys...)}
-	_, err := w.Write(ctx, &milvusapi.WriteRequest{Collection: f.collection, Mutation: mutation})
-	return err
-}
-
-var keysOfBothLogs = []int64{1, 2, 3, 4, 5, 6, 7, 8}
-
-func TestStalledRESTWriteWithAConflictInOneLogWritesToNoLog(t *testing.T) {
-	f := startLogFixture(t)
-	w := f.addWriter()
-	require.NoError(t, f.upsertRows(w, 2, keysOfBothLogs...))
-	ctx := f.newStalledContext()
-	require.NoError(t, f.upsertRows(w, 2, 7))
-	require.ErrorIs(t, f.upsertInContext(ctx, w, 1, keysOfBothLogs...), milvusapi.ErrUnavailable)
-	for _, key := range keysOfBothLogs {
-		assert.EqualValues(t, 2, f.readValue(key))
-	}
-}
-
-// pausingLogs calls beforeAppend between the reservations of a write and its appends.
-type pausingLogs struct {
-	logAppender
-	beforeAppend func()
-}
-
-func (l pausingLogs) AppendInBatches(ctx context.Context, requests []*wal.Request) bool {
-	l.beforeAppend()
-	return l.logAppender.AppendInBatches(ctx, requests)
-}
-
-func TestWriteThatFollowsTheReservationOfAStalledRESTWriteWaitsForIt(t *testing.T) {
-	f := startLogFixture(t)
-	stalled, other := f.addWriter(), f.addWriter()
-	require.NoError(t, f.upsertRows(other, 3, keysOfBothLogs...))
-	confirmations, results := make(chan struct{}, maxTokenCount), make(chan error, 1)
-	other.confirmCaller = func(context.Context) error {
-		confirmations <- struct{}{}
-		return nil
-	}
-	stalled.logs = pausingLogs{stalled.logs, func() {
-		go func() {
-			results <- f.upsertRows(other, 2, 7)
-			close(confirmations)
-		}()
-		// The second confirmation follows the response to the first attempt.
-		<-confirmations
-		<-confirmations
-	}}
-	require.NoError(t, f.upsertInContext(f.newStalledContext(), stalled, 1, keysOfBothLogs...))
-	require.NoError(t, <-results)
-	assert.EqualValues(t, 1, f.readValue(1))
-	assert.EqualValues(t, 2, f.readValue(7))
-}
-
 func TestKnownBugFirstRESTWriteOnASpareConnectionNeedsARedirect(t *testing.T) {
-	err := startLogFixture(t).delayRESTUpsert(0, 0, 7)
+	err := delayRESTUpsert(writetest.StartLogFixture(t), 0, 0, 7)
 	if err != nil {
 		require.ErrorIs(t, err, milvusapi.ErrUnavailable)
 	}
@@ -243,15 +194,15 @@ func TestKnownBugFirstRESTWriteOnASpareConnectionNeedsARedirect(t *testing.T) {
 }
 
 func TestStalledRESTWriteSucceedsIfItsKeysAreUnchanged(t *testing.T) {
-	f := startLogFixture(t)
-	require.NoError(t, f.delayRESTUpsert(0, 0, 8))
-	assert.EqualValues(t, 1, f.readValue(7))
+	f := writetest.StartLogFixture(t)
+	require.NoError(t, delayRESTUpsert(f, 0, 0, 8))
+	assert.EqualValues(t, 1, f.ReadValue(7))
 }
 
 func TestKnownBugWholeRESTRequestDelayedOnAReusedConnectionUndoesALaterWrite(t *testing.T) {
-	f := startLogFixture(t)
+	f := writetest.StartLogFixture(t)
 	var violation error
-	if f.delayRESTUpsert(1, 0, 7) == nil && f.readValue(7) != 2 {
+	if delayRESTUpsert(f, 1, 0, 7) == nil && f.ReadValue(7) != 2 {
 		violation = errors.New("the delayed upsert has replaced the later one")
 	}
 	knownbug.ExpectFailure(t, "BUG-112", violation)

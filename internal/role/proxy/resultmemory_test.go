@@ -57,7 +57,7 @@ func TestLargeResultWaitsForMemory(t *testing.T) {
 		time.AfterFunc(50*time.Millisecond, func() { r.results.units.Release(resultUnitCount) })
 		require.NoError(t, query(t.Context()))
 		require.True(t, r.results.units.TryAcquire(resultUnitCount))
-		require.Zero(t, r.inFlight.used.Load())
+		require.Zero(t, r.inFlight.GetUsed())
 	}
 }
 

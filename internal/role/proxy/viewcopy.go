@@ -37,10 +37,10 @@ func (r *reader) startViewCopy(collection *milvusapi.Collection, plan readPlan, 
 	plan.avoidsRebuiltViews = false
 	go func() {
 		if isRenewal := plan.requiredFeatures.Contains(feature.IterationViews); isRenewal {
-			if !r.viewRenewals.tryAcquire(plan.getWeight()) {
+			if !r.viewRenewals.TryAcquire(plan.getWeight()) {
 				return
 			}
-			defer r.viewRenewals.release(plan.getWeight())
+			defer r.viewRenewals.Release(plan.getWeight())
 		}
 		_ = r.executeRead(context.Background(), collection, &plan, &viewCopyMetrics.search, func([]*call) {})
 	}()

@@ -1,5 +1,6 @@
 // Package precondition carries the conditions of a catalog call from a proxy to the leading coordinator. They are
 // gRPC metadata, because a coordinator of d58eb88 ignores unknown metadata and refuses unknown request fields.
+// The package also holds the stall of a REST request, which is a condition of both catalog calls and writes.
 package precondition
 
 import (

@@ -1,4 +1,4 @@
-package proxy
+package writepath
 
 import (
 	"context"
@@ -10,10 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/writetest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
@@ -24,6 +26,8 @@ import (
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
+
+const testTimeout = 20 * time.Second
 
 // memoryLogs is two logs with scripted results.
 type memoryLogs struct {
@@ -66,16 +70,24 @@ func (l *memoryLogs) AppendIf(_ context.Context, request *wal.Request) (sequence
 	return 1, err
 }
 
-func newTestWriter(t *testing.T, logs logAppender, generation format.Generation) *writer {
-	config, err := Config{}.applyDefaults()
-	require.NoError(t, err)
-	acquireGeneration := func(context.Context) (format.Generation, error) { return generation, nil }
-	return newWriter(logs, acquireGeneration, format.Codecs[record.Codec]{recordv1.Codec{}, recordv2.Codec{}}, newMetrics(nil), config)
+func newTestWriter(logs LogAppender, generation format.Generation) *Writer {
+	newCounter := func() prometheus.Counter { return prometheus.NewCounter(prometheus.CounterOpts{Name: "test"}) }
+	return NewWriter(Config{
+		Logs:              logs,
+		AcquireGeneration: func(context.Context) (format.Generation, error) { return generation, nil },
+		Codecs:            format.Codecs[record.Codec]{recordv1.Codec{}, recordv2.Codec{}},
+		Metrics: Metrics{
+			RecordResult: func(time.Duration, error) {},
+			Overloads:    newCounter(), Conflicts: newCounter(), WrittenRows: newCounter(),
+		},
+		MaxWriteBytes: 256 << 20,
+		RetryTimeout:  10 * time.Second,
+	})
 }
 
 // makeMutation returns 100 rows in which row i has key i%60 and the vector [i].
 func makeMutation() record.Mutation {
-	rows := schema.NewBatch(makeSchema())
+	rows := schema.NewBatch(writetest.MakeSchema())
 	for row := range 100 {
 		rows[0].AppendInt64(int64(row % 60))
 		rows[1].Append(column.Cast[byte]([]float32{float32(row)}))
@@ -83,27 +95,27 @@ func makeMutation() record.Mutation {
 	return record.Mutation{Operation: record.Upsert, Rows: rows}
 }
 
-func writeMutation(t *testing.T, w *writer, collection *milvusapi.Collection) error {
+func writeMutation(t *testing.T, w *Writer, collection *milvusapi.Collection) error {
 	_, err := w.Write(t.Context(), &milvusapi.WriteRequest{Collection: collection, Mutation: makeMutation()})
 	return err
 }
 
 func TestWriteIsSplitByHashRangeInTheGateVersionAndTheLastDuplicateWins(t *testing.T) {
 	for generation := range format.Generations {
-		logs, collection := &memoryLogs{}, makeCollection(nil, nil, nil, nil)
-		w := newTestWriter(t, logs, generation)
+		logs, collection := &memoryLogs{}, writetest.MakeCollection(4)
+		w := newTestWriter(logs, generation)
 		require.NoError(t, writeMutation(t, w, collection))
 		writtenCount := 0
 		for log, records := range logs.records {
 			for _, logged := range records {
 				assert.Equal(t, format.GetVersion(generation, format.KindRecord), logged.Version)
-				mutation, err := record.Decode(w.codecs, makeSchema(), logged.Data)
+				mutation, err := record.Decode(w.config.Codecs, writetest.MakeSchema(), logged.Data)
 				require.NoError(t, err)
 				require.Equal(t, logged.RowCount, mutation.Rows.Len())
 				for row, value := range column.Cast[float32](mutation.Rows[1].Data) {
 					key := mutation.Rows.Keys().Bytes(row)
 					assert.True(t, schema.ContainsHash(logged.Range, schema.HashKey(key)))
-					assert.EqualValues(t, log, collection.Collection.Shards[findShardIndex(collection.Collection.Shards, key)].Log)
+					assert.EqualValues(t, log, collection.Collection.Shards[schema.FindShardIndex(collection.Collection.Shards, key)].Log)
 					assert.EqualValues(t, int(value)%60, mutation.Rows.Keys().Int64(row))
 					assert.GreaterOrEqual(t, value, float32(40))
 					writtenCount++
@@ -119,7 +131,7 @@ func TestDuplicateStringKeysKeepTheirLastRow(t *testing.T) {
 	for _, key := range []string{"a", "", "ab", "a", "b", ""} {
 		keys.Append([]byte(key))
 	}
-	assert.Equal(t, [][]uint32{{2, 3, 4, 5}}, splitRows(makeCollection(nil).Collection.Shards, &keys))
+	assert.Equal(t, [][]uint32{{2, 3, 4, 5}}, splitRows(writetest.MakeCollection(1).Collection.Shards, &keys))
 }
 
 func TestWriteIsRetryableOnlyIfNoLogCanHaveAcceptedAnyPart(t *testing.T) {
@@ -140,7 +152,7 @@ func TestWriteIsRetryableOnlyIfNoLogCanHaveAcceptedAnyPart(t *testing.T) {
 		"unknown is not resent":  {&memoryLogs{appendErrors: [2][]error{{wal.ErrOutcomeUnknown, nil}, nil}}, milvusapi.ErrOutcomeUnknown, 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			err := writeMutation(t, newTestWriter(t, test.logs, 1), makeCollection(nil, nil))
+			err := writeMutation(t, newTestWriter(test.logs, 1), writetest.MakeCollection(2))
 			assert.ErrorIs(t, err, test.expectedError, name)
 			if errors.Is(err, milvusapi.ErrOutcomeUnknown) {
 				assert.NotRegexp(t, "not logged|no row was written", err.Error(), name)
@@ -151,9 +163,9 @@ func TestWriteIsRetryableOnlyIfNoLogCanHaveAcceptedAnyPart(t *testing.T) {
 }
 
 func TestWriteToADamagedCollectionIsRefusedBeforeItIsLogged(t *testing.T) {
-	logs, collection := &memoryLogs{}, makeCollection(nil)
+	logs, collection := &memoryLogs{}, writetest.MakeCollection(1)
 	collection.Damage = "collections/1/record is damaged"
-	err := writeMutation(t, newTestWriter(t, logs, 1), copyWithNames(collection, collection.GetName(), "alias"))
+	err := writeMutation(t, newTestWriter(logs, 1), collection)
 	assert.ErrorIs(t, err, milvusapi.ErrUnavailable)
 	assert.ErrorContains(t, err, collection.GetDamage())
 	assert.Empty(t, logs.records[0])
@@ -161,14 +173,14 @@ func TestWriteToADamagedCollectionIsRefusedBeforeItIsLogged(t *testing.T) {
 
 func TestOverloadedCollectionRefusesWritesOnlyWhileTheProxyHasALeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		logs, overloaded := &memoryLogs{}, makeCollection(nil)
+		logs, overloaded := &memoryLogs{}, writetest.MakeCollection(1)
 		overloaded.Overloaded = true
-		w := newTestWriter(t, logs, 1)
-		w.directives.ObserveReport(&seguepb.NodeReport{DirectiveRevision: 1})
-		err := writeMutation(t, w, copyWithNames(overloaded, overloaded.GetName(), "alias"))
+		w := newTestWriter(logs, 1)
+		w.ObserveReport(&seguepb.NodeReport{DirectiveRevision: 1})
+		err := writeMutation(t, w, overloaded)
 		assert.ErrorIs(t, err, milvusapi.ErrUnavailable)
 		assert.Empty(t, logs.records[0])
-		assert.NoError(t, writeMutation(t, w, makeCollection(nil)))
+		assert.NoError(t, writeMutation(t, w, writetest.MakeCollection(1)))
 		time.Sleep(2 * time.Second)
 		assert.NoError(t, writeMutation(t, w, overloaded))
 	})
@@ -176,12 +188,12 @@ func TestOverloadedCollectionRefusesWritesOnlyWhileTheProxyHasALeader(t *testing
 
 func TestWriteAboveTheByteLimitIsRefusedBeforeItIsLogged(t *testing.T) {
 	logs := &memoryLogs{}
-	w := newTestWriter(t, logs, 1)
-	require.True(t, w.admission.inFlight.tryAcquire(w.config.MaxWriteBytes))
-	assert.ErrorIs(t, writeMutation(t, w, makeCollection(nil)), milvusapi.ErrUnavailable)
+	w := newTestWriter(logs, 1)
+	require.True(t, w.admission.inFlight.TryAcquire(w.config.MaxWriteBytes))
+	assert.ErrorIs(t, writeMutation(t, w, writetest.MakeCollection(1)), milvusapi.ErrUnavailable)
 	assert.Empty(t, logs.records[0])
-	w.admission.inFlight.release(w.config.MaxWriteBytes)
-	assert.NoError(t, writeMutation(t, w, makeCollection(nil)))
+	w.admission.inFlight.Release(w.config.MaxWriteBytes)
+	assert.NoError(t, writeMutation(t, w, writetest.MakeCollection(1)))
 }
 
 func TestEachTokenPrecedesItsPingAndItsReadAndCoversAllRows(t *testing.T) {
@@ -191,9 +203,9 @@ func TestEachTokenPrecedesItsPingAndItsReadAndCoversAllRows(t *testing.T) {
 		true:  {"token", "ping", "read", "append 60", "token", "ping", "read", "append 60"},
 	} {
 		logs := &memoryLogs{appendErrors: [2][]error{script}}
-		w := newTestWriter(t, logs, 2)
+		w := newTestWriter(logs, 2)
 		w.confirmCaller = func(context.Context) error { logs.addEvent("ping"); return nil }
-		request := &milvusapi.WriteRequest{Collection: makeCollection(nil), Mutation: makeMutation()}
+		request := &milvusapi.WriteRequest{Collection: writetest.MakeCollection(1), Mutation: makeMutation()}
 		if dependsOnRead {
 			request.ReadRows = func(context.Context) (column.Batch, error) { logs.addEvent("read"); return makeMutation().Rows, nil }
 		}
@@ -207,8 +219,8 @@ func TestEachTokenPrecedesItsPingAndItsReadAndCoversAllRows(t *testing.T) {
 
 func TestRereadDoesNotWriteALoggedPartAgain(t *testing.T) {
 	logs := &memoryLogs{appendErrors: [2][]error{nil, {wal.ErrConflict, nil}}}
-	result, err := newTestWriter(t, logs, 2).Write(t.Context(), &milvusapi.WriteRequest{
-		Collection: makeCollection(nil, nil), Mutation: record.Mutation{Operation: record.Upsert},
+	result, err := newTestWriter(logs, 2).Write(t.Context(), &milvusapi.WriteRequest{
+		Collection: writetest.MakeCollection(2), Mutation: record.Mutation{Operation: record.Upsert},
 		ReadRows: func(context.Context) (column.Batch, error) { return makeMutation().Rows, nil },
 	})
 	require.NoError(t, err)

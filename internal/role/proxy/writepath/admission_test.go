@@ -1,4 +1,4 @@
-package proxy
+package writepath
 
 import (
 	"context"
@@ -164,7 +164,7 @@ func (o writeOverload) measureSmallWrites(t *testing.T, duration time.Duration, 
 	require.NoError(t, err)
 	require.Greater(t, float64(log.byteCount), 0.9*duration.Seconds()*float64(log.bytesPerSecond))
 	for _, proxy := range proxies {
-		require.Zero(t, proxy.inFlight.used.Load()+proxy.queuedBytes.Load())
+		require.Zero(t, proxy.inFlight.GetUsed()+proxy.queuedBytes.Load())
 		require.Empty(t, proxy.bypassBytes)
 	}
 	return durations

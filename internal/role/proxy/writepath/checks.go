@@ -1,4 +1,4 @@
-package proxy
+package writepath
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -175,11 +176,11 @@ func (o *writeOperation) deleteAfterRead(ctx context.Context) error {
 	if err != nil || isLogged || o.request.ContentHash == 0 || o.request.NeedsDeliveryNotice {
 		return err
 	}
-	generation, err := o.acquireGeneration(ctx)
+	generation, err := o.config.AcquireGeneration(ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %w", wal.ErrNotLogged, err)
 	}
-	codec, err := o.codecs.FindForGeneration(generation)
+	codec, err := o.config.Codecs.FindForGeneration(generation)
 	if err != nil {
 		return fmt.Errorf("%w: %w", wal.ErrNotLogged, err)
 	}
@@ -226,7 +227,7 @@ func (o *writeOperation) forgetContentAfterDelivery(ctx context.Context) (finish
 }
 
 // FindWrite implements milvusapi.ResendBackend.
-func (w *writer) FindWrite(
+func (w *Writer) FindWrite(
 	ctx context.Context, request *milvusapi.WriteRequest, formerName string,
 ) (milvusapi.WriteResult, error) {
 	operation := newWriteOperation(w, request)
@@ -244,7 +245,7 @@ func (o *writeOperation) findEarlierAttempt(ctx context.Context) error {
 	if o.template.DependsOnRead || len(o.request.ExcludedContentHashes) > 0 {
 		return cmp.Or(o.checkExcludedContent(ctx), milvusapi.ErrWriteNotFound)
 	}
-	if !o.template.IsResendable || !coversHashSpace(shards) {
+	if !o.template.IsResendable || !schema.CoversHashSpace(shards) {
 		return milvusapi.ErrWriteNotFound
 	}
 	for index, rows := range splitRows(shards, o.request.Rows.Keys()) {

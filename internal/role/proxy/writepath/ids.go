@@ -1,4 +1,4 @@
-package proxy
+package writepath
 
 import (
 	"context"
@@ -14,21 +14,23 @@ const idBlockSize = 1 << 20
 // idBlock is the reserved IDs [next, end).
 type idBlock struct{ next, end int64 }
 
-// idAllocator hands out automatic primary keys.
-type idAllocator struct {
+// IDAllocator hands out automatic primary keys.
+type IDAllocator struct {
 	catalog *catalog.Catalog
 	timeout time.Duration
 	// block has capacity 1, and acts as a lock whose wait can be cancelled.
 	block chan idBlock
 }
 
-func newIDAllocator(catalog *catalog.Catalog, timeout time.Duration) *idAllocator {
-	allocator := &idAllocator{catalog: catalog, timeout: timeout, block: make(chan idBlock, 1)}
+// NewIDAllocator returns an allocator whose calls wait for the bucket for at most timeout.
+func NewIDAllocator(catalog *catalog.Catalog, timeout time.Duration) *IDAllocator {
+	allocator := &IDAllocator{catalog: catalog, timeout: timeout, block: make(chan idBlock, 1)}
 	allocator.block <- idBlock{}
 	return allocator
 }
 
-func (a *idAllocator) AllocateIDs(ctx context.Context, count int) (int64, error) {
+// AllocateIDs implements milvusapi.DataBackend.
+func (a *IDAllocator) AllocateIDs(ctx context.Context, count int) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	var block idBlock

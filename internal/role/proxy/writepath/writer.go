@@ -1,4 +1,5 @@
-package proxy
+// Package writepath admits the writes of a proxy, splits them by shard and appends them to the logs.
+package writepath
 
 import (
 	"context"
@@ -6,13 +7,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
+	"github.com/segue-db/segue/internal/transport/precondition"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
 
@@ -21,8 +26,8 @@ const minWriteWeight = 16 << 10
 
 var errWriteOverload = milvusapi.NewError(milvusapi.ErrUnavailable, "overload")
 
-// logAppender is the part of wal.Client that writes.
-type logAppender interface {
+// LogAppender is the part of wal.Client that writes.
+type LogAppender interface {
 	CheckAppend(ctx context.Context, log uint32) error
 	AcquireToken(ctx context.Context, request *wal.Request) error
 	AppendInBatches(ctx context.Context, requests []*wal.Request) (areLogged bool)
@@ -36,31 +41,49 @@ type logAppender interface {
 	HasRequestPrefix(ctx context.Context, request *wal.Request) (bool, error)
 }
 
-// writer admits writes, and runs each as a writeOperation.
-type writer struct {
-	logs              logAppender
-	acquireGeneration func(context.Context) (format.Generation, error)
-	confirmCaller     func(context.Context) error
-	codecs            format.Codecs[record.Codec]
-	metrics           *metrics
-	config            Config
-	admission         *writeAdmission
-	directives        node.Freshness
+// Config has the dependencies and limits of a Writer. Every field is required.
+type Config struct {
+	Logs              LogAppender
+	AcquireGeneration func(context.Context) (format.Generation, error)
+	Codecs            format.Codecs[record.Codec]
+	Metrics           Metrics
+	// MaxWriteBytes bounds the column data of the writes in progress.
+	MaxWriteBytes int
+	// RetryTimeout bounds the retries while no log accepts a request.
+	RetryTimeout time.Duration
 }
 
-func newWriter(
-	logs logAppender, acquireGeneration func(context.Context) (format.Generation, error),
-	codecs format.Codecs[record.Codec], metrics *metrics, config Config,
-) *writer {
-	return &writer{
-		logs: logs, acquireGeneration: acquireGeneration, confirmCaller: unary.ConfirmCaller, codecs: codecs,
-		metrics: metrics, config: config, admission: newWriteAdmission(config.MaxWriteBytes),
+// Metrics receives the outcome of each write.
+type Metrics struct {
+	// RecordResult is called for each admitted write. Overloads counts the others.
+	RecordResult                      func(duration time.Duration, err error)
+	Overloads, Conflicts, WrittenRows prometheus.Counter
+}
+
+// Writer admits writes, and runs each as a writeOperation.
+type Writer struct {
+	logs          LogAppender
+	confirmCaller func(context.Context) error
+	config        Config
+	admission     *writeAdmission
+	directives    node.Freshness
+}
+
+// NewWriter returns the Writer of one proxy.
+func NewWriter(config Config) *Writer {
+	return &Writer{
+		logs: config.Logs, confirmCaller: unary.ConfirmCaller, config: config,
+		admission: newWriteAdmission(config.MaxWriteBytes),
 	}
 }
 
-func (w *writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (milvusapi.WriteResult, error) {
-	if !coversHashSpace(request.Collection.GetCollection().GetShards()) {
-		return milvusapi.WriteResult{}, newIncompleteError(request.Collection)
+// ObserveReport takes each report of the node, which shows whether the proxy has a leader.
+func (w *Writer) ObserveReport(report *seguepb.NodeReport) { w.directives.ObserveReport(report) }
+
+// Write implements milvusapi.DataBackend.
+func (w *Writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (milvusapi.WriteResult, error) {
+	if !schema.CoversHashSpace(request.Collection.GetCollection().GetShards()) {
+		return milvusapi.WriteResult{}, milvusapi.NewIncompleteError(request.Collection)
 	}
 	if damage := request.Collection.GetDamage(); damage != "" {
 		return milvusapi.WriteResult{}, milvusapi.NewError(milvusapi.ErrUnavailable, "%s", damage)
@@ -78,19 +101,19 @@ func (w *writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (mi
 	startTime := time.Now()
 	err := operation.runWrite(ctx)
 	if errors.Is(err, wal.ErrConflict) {
-		recordRESTConflict(ctx)
+		precondition.RecordStallConflict(ctx)
 	}
 	err = operation.classifyError(err)
 	if errors.Is(err, errWriteOverload) {
-		w.metrics.write.overloaded.Inc()
+		w.config.Metrics.Overloads.Inc()
 	} else {
-		w.metrics.write.recordResult(time.Since(startTime), err)
+		w.config.Metrics.RecordResult(time.Since(startTime), err)
 	}
 	if err != nil {
 		return milvusapi.WriteResult{}, err
 	}
 	result := operation.getResult()
-	w.metrics.writtenRows.Add(float64(result.RowCount))
+	w.config.Metrics.WrittenRows.Add(float64(result.RowCount))
 	return result, nil
 }
 
@@ -116,7 +139,7 @@ func splitRows(shards []*seguepb.Shard, keys *column.Column) [][]uint32 {
 		}
 		previousCount := len(seen)
 		if seen[text[end-len(key):end]] = struct{}{}; len(seen) > previousCount {
-			index := findShardIndex(shards, key)
+			index := schema.FindShardIndex(shards, key)
 			rowsByShard[index] = append(rowsByShard[index], uint32(row))
 		}
 		end -= len(key)

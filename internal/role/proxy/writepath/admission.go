@@ -1,9 +1,12 @@
-package proxy
+package writepath
 
 import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
 const (
@@ -17,8 +20,10 @@ var errWritesQueueing = fmt.Errorf("%w: earlier writes are queueing; retry after
 
 // writeAdmission admits or refuses each write at once (journal/bug-663-write-window-refuses-bursts.md).
 type writeAdmission struct {
-	inFlight limiter
+	inFlight syncutil.Limiter
 	queue    writeQueue
+	// creationTime is the origin of the times in queue.
+	creationTime time.Time
 	// queuedBytes is the size of the writes in queue.
 	queuedBytes atomic.Int64
 
@@ -28,7 +33,9 @@ type writeAdmission struct {
 }
 
 func newWriteAdmission(maxBytes int) *writeAdmission {
-	return &writeAdmission{inFlight: limiter{capacity: int64(maxBytes)}, bypassBytes: map[uint64]int{}}
+	return &writeAdmission{
+		inFlight: syncutil.Limiter{Capacity: int64(maxBytes)}, creationTime: time.Now(), bypassBytes: map[uint64]int{},
+	}
 }
 
 // runWrite calls write, or returns errWriteOverload.
@@ -36,21 +43,21 @@ func (a *writeAdmission) runWrite(collectionID uint64, byteCount int, write func
 	if a.tryBypass(collectionID, byteCount) {
 		defer a.finishBypass(collectionID, byteCount)
 	} else {
-		queued := a.queue.tryAddWrite(readClock(), a.queuedBytes.Load())
+		queued := a.queue.tryAddWrite(time.Since(a.creationTime), a.queuedBytes.Load())
 		if queued == nil {
 			return errWritesQueueing
 		}
 		a.queuedBytes.Add(int64(byteCount))
 		defer func() {
 			a.queuedBytes.Add(-int64(byteCount))
-			a.queue.removeWrite(queued, readClock(), byteCount)
+			a.queue.removeWrite(queued, time.Since(a.creationTime), byteCount)
 		}()
 	}
-	if !a.inFlight.tryAcquire(byteCount) {
+	if !a.inFlight.TryAcquire(byteCount) {
 		return fmt.Errorf("%w: the proxy is at its limit of %d bytes of concurrent writes",
-			errWriteOverload, a.inFlight.capacity)
+			errWriteOverload, a.inFlight.Capacity)
 	}
-	defer a.inFlight.release(byteCount)
+	defer a.inFlight.Release(byteCount)
 	return write()
 }
 

@@ -1,4 +1,4 @@
-package proxy
+package writepath
 
 import (
 	"context"
@@ -32,7 +32,7 @@ func (o *writeOperation) checkKeyReuse(ctx context.Context) error {
 }
 
 // FindCall implements milvusapi.ResendBackend.
-func (w *writer) FindCall(ctx context.Context, request *milvusapi.WriteRequest, formerName string) (bool, error) {
+func (w *Writer) FindCall(ctx context.Context, request *milvusapi.WriteRequest, formerName string) (bool, error) {
 	operation := newWriteOperation(w, request)
 	err := operation.checkMarkers(ctx, listLogs(request.Collection), formerName)
 	if errors.Is(err, milvusapi.ErrKeyReused) {

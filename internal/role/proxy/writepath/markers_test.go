@@ -1,4 +1,4 @@
-package proxy
+package writepath
 
 import (
 	"context"
@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/writetest"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
@@ -16,13 +18,13 @@ import (
 // makeMarkedUpsert returns a keyed call whose ResendID depends on key.
 func (f *logFixture) makeMarkedUpsert(callHash uint64, key int64) *milvusapi.WriteRequest {
 	return &milvusapi.WriteRequest{
-		Collection: f.collection, Mutation: record.Mutation{Operation: record.Upsert, Rows: makeRows(1, key)},
+		Collection: f.Collection, Mutation: record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(1, key)},
 		CallHash: callHash, ResendID: chunk.RequestID{1, byte(key)},
 	}
 }
 
-func (f *logFixture) findCall(w *writer, callHash uint64, needsDeliveryNotice bool) bool {
-	lookup := &milvusapi.WriteRequest{Collection: f.collection, CallHash: callHash, NeedsDeliveryNotice: needsDeliveryNotice}
+func (f *logFixture) findCall(w *Writer, callHash uint64, needsDeliveryNotice bool) bool {
+	lookup := &milvusapi.WriteRequest{Collection: f.Collection, CallHash: callHash, NeedsDeliveryNotice: needsDeliveryNotice}
 	isLogged, err := w.FindCall(f.Context(), lookup, "former")
 	require.NoError(f, err)
 	return isLogged
@@ -37,7 +39,7 @@ func TestKeyOfALoggedWriteIsRefusedForOtherRowsOfAnyLog(t *testing.T) {
 		for key := int64(1); key <= 20; key++ {
 			_, err := w.Write(t.Context(), f.makeMarkedUpsert(5, key))
 			require.ErrorIs(t, err, milvusapi.ErrKeyReused)
-			require.Zero(t, f.readValue(key))
+			require.Zero(t, f.ReadValue(key))
 		}
 	}
 	assert.True(t, f.findCall(w, 5, false))
@@ -71,8 +73,8 @@ func TestUnkeyedCallIsFoundOnlyUntilItsDeliveryNotice(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, f.findCall(w, 5, true))
 
-	shards := f.collection.Collection.Shards
-	log := shards[findShardIndex(shards, request.Rows.Keys().Bytes(0))].Log
-	w.logs.ForgetRequestPrefix(&wal.Request{Log: log, ID: chunk.RequestID{9}, CollectionID: f.collection.Collection.Id})
+	shards := f.Collection.Collection.Shards
+	log := shards[schema.FindShardIndex(shards, request.Rows.Keys().Bytes(0))].Log
+	w.logs.ForgetRequestPrefix(&wal.Request{Log: log, ID: chunk.RequestID{9}, CollectionID: f.Collection.Collection.Id})
 	assert.False(t, f.findCall(w, 5, true))
 }

@@ -1,4 +1,4 @@
-package proxy
+package writepath
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/segue-db/segue/internal/dev/writetest"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
@@ -34,12 +35,12 @@ func (l *unconfirmedLogs) ForgetRequestPrefix(request *wal.Request) { l.noticeLo
 // unkeyedWriteService answers each delete with one write that needs a delivery notice.
 type unkeyedWriteService struct {
 	milvuspb.UnimplementedMilvusServiceServer
-	writer *writer
+	writer *Writer
 }
 
 func (s *unkeyedWriteService) Delete(ctx context.Context, _ *milvuspb.DeleteRequest) (*milvuspb.MutationResult, error) {
 	_, err := s.writer.Write(ctx, &milvusapi.WriteRequest{
-		Collection: makeCollection(nil, nil), Mutation: makeMutation(), ContentHash: 5, NeedsDeliveryNotice: true,
+		Collection: writetest.MakeCollection(2), Mutation: makeMutation(), ContentHash: 5, NeedsDeliveryNotice: true,
 	})
 	return &milvuspb.MutationResult{}, err
 }
@@ -47,7 +48,7 @@ func (s *unkeyedWriteService) Delete(ctx context.Context, _ *milvuspb.DeleteRequ
 func TestWriteWithAnUnknownOutcomeGetsADeliveryNotice(t *testing.T) {
 	logs := &unconfirmedLogs{noticeLogs: make(chan uint32, 2)}
 	server := unary.NewServer(milvusapi.NewTransportConfig(milvusapi.NewMemoryBudget(1<<30), nil), &rawsocket.Poller{})
-	milvuspb.RegisterMilvusServiceServer(server, &unkeyedWriteService{writer: newTestWriter(t, logs, 2)})
+	milvuspb.RegisterMilvusServiceServer(server, &unkeyedWriteService{writer: newTestWriter(logs, 2)})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()

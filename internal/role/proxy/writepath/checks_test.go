@@ -1,4 +1,4 @@
-package proxy
+package writepath
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/writetest"
+	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
@@ -16,12 +18,12 @@ import (
 )
 
 // insertIfUnused inserts the value 1 unless one of keys has a row. It calls afterCheck after each check.
-func (f *logFixture) insertIfUnused(w *writer, afterCheck func(), keys ...int64) error {
+func (f *logFixture) insertIfUnused(w *Writer, afterCheck func(), keys ...int64) error {
 	_, err := w.Write(f.Context(), &milvusapi.WriteRequest{
-		Collection: f.collection, Mutation: record.Mutation{Operation: record.Insert, Rows: makeRows(1, keys...)},
+		Collection: f.Collection, Mutation: record.Mutation{Operation: record.Insert, Rows: writetest.MakeRows(1, keys...)},
 		CheckKeys: func(_ context.Context, keys *column.Column) error {
 			defer afterCheck()
-			if slices.ContainsFunc(column.Cast[int64](keys.Data), func(key int64) bool { return f.readValue(key) != 0 }) {
+			if slices.ContainsFunc(column.Cast[int64](keys.Data), func(key int64) bool { return f.ReadValue(key) != 0 }) {
 				return milvusapi.ErrAlreadyExists
 			}
 			return nil
@@ -41,14 +43,14 @@ func TestCheckedInsertKeepsARowThatIsWrittenAfterItsCheck(t *testing.T) {
 		}
 	}, 7)
 	require.ErrorIs(t, err, milvusapi.ErrAlreadyExists)
-	assert.EqualValues(t, 2, f.readValue(7))
+	assert.EqualValues(t, 2, f.ReadValue(7))
 }
 
 func TestRepeatedKeyCheckOmitsTheKeysOfLoggedParts(t *testing.T) {
 	logs := &memoryLogs{appendErrors: [2][]error{nil, {wal.ErrConflict, nil}}}
 	var checkedCounts []int
-	_, err := newTestWriter(t, logs, 2).Write(t.Context(), &milvusapi.WriteRequest{
-		Collection: makeCollection(nil, nil), Mutation: makeMutation(),
+	_, err := newTestWriter(logs, 2).Write(t.Context(), &milvusapi.WriteRequest{
+		Collection: writetest.MakeCollection(2), Mutation: makeMutation(),
 		CheckKeys: func(_ context.Context, keys *column.Column) error {
 			checkedCounts = append(checkedCounts, keys.Len())
 			return nil
@@ -71,7 +73,7 @@ func TestAbandonedInsertDoesNotFollowALaterDeleteByFilter(t *testing.T) {
 		return f.writeAfterRead(deleter, record.Delete, func() column.Batch { return nil })
 	}
 	require.ErrorIs(t, f.upsertRows(delayed, 1, 7), milvusapi.ErrUnavailable)
-	assert.Zero(t, f.readValue(7))
+	assert.Zero(t, f.ReadValue(7))
 }
 
 func TestWriteWithAnExcludedContentHashOfAnyLogWritesNothing(t *testing.T) {
@@ -79,7 +81,7 @@ func TestWriteWithAnExcludedContentHashOfAnyLogWritesNothing(t *testing.T) {
 	w := f.addWriter()
 	insertRow := func(key int64, contentHash uint64, excludedHashes ...uint64) error {
 		_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
-			Collection: f.collection, Mutation: record.Mutation{Operation: record.Insert, Rows: makeRows(1, key)},
+			Collection: f.Collection, Mutation: record.Mutation{Operation: record.Insert, Rows: writetest.MakeRows(1, key)},
 			ContentHash: contentHash, ExcludedContentHashes: excludedHashes,
 		})
 		return err
@@ -87,23 +89,23 @@ func TestWriteWithAnExcludedContentHashOfAnyLogWritesNothing(t *testing.T) {
 	require.NoError(t, insertRow(0, 5))
 	for key := int64(1); key <= 20; key++ {
 		require.ErrorIs(t, insertRow(key, 0, 4, 5), milvusapi.ErrEqualWrite)
-		require.Zero(t, f.readValue(key))
+		require.Zero(t, f.ReadValue(key))
 	}
 	require.NoError(t, insertRow(1, 5))
 	require.NoError(t, insertRow(2, 0, 6))
-	assert.Equal(t, []float32{1, 1}, []float32{f.readValue(1), f.readValue(2)})
+	assert.Equal(t, []float32{1, 1}, []float32{f.ReadValue(1), f.ReadValue(2)})
 }
 
 func TestKeyedDeleteFindsAFirstAttemptThatIsLoggedDuringItsRead(t *testing.T) {
 	f := startLogFixture(t)
 	w, other := f.addWriter(), f.addWriter()
-	deleteRow := func(w *writer, afterRead func()) error {
+	deleteRow := func(w *Writer, afterRead func()) error {
 		_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
-			Collection: f.collection, Mutation: record.Mutation{Operation: record.Delete},
+			Collection: f.Collection, Mutation: record.Mutation{Operation: record.Delete},
 			ContentHash: 5, ExcludedContentHashes: []uint64{5},
 			ReadRows: func(context.Context) (column.Batch, error) {
 				afterRead()
-				return makeRows(0, 7)[:1], nil
+				return writetest.MakeRows(0, 7)[:1], nil
 			},
 		})
 		return err
@@ -113,7 +115,7 @@ func TestKeyedDeleteFindsAFirstAttemptThatIsLoggedDuringItsRead(t *testing.T) {
 		assert.NoError(t, f.upsertRows(other, 2, 7))
 	}))
 	require.ErrorIs(t, err, milvusapi.ErrEqualWrite)
-	assert.EqualValues(t, 2, f.readValue(7))
+	assert.EqualValues(t, 2, f.ReadValue(7))
 }
 
 func TestEqualWriteIsFoundWithoutARevocation(t *testing.T) {
@@ -121,7 +123,7 @@ func TestEqualWriteIsFoundWithoutARevocation(t *testing.T) {
 	w := f.addWriter()
 	upsertRow := func(value float32, contentHash uint64) error {
 		_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
-			Collection: f.collection, Mutation: record.Mutation{Operation: record.Upsert, Rows: makeRows(value, 7)},
+			Collection: f.Collection, Mutation: record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(value, 7)},
 			ContentHash: contentHash, ExcludedContentHashes: []uint64{contentHash - 1, contentHash}, AreTokensRevoked: true,
 		})
 		return err
@@ -129,7 +131,29 @@ func TestEqualWriteIsFoundWithoutARevocation(t *testing.T) {
 	require.NoError(t, upsertRow(1, 5))
 	require.ErrorIs(t, upsertRow(2, 5), milvusapi.ErrEqualWrite)
 	require.ErrorIs(t, upsertRow(2, 6), milvusapi.ErrEqualWrite)
-	require.EqualValues(t, 1, f.readValue(7))
+	require.EqualValues(t, 1, f.ReadValue(7))
 	require.NoError(t, upsertRow(3, 7))
-	assert.EqualValues(t, 3, f.readValue(7))
+	assert.EqualValues(t, 3, f.ReadValue(7))
+}
+
+func TestFindWriteRequiresEveryPartAndWritesNothing(t *testing.T) {
+	f := startLogFixture(t)
+	w := f.addWriter()
+	makeRequest := func(firstAutomaticID int64, keys ...int64) *milvusapi.WriteRequest {
+		return &milvusapi.WriteRequest{
+			Collection: f.Collection, Mutation: record.Mutation{Operation: record.Insert, Rows: writetest.MakeRows(1, keys...)},
+			ResendID: chunk.RequestID{1}, FirstAutomaticID: firstAutomaticID,
+		}
+	}
+	_, err := w.FindWrite(t.Context(), makeRequest(7, 7), "live")
+	require.ErrorIs(t, err, milvusapi.ErrWriteNotFound)
+	require.Zero(t, f.ReadValue(7))
+	_, err = w.Write(t.Context(), makeRequest(7, 7))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, f.ReadValue(7))
+	result, err := w.FindWrite(t.Context(), makeRequest(8, 7), "live")
+	require.NoError(t, err)
+	assert.EqualValues(t, 7, result.FirstAutomaticID)
+	_, err = w.FindWrite(t.Context(), makeRequest(7, 1, 2, 3, 4, 5, 6, 7, 8, 9), "live")
+	assert.ErrorIs(t, err, milvusapi.ErrOutcomeUnknown, "one of two logs has the ID")
 }
