@@ -21,7 +21,7 @@ With pauses or on one core, up to three searches per run exceeded their timeout 
 
 **Tests.** `TestBuffersOfSmallFilesStayWithinTheDownloadLimit`,
 `TestBatchesFromTheOwnersOfAllLogsShareALimit`, `TestOwnerPushesNoBatchAboveTheLimitOfItsFollower`, `TestBatchFromTheBucketEndsAtTheRecordLimit`,
-`TestBudgetLeavesRoomForFragmentationUnderADataLimit` and `TestHeapGoalStaysWithinTheLimitWhenTheLiveHeapGrowsInOneCycle`. `TestUndeliveredBatchesOfRangeReadsShareALimit` now leaves room for the
+`TestBudgetReservesMemoryForFragmentationUnderADataLimit` and `TestHeapGoalStaysWithinTheLimitWhenTheLiveHeapGrowsInOneCycle`. `TestUndeliveredBatchesOfRangeReadsShareALimit` now leaves room for the
 copies of its four batches, and asserts the same.
 
 **Cost.** The plain import took 12 to 40 s, and 9 to 13 s before, on a machine with a high and varying load. A node reads fewer batches at once. Under `RLIMIT_DATA` it omits indexes, and stops applying the log, at a

@@ -33,7 +33,7 @@ The demands are estimates. Decoded columns that a full disk cannot hold, and the
 Files in memory are outside the heap, and have their own limit of half the memory.
 
 **Limit of a load.** An independent tester (a model) of this fix found a shard that the second release loads at 400 MiB, and that was refused for good at 65% of the heap's limit.
-A load may now fill 90% (`TestStoredRowsLoadWhenTheHeapHasNoRoomForUnflushedOnes`), so it protects less against a fragmented heap.
+A load may now fill 90% (`TestStoredRowsLoadWhenTheHeapHasNoCapacityForUnflushedOnes`), so it protects less against a fragmented heap.
 
 **Tombstones in parts.** Their merge made a first load need about three times the memory that the rows retain. A load now halves the part that it merges after each refusal, down to a 64th, and
 reads its keys once per part (`TestTombstonesThatExceedTheBudgetAreAppliedInParts`). The merge no longer overlaps the decoding of the segments; that was not timed, and no cluster was restarted at this limit.

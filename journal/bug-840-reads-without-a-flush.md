@@ -11,7 +11,7 @@ If that does not fit, it is repeated with the manifest of a later flush, which l
 
 **Result.** No read failed in seven runs of that case, or in one with 16 upserts from eight clients.
 
-**Tests.** `TestReplicaAppliesAcceptedWritesWithoutRoomToCopyItsVectors` and `TestLoadWithoutRoomToCopyUnflushedRowsWaitsForALaterFlush`.
+**Tests.** `TestReplicaAppliesAcceptedWritesWithoutMemoryToCopyItsVectors` and `TestLoadWithoutMemoryToCopyUnflushedRowsWaitsForALaterFlush`.
 
 **Cost.** The slowest Strong read of those runs took 1.3 s. A load can now wait for a second flush.
 

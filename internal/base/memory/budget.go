@@ -36,8 +36,8 @@ const (
 	// leave mappingReserveBytes of RLIMIT_DATA unmapped.
 	largeAllocationBytes, mappingReserveBytes = 16 << 20, 64 << 20
 	mebibyte                                  = 1 << 20
-	// contiguousRoomFactor is the assumed ratio of the heap's free memory to its largest free range.
-	contiguousRoomFactor = 5
+	// contiguousCapacityFactor is the assumed ratio of the heap's free memory to its largest free range.
+	contiguousCapacityFactor = 5
 )
 
 // Budget admits large allocations by the measured size of the heap, so what they retain needs no accounting. It is safe
@@ -91,7 +91,7 @@ func readReusableHeapBytes() uint64 {
 
 // HasFreeHeap reports whether an array of sizeBytes probably fits into the memory that the heap has already mapped.
 func HasFreeHeap(sizeBytes int) bool {
-	return readReusableHeapBytes() >= contiguousRoomFactor*uint64(sizeBytes)+largeAllocationBytes
+	return readReusableHeapBytes() >= contiguousCapacityFactor*uint64(sizeBytes)+largeAllocationBytes
 }
 
 // GetHeapLimitBytes returns the size up to which allocations of priority may fill the heap.
@@ -106,10 +106,10 @@ func (b *Budget) GetHeapLimitBytes(priority Priority) int64 {
 // GetUsableBytes returns the part of a memory limit that the heap can have.
 func GetUsableBytes(limitBytes uint64) uint64 { return limitBytes - min(runtimeBytes, limitBytes/2) }
 
-// CheckRoom returns ErrExhausted unless demandBytes fit now, beside the running allocations.
-func (b *Budget) CheckRoom(priority Priority, demandBytes int64) error {
+// CheckCapacity returns ErrExhausted unless demandBytes fit now, beside the running allocations.
+func (b *Budget) CheckCapacity(priority Priority, demandBytes int64) error {
 	b.mutex.Lock()
-	err := b.checkRoomLocked(priority, demandBytes)
+	err := b.checkCapacityLocked(priority, demandBytes)
 	b.mutex.Unlock()
 	if err == nil {
 		b.evictFor(demandBytes)
@@ -117,15 +117,15 @@ func (b *Budget) CheckRoom(priority Priority, demandBytes int64) error {
 	return err
 }
 
-func (b *Budget) checkRoomLocked(priority Priority, demandBytes int64) error {
+func (b *Budget) checkCapacityLocked(priority Priority, demandBytes int64) error {
 	limitBytes := b.GetHeapLimitBytes(priority)
-	hasRoom := func() bool { return b.ReadHeapBytes()+b.reservedBytes+demandBytes <= limitBytes }
-	if hasRoom() {
+	hasCapacity := func() bool { return b.ReadHeapBytes()+b.reservedBytes+demandBytes <= limitBytes }
+	if hasCapacity() {
 		return nil
 	}
 	if b.reservedBytes+demandBytes <= limitBytes && time.Since(b.collectionTime) >= collectionInterval {
 		b.collectionTime = time.Now()
-		if b.CollectGarbage(); hasRoom() {
+		if b.CollectGarbage(); hasCapacity() {
 			return nil
 		}
 	}
@@ -143,10 +143,11 @@ func (b *Budget) checkMapping(demandBytes, extraBytes int64) error {
 	return nil
 }
 
-// CheckContiguousRoom returns ErrExhausted unless RLIMIT_DATA allows a new mapping of 1.5 times demandBytes, or the heap
-// has so much free memory that an array of demandBytes probably needs none. The runtime does not report its largest free range.
-func (b *Budget) CheckContiguousRoom(demandBytes int64) error {
-	if err := b.checkMapping(demandBytes, demandBytes/2); err != nil && b.CheckRoom(Essential, contiguousRoomFactor*demandBytes) != nil {
+// CheckContiguousCapacity returns ErrExhausted unless RLIMIT_DATA allows a new mapping of 1.5 times demandBytes, or the
+// heap has so much free memory that an array of demandBytes probably needs none. The runtime does not report its
+// largest free range.
+func (b *Budget) CheckContiguousCapacity(demandBytes int64) error {
+	if err := b.checkMapping(demandBytes, demandBytes/2); err != nil && b.CheckCapacity(Essential, contiguousCapacityFactor*demandBytes) != nil {
 		return err
 	}
 	return nil
@@ -161,7 +162,7 @@ func (b *Budget) reserve(ctx context.Context, priority Priority, demandBytes int
 	}
 	for {
 		b.mutex.Lock()
-		err := b.checkRoomLocked(priority, demandBytes)
+		err := b.checkCapacityLocked(priority, demandBytes)
 		if err == nil {
 			b.reservedBytes += demandBytes
 		}
@@ -215,10 +216,10 @@ func RunAllocation(ctx context.Context, priority Priority, demandBytes int, allo
 	return allocate()
 }
 
-// CheckContiguousRoom is Budget.CheckContiguousRoom of the budget of ctx, if it has one.
-func CheckContiguousRoom(ctx context.Context, demandBytes int) error {
+// CheckContiguousCapacity is Budget.CheckContiguousCapacity of the budget of ctx, if it has one.
+func CheckContiguousCapacity(ctx context.Context, demandBytes int) error {
 	if b, _ := ctx.Value(budgetKey{}).(*Budget); b != nil {
-		return b.CheckContiguousRoom(int64(demandBytes))
+		return b.CheckContiguousCapacity(int64(demandBytes))
 	}
 	return nil
 }

@@ -37,7 +37,7 @@ func TestEvictableMemoryIsGivenUpBeforeAnAllocation(t *testing.T) {
 			require.Equal(t, expectedBytes*gibibyte, <-limits)
 			return nil
 		}))
-		require.NoError(t, budget.CheckRoom(Essential, int64(demandBytes)))
+		require.NoError(t, budget.CheckCapacity(Essential, int64(demandBytes)))
 		require.Equal(t, expectedBytes*gibibyte, <-limits)
 	}
 }

@@ -42,7 +42,7 @@ func TestMonitorFollowsTheDataLimitAndTheHeap(t *testing.T) {
 	})
 }
 
-func TestBudgetLeavesRoomForFragmentationUnderADataLimit(t *testing.T) {
+func TestBudgetReservesMemoryForFragmentationUnderADataLimit(t *testing.T) {
 	require.Zero(t, readUsage().FragmentationBytes)
 	var previous unix.Rlimit
 	require.NoError(t, unix.Getrlimit(unix.RLIMIT_DATA, &previous))

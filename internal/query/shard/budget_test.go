@@ -46,7 +46,7 @@ func TestLoadWithoutMemoryLeavesTheReplicaUnchanged(t *testing.T) {
 	c.checkReads(replica)
 }
 
-func TestStoredRowsLoadWhenTheHeapHasNoRoomForUnflushedOnes(t *testing.T) {
+func TestStoredRowsLoadWhenTheHeapHasNoCapacityForUnflushedOnes(t *testing.T) {
 	c := newSegmentedCluster(t)
 	replica := c.newReplicaWithoutUpdates()
 	require.NoError(t, c.loadLatestUnder(newBudgetContext(t, func() memory.Priority { return memory.Required }), replica))

@@ -414,7 +414,7 @@ func (l *loader) replayLog(ctx context.Context) error {
 		l.privateTail.forEachGrowth(
 			func(index int) int { return view.countPutBytes(steps, index) },
 			func(_ *column.Column, capacityBytes int) { growthBytes += capacityBytes })
-		if err := memory.CheckContiguousRoom(ctx, growthBytes); err != nil {
+		if err := memory.CheckContiguousCapacity(ctx, growthBytes); err != nil {
 			return err
 		}
 	}

@@ -120,7 +120,7 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 	if batch.EndSequence <= current.endSequence {
 		return nil
 	}
-	if err := current.tail.checkRoom(mutations); err != nil {
+	if err := current.tail.checkCapacity(mutations); err != nil {
 		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
 	}
 	current.tail.reserveMutations(mutations)

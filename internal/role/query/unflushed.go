@@ -29,12 +29,12 @@ const (
 	// flushPause lets the replicas load the result of a collection's flush before its next is requested.
 	flushPause   = 500 * time.Millisecond
 	flushTimeout = time.Minute
-	// urgencyDelay is the wait for room after which a replica would soon be stale.
+	// urgencyDelay is the wait for capacity after which a replica would soon be stale.
 	urgencyDelay = wal.MaxStaleness / 4
 )
 
-// errNoRoom ends the Follow of a replica that cannot apply a batch, which releases its waiting records.
-var errNoRoom = errors.New("no memory for unflushed rows")
+// errNoCapacity ends the Follow of a replica that cannot apply a batch, which releases its waiting records.
+var errNoCapacity = errors.New("no memory for unflushed rows")
 
 // unflushedLimiter bounds the rows of all replicas of a node. At a limit it has writes refused, and the replicas go on
 // applying those that were accepted. They stop only if the heap is full.
@@ -87,15 +87,15 @@ func (c *component) requestFlush(collectionID uint64) {
 	}
 }
 
-// applyBatch returns errNoRoom, and applies nothing, if held must first call waitForRoom.
+// applyBatch returns errNoCapacity, and applies nothing, if held must first call waitForCapacity.
 func (l *unflushedLimiter) applyBatch(held *replica, batch wal.Batch) error {
 	byteCount := shard.EstimateBatchBytes(batch)
 	growthBytes := held.shard.EstimateGrowthBytes(byteCount)
 	if byteCount > 0 && max(l.unmeasuredBytes.Add(byteCount), growthBytes) >= measurementStepBytes {
 		defer syncutil.Notify(l.changes)
-		if !l.reserveRoom(held, byteCount, growthBytes) {
+		if !l.reserveCapacity(held, byteCount, growthBytes) {
 			held.awaitedBytes.Store(byteCount)
-			return errNoRoom
+			return errNoCapacity
 		}
 		defer l.reservedBytes.Add(-byteCount)
 		defer l.reservedGrowthBytes.Add(-growthBytes)
@@ -103,22 +103,23 @@ func (l *unflushedLimiter) applyBatch(held *replica, batch wal.Batch) error {
 	return held.shard.Apply(batch)
 }
 
-// reserveRoom is checkRoom, and on success adds byteCount to reservedBytes and growthBytes to reservedGrowthBytes.
-func (l *unflushedLimiter) reserveRoom(held *replica, byteCount, growthBytes int64) (hasRoom bool) {
+// reserveCapacity is checkCapacity, and on success adds byteCount to reservedBytes and growthBytes to
+// reservedGrowthBytes.
+func (l *unflushedLimiter) reserveCapacity(held *replica, byteCount, growthBytes int64) (hasCapacity bool) {
 	l.reservationMutex.Lock()
 	defer l.reservationMutex.Unlock()
-	if hasRoom = l.checkRoom(held, byteCount); hasRoom {
+	if hasCapacity = l.checkCapacity(held, byteCount); hasCapacity {
 		l.reservedBytes.Add(byteCount)
 		l.reservedGrowthBytes.Add(growthBytes)
 	}
-	return hasRoom
+	return hasCapacity
 }
 
-// waitForRoom returns when the batch that held could not apply fits, or a manifest has supplied it.
-func (l *unflushedLimiter) waitForRoom(ctx context.Context, held *replica) error {
+// waitForCapacity returns when the batch that held could not apply fits, or a manifest has supplied it.
+func (l *unflushedLimiter) waitForCapacity(ctx context.Context, held *replica) error {
 	defer held.awaitedBytes.Store(0)
 	endSequence, startTime := held.shard.GetEndSequence(), time.Now()
-	for held.shard.GetEndSequence() == endSequence && !l.checkRoom(held, held.awaitedBytes.Load()) {
+	for held.shard.GetEndSequence() == endSequence && !l.checkCapacity(held, held.awaitedBytes.Load()) {
 		if !syncutil.Sleep(ctx, unflushedPollInterval) {
 			return ctx.Err()
 		}
@@ -129,12 +130,13 @@ func (l *unflushedLimiter) waitForRoom(ctx context.Context, held *replica) error
 	return nil
 }
 
-// checkRoom admits byteCount above the limit if held stays within an equal share of it, or if the heap also has room
-// for the load that will replace the unflushed rows. In an urgent case, the batch may take the memory of the node indexes
-// and of that load, which then waits for a flush of more rows. The growth of the columns must fit even below the limit.
-func (l *unflushedLimiter) checkRoom(held *replica, byteCount int64) (hasRoom bool) {
+// checkCapacity admits byteCount above the limit if held stays within an equal share of it, or if the heap also has
+// capacity for the load that will replace the unflushed rows. In an urgent case, the batch may take the memory of the
+// node indexes and of that load, which then waits for a flush of more rows. The growth of the columns must fit even
+// below the limit.
+func (l *unflushedLimiter) checkCapacity(held *replica, byteCount int64) (hasCapacity bool) {
 	growthBytes := held.shard.EstimateGrowthBytes(byteCount)
-	if growthBytes >= measurementStepBytes && l.budget.CheckContiguousRoom(l.reservedGrowthBytes.Load()+growthBytes) != nil {
+	if growthBytes >= measurementStepBytes && l.budget.CheckContiguousCapacity(l.reservedGrowthBytes.Load()+growthBytes) != nil {
 		return false
 	}
 	replicas, limitBytes := *l.replicas.Load(), l.getLimitBytes()
@@ -152,11 +154,11 @@ func (l *unflushedLimiter) checkRoom(held *replica, byteCount int64) (hasRoom bo
 		return true
 	}
 	if !l.isUrgent.Load() {
-		return l.budget.CheckRoom(memory.Optional, totalBytes+byteCount) == nil
+		return l.budget.CheckCapacity(memory.Optional, totalBytes+byteCount) == nil
 	}
 	// An awaited batch is not in the heap, and must be read again.
 	demandBytes := reservedBytes + held.shard.CountContiguousBytes() + byteCount + held.awaitedBytes.Load()
-	err := l.budget.CheckRoom(memory.Required, demandBytes)
+	err := l.budget.CheckCapacity(memory.Required, demandBytes)
 	if err != nil {
 		l.dropIndexes(err)
 	}

@@ -42,7 +42,7 @@ func (f *fixture) appendVectorChunks(chunkCount int) {
 	}
 }
 
-func TestReplicaAppliesAcceptedWritesWithoutRoomToCopyItsVectors(t *testing.T) {
+func TestReplicaAppliesAcceptedWritesWithoutMemoryToCopyItsVectors(t *testing.T) {
 	runWithMemory(t, func(f *fixture, m *testMemory) {
 		f.assignVectorCollection()
 		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Required) - 3*vectorChunkBytes)
@@ -54,7 +54,7 @@ func TestReplicaAppliesAcceptedWritesWithoutRoomToCopyItsVectors(t *testing.T) {
 	})
 }
 
-func TestLoadWithoutRoomToCopyUnflushedRowsWaitsForALaterFlush(t *testing.T) {
+func TestLoadWithoutMemoryToCopyUnflushedRowsWaitsForALaterFlush(t *testing.T) {
 	runWithMemory(t, func(f *fixture, m *testMemory) {
 		f.assignVectorCollection()
 		f.appendVectorChunks(4)

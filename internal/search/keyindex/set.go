@@ -86,7 +86,7 @@ func (s *Set) ReplaceMembers(members []Member, checkpoint *preempt.Checkpoint) (
 	if rowCount > math.MaxInt32 {
 		return Set{}, fmt.Errorf("%d rows exceed the limit of %d", rowCount, math.MaxInt32)
 	}
-	if !s.hasRoom(addedRowCount, addedLiveRowCount) {
+	if !s.hasCapacity(addedRowCount, addedLiveRowCount) {
 		empty := newSet(rowCount, liveRowCount)
 		return empty.ReplaceMembers(members, checkpoint)
 	}
@@ -111,7 +111,7 @@ func (s *Set) EstimateGrowthBytes(members []Member) int {
 			addedRowCount, addedLiveRowCount = addedRowCount+member.Keys.Len(), addedLiveRowCount+member.LiveRowCount
 		}
 	}
-	if s.hasRoom(addedRowCount, addedLiveRowCount) {
+	if s.hasCapacity(addedRowCount, addedLiveRowCount) {
 		return 0
 	}
 	return liveRowCount * setRowBytes
@@ -122,7 +122,7 @@ func (s *Set) findSpan(member Member) int {
 	return slices.IndexFunc(s.spans, func(other span) bool { return other.keys == member.Keys })
 }
 
-func (s *Set) hasRoom(rowCount, liveRowCount int) bool {
+func (s *Set) hasCapacity(rowCount, liveRowCount int) bool {
 	return s.usage != nil && liveRowCount <= s.usage.freeEntryCount &&
 		int(s.usage.nextNumber)+rowCount <= int(s.index.rowMask)
 }

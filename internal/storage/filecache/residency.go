@@ -25,7 +25,7 @@ const (
 	copyPauseFactor, maxCopyPause = 3, 100 * time.Millisecond
 )
 
-var errNoRoom = errors.New("the memory limit allows no more resident bytes")
+var errNoCapacity = errors.New("the memory limit allows no more resident bytes")
 
 // Residency decides which ranges of a cache are resident. None is before Enable. It is safe for concurrent use.
 // journal/resident-ranges.md has the design.
@@ -163,8 +163,9 @@ func (s *Residency) evictDownToLocked(limitBytes int64) {
 	}
 }
 
-// makeRoomLocked reports whether the rest of r fits into limitBytes. It evicts ranges of a lower rank if that suffices.
-func (s *Residency) makeRoomLocked(r *Range, limitBytes int64) bool {
+// freeCapacityLocked reports whether the rest of r fits into limitBytes. It evicts ranges of a lower rank if that
+// suffices.
+func (s *Residency) freeCapacityLocked(r *Range, limitBytes int64) bool {
 	limitBytes -= r.countMissingBytes()
 	if s.residentBytes > limitBytes {
 		rank, retained, retainedBytes := r.getRank(time.Now()), map[*extent]bool{}, int64(0)
@@ -217,7 +218,7 @@ func (s *Residency) Update(ctx context.Context) {
 	s.EvictDownTo(limiter.readLimits().MaxBytes)
 	for _, r := range missing {
 		// Trying each of the remaining ranges would cost more than the few that fit could gain.
-		if err := s.copyRange(ctx, r.Range, copyPauseFactor); errors.Is(err, errNoRoom) || ctx.Err() != nil {
+		if err := s.copyRange(ctx, r.Range, copyPauseFactor); errors.Is(err, errNoCapacity) || ctx.Err() != nil {
 			return
 		}
 	}
@@ -271,7 +272,7 @@ func (s *Residency) copyNextExtent(ctx context.Context, r *Range, limits memory.
 	if r.nextChunk != next.firstChunk {
 		// The range was evicted during the copy.
 		unmapPages(pages)
-		return errNoRoom
+		return errNoCapacity
 	}
 	if err := movePages(pages, r.mapped.getPages(next.firstChunk, next.endChunk)); err != nil {
 		unmapPages(pages)
@@ -292,8 +293,8 @@ func (s *Residency) planExtent(r *Range, limits memory.EvictableLimits) (*extent
 	if r.acquireExtentsLocked(); r.IsResident() {
 		return nil, nil
 	}
-	if !s.makeRoomLocked(r, limits.GrowthBytes) {
-		return nil, errNoRoom
+	if !s.freeCapacityLocked(r, limits.GrowthBytes) {
+		return nil, errNoCapacity
 	}
 	next := &extent{firstChunk: r.nextChunk, endChunk: r.nextChunk + 1}
 	for next.endChunk < min(r.endChunk, r.nextChunk+maxExtentChunks) && r.mapped.extents[next.endChunk].Load() == nil {

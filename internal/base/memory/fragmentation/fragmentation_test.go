@@ -29,7 +29,7 @@ func TestKnownBugFragmentedHeapGrowsBeyondTheDataLimit(t *testing.T) {
 	budget := memory.NewBudget()
 	budget.GetLimitBytes, budget.GetMappableBytes = func() int64 { return heapBytes + 96*mebibyte }, func() uint64 { return 0 }
 	var violation error
-	if budget.CheckContiguousRoom(demandBytes) == nil {
+	if budget.CheckContiguousCapacity(demandBytes) == nil {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		arrays[1] = make([]byte, demandBytes)
