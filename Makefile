@@ -11,11 +11,13 @@ UNSUPPORTED_RELEASES := fe14de3114822d6cff8c0f9b09eea5534e6c4541 a3fa6a53a641f1c
 RELEASES_DIRECTORY := .cache/releases
 # A branch name is resolved, so that the binaries of its earlier commit are not reused.
 list_release_binaries = $(foreach commit,$(1),$(RELEASES_DIRECTORY)/$(shell git rev-parse --short=7 $(commit))/bin)
+# Each of these tests for about a minute or more: ivf trains indexes, and the others wait for real timeouts.
+SLOW_PACKAGES := cluster/node|role/proxy|search/ivf|storage/wal
 VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
 CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json .cache/java/compiled
 
-.PHONY: help verify test-broken-builds fixtures test-cross-version build demo test test-race test-clients test-known-bugs lint generate install dist clean
+.PHONY: help verify test-broken-builds fixtures test-cross-version build demo test test-fast test-race test-clients test-known-bugs lint generate install dist clean
 
 help: ## List the targets.
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-20s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
@@ -29,6 +31,9 @@ demo: build ## Upgrade a local cluster under load and check every answer.
 # The cluster tests build the servers themselves, so Go's test cache would not notice a change in one.
 test: build ## Run the unit, property and multi-process tests.
 	go test -count=1 -timeout 20m ./...
+
+test-fast: ## Run the unit and property tests, except those of SLOW_PACKAGES, in under a minute.
+	go test -short $$(go list ./cmd/... ./internal/... ./test/docs | grep -vE '/($(SLOW_PACKAGES))$$')
 
 verify: build ## Check the promises under faults, with fresh seeds; see docs/guarantees.md.
 	bin/segue-dev verify $(VERIFY_FLAGS)
