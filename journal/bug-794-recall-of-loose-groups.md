@@ -3,6 +3,7 @@
 **Finder.** A developer (a model), in a package test for [BUG-319](bug-319-phases-and-attempts.md). An independent tester (a model) of recall confirmed it on a cluster.
 
 **State.** Fixed by [the effort](search-effort.md), which replaces the mitigation below. `TestRecallOutsideLooseGroupsAfterGrowth` went from 0.913 to 0.996.
+Groups in 256 to 768 dimensions also needed [the calibration's curve](hard-queries.md).
 
 **Symptom.** One shard has a million 128-d rows in groups of about 200, whose deviation is 0.75 times that of their centers. 250 queries outside the groups have a mean recall@10 of 0.932.
 A deviation of 0.7 gives 0.995, and 0.8 gives 0.959. Eighteen such sets of 100,000 to 400,000 rows had at least 0.985.

@@ -52,6 +52,9 @@ Reading the code showed three ways in which overload slowed the audits that shou
 2. `execution_us` included those waits. The short searches that earn the credit rarely have one, so only the audits became more expensive. It now excludes them.
 3. A class that had settled above effort 5 had no audit during a backlog, so it could never leave it. It now keeps its 2%.
 
+In one full run with these changes, the query nodes started at 25 cores with a p99 of 720 ms, and had 16 cores and 33 ms after 4 s. No search failed.
+The run also had [cheaper hard queries](hard-queries.md), resident files and ordered codes, so it does not show these changes' own gain.
+
 ## Results
 
 The quarter with one proxy; four proxies would audit four times as fast. No search failed in the last two runs.

@@ -9,6 +9,8 @@ queries may select a lower one. Two measurements on the query node keep that fro
 1. **The probe ratio.** Beyond the calibrated count, the required confidence grows with the square of the excess, up to that of the default.
 2. **Dependent evidence.** If a quarter of the best rows repeat another one, the effort rises by the factor of the repetition, and the margin to 3 deviations.
 
+[hard-queries.md](hard-queries.md) has since replaced the first of them.
+
 `progress.computeGrowth` is the whole stopping rule, as a pure function. The second pass, four of its five signs and the per-list radii are deleted.
 
 ## Results

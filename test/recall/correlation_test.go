@@ -76,6 +76,20 @@ func TestRecallHoldsForQueriesOutsideGroupsOfSimilarRows(t *testing.T) {
 	}
 }
 
+func TestRecallHoldsForNewTopicsOfEmbeddings(t *testing.T) {
+	t.Parallel()
+	const embeddingDimension, topicSize = 384, 100
+	generator := newClusteredRows(embeddingDimension, rowCount/topicSize, 0.6)
+	vectors, _ := generator.drawVectors(rowCount)
+	var queries [][]float32
+	for range queryCount {
+		queries = append(queries, generator.drawNear(make([]float32, embeddingDimension), 1.2))
+	}
+	scaleElements(slices.Concat(vectors, queries), -0.4)
+	c := newCollection(t, collectionConfig{metric: metricCosine, vectors: vectors})
+	assertRecall(t, c.measureSearches(queries, searchCase{}), "new topics")
+}
+
 func TestRecallHoldsForSparseRowsWithACorrelatedFilter(t *testing.T) {
 	t.Parallel()
 	var densities [256]float64

@@ -29,7 +29,5 @@ func TestRecallOutsideLooseGroupsAfterGrowth(t *testing.T) {
 	c := newCollection(t, collectionConfig{metric: metricCosine, vectors: vectors, codebook: trained})
 	result := c.measureSearches(queries, searchCase{})
 	t.Logf("%+v", result)
-	assert.GreaterOrEqual(t, result.recall, 0.95)
-	// This is the hardest known shape for a lowered effort, whose recall is 0.95.
-	assert.GreaterOrEqual(t, result.baseRecall, 0.935)
+	assert.GreaterOrEqual(t, min(result.recall, result.baseRecall), 0.95)
 }

@@ -59,6 +59,14 @@ func (c *Codebook) getProbeCount(neighborCount float32) float32 {
 	return max(count, 4*neighborCount*float32(c.ListCount())/float32(calibration.RowCount))
 }
 
+// computeGroupingFactor exceeds 1 if the lists grow faster than the square root of the neighbor count. The rows then
+// form groups, which hold the near neighbors of a row but not those of a query outside them.
+func (c *Codebook) computeGroupingFactor() float32 {
+	const depthRatio = 64
+	countRatio := c.getProbeCount(depthRatio*referenceNeighborCount) / c.getProbeCount(referenceNeighborCount)
+	return countRatio * countRatio / depthRatio
+}
+
 // getMinProbeCount returns the lists that held minProbedRows at training time.
 func (c *Codebook) getMinProbeCount() float32 {
 	return minProbedRows * float32(c.ListCount()) / float32(c.Parameters.Calibration.RowCount)

@@ -106,6 +106,10 @@ func (s *Searcher) measureProgress(p *plan) progress {
 		distinctShare:  float32(p.distinctListCount) / float32(len(rows)),
 		candidateShare: p.candidateShare, resultShare: 1,
 	}
+	referenceCount := p.difficulty * p.codebook.getDefaultProbeCount(referenceNeighborCount)
+	result.listShare = result.probeRatio * referenceCount / result.listCount
+	result.collectionRowCount = p.totalRowCount / s.query.HashFraction
+	result.groupingFactor = p.codebook.computeGroupingFactor()
 	if spreadSum != 0 {
 		result.gap = max(gapSum/spreadSum, 0)
 	}

@@ -4,26 +4,58 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/segue-db/segue/internal/format/rabitq"
 )
 
 // makeProgress returns a dense plan whose confidence is factor times that of BaseEffort.
 func makeProgress(probeRatio, factor float32) progress {
 	p := progress{
 		probedCount: 100, listCount: 1600, probeRatio: probeRatio, meanRank: 10, gap: 1,
+		listShare: probeRatio / 100, collectionRowCount: 1e9,
 		rowsPerResult: 1, distinctShare: 1, candidateShare: 1, resultShare: 1,
 	}
 	p.gap = factor * baseConfidence / p.computeConfidence()
 	return p
 }
 
-func TestALowEffortHoldsOnlyWithinTheCalibratedCount(t *testing.T) {
-	assert.EqualValues(t, 1, makeProgress(1, 1.01).computeGrowth(BaseEffort))
+func TestALowEffortHoldsOnlyNearTheCalibratedCount(t *testing.T) {
+	assert.EqualValues(t, 1, makeProgress(minUnlikeRatio, 1.01).computeGrowth(BaseEffort))
 	assert.Greater(t, makeProgress(1, 1.01).computeGrowth(DefaultEffort), float32(1))
 	for _, factor := range []float32{1.01, 2, 3} {
-		beyond := makeProgress(2, factor)
+		beyond := makeProgress(2*minUnlikeRatio, factor)
 		assert.Equal(t, beyond.computeGrowth(DefaultEffort), beyond.computeGrowth(BaseEffort))
 	}
 	assert.EqualValues(t, 1, makeProgress(100, 3).computeGrowth(DefaultEffort))
+}
+
+func TestAWideSearchRequiresMoreConfidenceOnlyWhileItIsCheap(t *testing.T) {
+	for name, test := range map[string]struct {
+		probeRatio, listShare, rowCount float32
+		isExtended                      bool
+	}{
+		"narrow":                {1, minWideShare / 2, 1e6, false},
+		"wide":                  {1, minWideShare, 1e6, true},
+		"beyond its count":      {2, minWideShare / 2, 1e6, true},
+		"wide in a large index": {2, minWideShare, 1e7, false},
+	} {
+		p := makeProgress(test.probeRatio, maxHardFactor/2)
+		p.listShare, p.collectionRowCount = test.listShare, test.rowCount
+		assert.Equal(t, test.isExtended, p.computeGrowth(BaseEffort) > 1, name)
+	}
+}
+
+func TestOnlyACurveThatIsSteeperThanASquareRootRaisesTheConfidence(t *testing.T) {
+	for exponent, expectedFactor := range map[float32]float32{0.25: 0.125, 0.5: 1, 0.75: 8} {
+		c := &Codebook{Codebook: &rabitq.Codebook{}}
+		c.Parameters.Calibration = rabitq.Calibration{RowCount: 1e9, Curve: []rabitq.CurvePoint{
+			{NeighborCount: 10, ProbeCount: 20}, {NeighborCount: 1000, ProbeCount: 20 * computePower(100, exponent)},
+		}}
+		p := makeProgress(1, 4)
+		p.groupingFactor = c.computeGroupingFactor()
+		assert.InDelta(t, expectedFactor, p.groupingFactor, 0.01)
+		assert.Equal(t, expectedFactor > 4, p.computeGrowth(BaseEffort) > 1)
+	}
 }
 
 func TestAGapDoesNotStopASearchWhoseBestRowsAreInAllProbedLists(t *testing.T) {
