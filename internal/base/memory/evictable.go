@@ -13,6 +13,9 @@ const (
 	maxEvictablePercent, maxCombinedPercent = 50, 75
 	// It is given up while the machine or a control group has less than minFreePercent free.
 	minFreePercent = 12
+	// The other processes of such a pool can also double their memory, by up to maxOtherGrowthBytes. A worker among them
+	// starts no task without available memory, so it would never cause an eviction.
+	maxOtherGrowthBytes = 4 << 30
 	// It grows only up to growthMarginPercent below those limits, so that it is not evicted and copied in turn.
 	growthMarginPercent = 8
 )
@@ -44,8 +47,9 @@ type pool struct {
 // ReadEvictableLimits measures the memory now, which takes about 0.3 ms.
 func (b *Budget) ReadEvictableLimits() EvictableLimits {
 	limits := b.computeHeapShare(0)
-	for _, shared := range readPools() {
-		limits.applyPool(shared, evictableBytes.Load())
+	pools, ownBytes := readPools()
+	for _, shared := range pools {
+		limits.applyPool(shared, ownBytes, evictableBytes.Load())
 	}
 	// RLIMIT_DATA counts a copy until it is read-only.
 	if b.checkMapping(2*largeAllocationBytes, 0) != nil {
@@ -54,8 +58,9 @@ func (b *Budget) ReadEvictableLimits() EvictableLimits {
 	return limits
 }
 
-func (l *EvictableLimits) applyPool(shared pool, heldBytes int64) {
-	freeBytes := shared.limitBytes - shared.usedBytes
+// applyPool gets the anonymous memory of this process as ownBytes, and the evictable part of that as heldBytes.
+func (l *EvictableLimits) applyPool(shared pool, ownBytes, heldBytes int64) {
+	freeBytes := shared.limitBytes - shared.usedBytes - min(max(shared.usedBytes-ownBytes, 0), maxOtherGrowthBytes)
 	l.applyLimit(heldBytes+freeBytes-shared.limitBytes/100*minFreePercent, shared.limitBytes)
 }
 

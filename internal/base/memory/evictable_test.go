@@ -59,7 +59,15 @@ func TestEvictableMemoryLeavesPartOfASharedPoolFree(t *testing.T) {
 		500: {480, 400}, 850: {130, 50}, 990: {-10, -90},
 	} {
 		limits := EvictableLimits{1000, 1000}
-		limits.applyPool(pool{1000, usedBytes}, 100)
+		limits.applyPool(pool{1000, usedBytes}, usedBytes, 100)
 		require.Equal(t, expected, limits)
+	}
+}
+
+func TestEvictableMemoryLeavesOtherProcessesRoomToGrow(t *testing.T) {
+	for otherGibibytes, expectedGibibytes := range map[int64]int64{0: 78, 3: 72, 40: 34} {
+		limits := EvictableLimits{100 * gibibyte, 100 * gibibyte}
+		limits.applyPool(pool{100 * gibibyte, (10 + otherGibibytes) * gibibyte}, 10*gibibyte, 0)
+		require.Equal(t, expectedGibibytes*gibibyte, limits.MaxBytes)
 	}
 }

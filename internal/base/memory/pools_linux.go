@@ -36,14 +36,16 @@ func readMachinePool() (_ pool, isKnown bool) {
 	return pool{int64(*machine.MemTotalBytes), int64(*machine.MemTotalBytes - *machine.MemAvailableBytes)}, true
 }
 
-// readPools ignores a pool that cannot be read.
-func readPools() (pools []pool) {
+// readPools also returns the anonymous memory of this process. It ignores a pool that cannot be read.
+func readPools() (pools []pool, ownBytes int64) {
 	if machine, isKnown := readMachinePool(); isKnown {
 		pools = append(pools, machine)
 	}
 	var groups []procfs.Cgroup
 	if process, err := procfs.Self(); err == nil {
 		groups, _ = process.Cgroups()
+		status, _ := process.NewStatus()
+		ownBytes = int64(status.RssAnon)
 	}
 	for _, group := range groups {
 		if group.HierarchyID == 0 {
@@ -52,7 +54,7 @@ func readPools() (pools []pool) {
 			pools = version1Files.appendPools(pools, controlGroupRoot, group.Path)
 		}
 	}
-	return pools
+	return pools, ownBytes
 }
 
 // appendPools appends the limited groups among groupPath and its ancestors. A container may see only its own group,

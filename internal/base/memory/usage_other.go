@@ -6,4 +6,4 @@ func readUsage() Usage {
 	return Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited, MappableBytes: Unlimited}
 }
 
-func readPools() []pool { return nil }
+func readPools() (pools []pool, ownBytes int64) { return nil, 0 }
