@@ -27,6 +27,8 @@ eviction count before and after it selects its rows. After a change it runs once
 their use. That suffices, because a range that became resident in between was verified in between.
 
 Only searches mark columns as used, and a new segment inherits the marks of its replica. A load used to request huge pages for index files and generation 1 vectors; a copy replaces that.
+At first a load copied only those, and left keys and generation 2 vectors to the background. Each flush and each commit of a conversion then made every search record its reads for a second,
+so a load now copies all marked columns.
 
 ## Memory
 
@@ -36,3 +38,36 @@ The heap comes first. Copies are evicted before an admitted allocation, after ea
 
 The existing measure of a control group's use was the process's own anonymous memory. That would have ended a node whose cache is a tmpfs in its group, or one of several nodes in a container.
 The limit of the copies therefore reads each enclosing group's anonymous and shared memory, before each 16 MiB: a reading that is a second old would let 60 nodes overshoot together.
+
+The first rule left 12% of the machine free. A conversion waits until its worker has a tenth of the machine and its own demand, and a waiting task allocates nothing, so on a small shared
+machine the copies of query nodes could have stopped it for good. This was found by reading. Other processes now get room to double, up to 4 GiB.
+
+## Results
+
+All runs are from a busy, shared Xeon with AVX-512. `BenchmarkCase/shards=6` of `test/searchbench` has a million rows. These are CPU µs of all shards at effort 5, in three alternated runs
+with `-resident=false` and `true`:
+
+| Search | Generation | Verified reads | Resident |
+| --- | --- | --- | --- |
+| Default | 1 | 883, 760, 870 | 787, 681, 720 |
+| Default | 2 | 908, 863, 887 | 743, 709, 796 |
+| k = 100 | 1 | 1,874, 1,723, 1,839 | 1,410, 1,359, 1,313 |
+| k = 100 | 2 | 1,937, 1,792, 1,867 | 1,406, 1,350, 1,468 |
+| Filter of 1% | 1 | 1,166, 1,089, 1,141 | 1,066, 957, 997 |
+| Filter of 1% | 2 | 1,138, 1,104, 1,175 | 1,015, 1,031, 1,091 |
+
+`headline` ran with `--rows 3000000 --proxies 1 --connections 4 --search-rate 1000 --write-rate 3000 --query-cores 2 --seed 3080340053 --baseline 25s --until finalized`. Each pair of clusters
+ran at about the same time, with the first rules for loads and free memory. No search failed or was wrong. These are CPU µs per search on query nodes:
+
+| Stage | Verified reads | Resident | Mean change |
+| --- | --- | --- | --- |
+| Baseline | 1,984, 1,854, 2,052 | 1,667, 1,827, 1,840 | -185 |
+| Restart | 2,697, 2,966, 3,120 | 2,771, 3,206, 3,389 | **+194** |
+| First 10 s of the conversion | 2,289, 2,257, 2,369 | 2,072, 2,028, 2,300 | -172 |
+| Worst window, ms (p99 of the host's echo) | 103 (12), 24 (5), 19 (5) | 308 (97), 40 (19), 10 (1) | Follows the echo |
+
+**The restart costs more at this rate.** All twelve nodes copy their data within 8 s, and only 8,000 searches share that cost. `BenchmarkFile` copies about 2 GB/s, so a node with 1 GB has
+recovered its 0.5 s after about 16,000 calls: 3.6 s at the full rate of `headline`, by computation. Until then it verifies its reads as before.
+
+Opening a file computed its checksum twice, once by blocks and once whole. With only the blocks, `BenchmarkFile/reopen` went from 1,742, 1,816 and 1,769 MB/s to 2,036, 1,926 and 2,342.
+Prefetching 4 KiB ahead and `MADV_POPULATE_READ` added nothing to that (2,062, 1,835, 2,207), and were removed.

@@ -292,10 +292,10 @@ func (l *loader) loadSegment(ctx context.Context, metadata *seguepb.Segment) (re
 	if err != nil {
 		return result, err
 	}
+	l.copySearchedRanges(ctx, result.openSegment)
 	if err := l.config.Indexer.IndexTable(ctx, &result.Table); err != nil {
 		return result, err
 	}
-	l.inheritUses(result.openSegment)
 	l.advisePaging(ctx, result)
 	result.deleteRowsOutside(l.config.Shard.GetRange())
 	return result, nil

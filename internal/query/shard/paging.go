@@ -9,7 +9,6 @@ import (
 	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/search/filter"
-	"github.com/segue-db/segue/internal/storage/filecache"
 )
 
 // MinHugeHeapRows is the row count from which the memory that huge pages add to the heap is negligible.
@@ -28,16 +27,10 @@ func requestHugePages(ctx context.Context, data []byte) {
 	}
 }
 
-// makeResident returns false if one of ranges is not in use or does not fit.
-func makeResident(ctx context.Context, ranges []*filecache.Range) bool {
-	return !slices.ContainsFunc(ranges, func(r *filecache.Range) bool { return !r.MakeResident(ctx) })
-}
-
-// advisePaging tells the kernel how searches read a new segment. What they read for each candidate becomes resident if
-// possible, which costs less than huge pages for the file. The other ranges follow in the background.
+// advisePaging tells the kernel how searches read the parts of a new segment that are not resident.
 func (l *loader) advisePaging(ctx context.Context, segment liveSegment) {
 	for _, reference := range segment.metadata.GetIndexes() {
-		if !makeResident(ctx, segment.ranges[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())].index) {
+		if !areResident(segment.ranges[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())].index) {
 			requestHugePages(ctx, l.next.files.getData(reference.GetFile()))
 		}
 	}
@@ -45,7 +38,7 @@ func (l *loader) advisePaging(ctx context.Context, segment liveSegment) {
 	for columnIndex, source := range segment.Vectors {
 		hasRefiner := source.Index != nil && source.Index.HasRefiner()
 		isRarelyRead = isRarelyRead || hasRefiner
-		if len(source.Vectors.Pages) == 0 || !hasRefiner && makeResident(ctx, segment.ranges[columnIndex].values) {
+		if !segment.needsVerification(columnIndex) {
 			continue
 		}
 		for _, page := range source.Vectors.Pages {

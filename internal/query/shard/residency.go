@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -30,11 +31,7 @@ func areResident(ranges []*filecache.Range) bool {
 	return !slices.ContainsFunc(ranges, func(r *filecache.Range) bool { return !r.IsResident() })
 }
 
-func (c columnRanges) markUsed(useTime time.Time) {
-	for _, r := range slices.Concat(c.values, c.index) {
-		r.MarkUsed(useTime)
-	}
-}
+func (c columnRanges) listRanges() []*filecache.Range { return slices.Concat(c.index, c.values) }
 
 // findValueRanges returns the ranges of a column in files.
 func (s *openSegment) findValueRanges(files []*filecache.File, columnIndex int) []*filecache.Range {
@@ -52,8 +49,9 @@ func (s *openSegment) findValueRanges(files []*filecache.File, columnIndex int) 
 	return filecache.FindRanges(files, priority, parts...)
 }
 
-// inheritUses marks each column of a new segment as used when the same column of the replica's segments was.
-func (l *loader) inheritUses(added *openSegment) {
+// copySearchedRanges makes a column of a new segment resident if searches use that column of the replica's segments.
+// One segment that is not resident would make each search record its reads of all others.
+func (l *loader) copySearchedRanges(ctx context.Context, added *openSegment) {
 	if l.start == nil {
 		return
 	}
@@ -66,7 +64,10 @@ func (l *loader) inheritUses(added *openSegment) {
 				}
 			}
 		}
-		ranges.markUsed(useTime)
+		for _, r := range ranges.listRanges() {
+			r.MarkUsed(useTime)
+			r.MakeResident(ctx)
+		}
 	}
 }
 
@@ -83,11 +84,13 @@ func (v *View) FindResidentColumns(searched filter.ColumnSet) filter.ColumnSet {
 	result, now := &residentColumns{version, searched, ^filter.ColumnSet(0)}, time.Now()
 	for _, segment := range v.segments {
 		for columnIndex, ranges := range segment.ranges {
-			if searched&filter.GetColumnSet(columnIndex) != 0 {
-				ranges.markUsed(now)
-			}
-			if !areResident(ranges.values) || !areResident(ranges.index) {
-				result.resident &^= filter.GetColumnSet(columnIndex)
+			for _, r := range ranges.listRanges() {
+				if searched&filter.GetColumnSet(columnIndex) != 0 {
+					r.MarkUsed(now)
+				}
+				if !r.IsResident() {
+					result.resident &^= filter.GetColumnSet(columnIndex)
+				}
 			}
 		}
 	}

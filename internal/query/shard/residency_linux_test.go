@@ -59,11 +59,8 @@ func TestSearchedColumnsBecomeResidentAndStaySoInNewSegments(t *testing.T) {
 		f.writeChunk(testWrite{record.Insert, makeKeyRange(6000, 7000)})
 		initialBytes := residency.GetResidentBytes()
 		f.loadRecords(f.replica, f.flushLog(f.getEndSequence()))
-		require.Greater(t, residency.GetResidentBytes(), initialBytes, "the load copies the index")
-		next := acquireView(t, f.replica)
-		require.Zero(t, next.FindResidentColumns(0)&filter.GetColumnSet(0))
-		residency.Update(t.Context())
-		require.Equal(t, searched, next.FindResidentColumns(0)&compared)
+		require.Greater(t, residency.GetResidentBytes(), initialBytes)
+		require.Equal(t, searched, acquireView(t, f.replica).FindResidentColumns(0)&compared)
 	}
 }
 
