@@ -39,6 +39,31 @@ The lowest result was 0.959, for means of 8 rows among 200,000 x 768 under the i
 **The cost is in small collections.** A million ordinary rows scan 46% more codes than before and 3.3 times those of a3fa6a5, although the median search is unchanged at 9,000. `capacity` has that shape.
 Their curve is about as steep as that of the 384-d topics, so part 2 cannot be limited to steep curves.
 
+## On a cluster
+
+`bench --scenario headline --warmup 5s --baseline 20s --until finalized --tail 30s` on a 32-core AMD EPYC without AVX-512, one run per row. No run had a failed search or a violation.
+The new build also has resident files, ordered codes and [faster audits](recall-audits.md#audits-under-overload), so these are not this change's own gains.
+Before all four, two runs with other seeds had 2,100 to 3,000 µs on the query nodes, and one failed 27,559 searches. Triples are the baseline, the restart and the conversion.
+
+| Seed | Build | Stolen cores | Query node µs per search | Proxy µs | Worst window, ms | Recall |
+| --- | --- | --- | --- | --- | --- | --- |
+| 771300 | a3fa6a5 | 4.1 | 1,563, 1,680, 1,479 | 381, 475, 364 | 4,377 | 0.970, 0.980, 0.978 |
+| 771300 | New | 1.5 | 1,359, 1,649, 1,471 | 388, 419, 389 | 167 | 0.976, 0.984, 0.981 |
+| 771301 | a3fa6a5 | 0.02 | 1,218, 1,371, 1,312 | 334, 313, 329 | 25 | 0.975, 0.977, 0.973 |
+| 771301 | New | 0.04 | 1,362, 1,637, 1,390 | 405, 407, 386 | 61 | 0.968, 0.974, 0.980 |
+
+Only the second pair had a quiet host, and in it the new build is still the slower one. Its recall of 0.98 in the conversion suggests that audits had raised an effort to 6; we did not trace that.
+
+One profile of unfiltered searches in `test/searchbench`, with AVX2 on generation 2 and a busy host, shows what remains of about 800 µs. None of these parts was reduced.
+
+| Part | Share |
+| --- | --- |
+| Scan kernel, at 5 ns per code | 47% |
+| Reranking 390 candidates | 24% |
+| Sorting the evidence, the test of dependence and the stopping rule | 11% |
+| Planning | 5% |
+| Exact distances of the finalists | 4% |
+
 ## What failed
 
 | Attempt | Result |
