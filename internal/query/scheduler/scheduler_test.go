@@ -216,6 +216,7 @@ func TestSuspendedTimeIsThatOfTheOtherTasks(t *testing.T) {
 			submitTask(node, &Task{}, otherCost, func(bool) {})
 			node.StartWorkers()
 			time.Sleep(time.Second)
+			synctest.Wait()
 			assert.Equal(t, otherCost, task.GetSuspendedTime())
 		}
 	})
