@@ -1,6 +1,7 @@
 package milvusapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -116,14 +117,15 @@ func (*revocationBackend) Write(context.Context, *WriteRequest) (WriteResult, er
 	return WriteResult{}, nil
 }
 
-func (b *revocationBackend) FindWrite(_ context.Context, request *WriteRequest, formerName string) (WriteResult, error) {
+func (b *revocationBackend) FindWrite(
+	ctx context.Context, request *WriteRequest, formerName string,
+) (WriteResult, error) {
 	if formerName == "" {
 		return WriteResult{}, ErrWriteNotFound
 	}
-	if b.lookupCount.Add(1); !request.AreTokensRevoked {
-		b.revocationCount.Add(1)
-	}
-	return WriteResult{}, ErrWriteNotFound
+	b.lookupCount.Add(1)
+	err := request.Revocation.RevokeOnce(ctx, func() error { b.revocationCount.Add(1); return nil })
+	return WriteResult{}, cmp.Or(err, ErrWriteNotFound)
 }
 
 func TestRenewedConnectionRevokesTheTokensOfAFormerTargetOnce(t *testing.T) {

@@ -16,9 +16,8 @@ type connectionHistory struct {
 	mutex sync.Mutex
 	// refusedHashes has the content hashes for which this connection has had ErrEqualWrite.
 	refusedHashes map[uint64]bool
-	// revokedCollectionIDs has the collections whose tokens a write of this connection has revoked. No attempt of a
-	// connection that had broken by then can be logged later.
-	revokedCollectionIDs map[uint64]bool
+	// revocations is keyed by collection ID.
+	revocations map[uint64]*TokenRevocation
 
 	// nodeCallKey is that of the latest write of the Node SDK. The next fields describe the writes that share it.
 	nodeCallKey string
@@ -41,28 +40,27 @@ func (h *connectionHistory) hasRefusedHash(hash uint64) bool {
 func (h *connectionHistory) recordRefusal(hash uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.refusedHashes = addHistoryKey(h.refusedHashes, hash)
+	h.refusedHashes = addHistoryEntry(h.refusedHashes, hash, true)
 }
 
-func (h *connectionHistory) hasRevokedTokens(collection *Collection) bool {
+func (h *connectionHistory) getRevocation(collection *Collection) *TokenRevocation {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.revokedCollectionIDs[collection.GetCollection().GetId()]
-}
-
-func (h *connectionHistory) recordRevocation(collection *Collection) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.revokedCollectionIDs = addHistoryKey(h.revokedCollectionIDs, collection.GetCollection().GetId())
-}
-
-// addHistoryKey returns set with key. It replaces a full set, since a missing key only causes a lookup.
-func addHistoryKey[Key comparable](set map[Key]bool, key Key) map[Key]bool {
-	if set == nil || len(set) >= maxHistorySetSize {
-		set = map[Key]bool{}
+	id := collection.GetCollection().GetId()
+	if h.revocations[id] == nil {
+		h.revocations = addHistoryEntry(h.revocations, id, NewTokenRevocation())
 	}
-	set[key] = true
-	return set
+	return h.revocations[id]
+}
+
+// addHistoryEntry returns entries with key. It replaces a full map, since a missing key only causes a lookup or a
+// revocation.
+func addHistoryEntry[Key comparable, Value any](entries map[Key]Value, key Key, value Value) map[Key]Value {
+	if entries == nil || len(entries) >= maxHistorySetSize {
+		entries = map[Key]Value{}
+	}
+	entries[key] = value
+	return entries
 }
 
 // recordNodeWrite reports whether a write is a new call although an earlier one had its ID. That is so if the earlier

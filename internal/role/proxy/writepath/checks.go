@@ -82,16 +82,34 @@ func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
 		return nil
 	}
 	logs := listLogs(o.request.Collection)
-	if o.request.AreTokensRevoked {
-		// An equal write has the same logs, unless its keys are automatic.
-		if o.isBlindAppendNext() {
-			logs = slices.DeleteFunc(logs, func(log uint32) bool { return o.findPart(log) == nil })
+	if !o.request.Revocation.IsDone() {
+		if err := o.request.Revocation.RevokeOnce(ctx, func() error { return o.revokeTokens(ctx, logs) }); err != nil {
+			return err
 		}
-		logs = o.listPossibleMatches(ctx, logs, o.request.ExcludedContentHashes...)
+	} else if o.isBlindAppendNext() {
+		// An equal write has the same logs, unless its keys are automatic.
+		logs = slices.DeleteFunc(logs, func(log uint32) bool { return o.findPart(log) == nil })
 	}
+	logs = o.listPossibleMatches(ctx, logs, o.request.ExcludedContentHashes...)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, log := range logs {
-		group.Go(func() error { return o.checkLogForExcludedContent(ctx, log) })
+		group.Go(func() error {
+			return o.findExcludedContent(ctx, wal.Request{Log: log, CollectionID: o.template.CollectionID})
+		})
+	}
+	return group.Wait()
+}
+
+// revokeTokens keeps an earlier blind attempt that is in transit from being logged after a lookup.
+func (o *writeOperation) revokeTokens(ctx context.Context, logs []uint32) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, log := range logs {
+		group.Go(func() error {
+			return o.logs.AcquireToken(ctx, &wal.Request{
+				Log: log, CollectionID: o.template.CollectionID,
+				DependsOnRead: true, RevokesTokens: true, IsLookup: true,
+			})
+		})
 	}
 	return group.Wait()
 }
@@ -134,20 +152,7 @@ func (o *writeOperation) listPossibleMatches(
 	return slices.Compact(remainingLogs)
 }
 
-func (o *writeOperation) checkLogForExcludedContent(ctx context.Context, log uint32) error {
-	// The revocation keeps an earlier blind attempt that is in transit from being logged after the lookup.
-	revokesTokens := !o.request.AreTokensRevoked
-	lookup := wal.Request{
-		Log: log, CollectionID: o.template.CollectionID, DependsOnRead: revokesTokens, RevokesTokens: revokesTokens,
-		IsLookup: true,
-	}
-	if err := o.logs.AcquireToken(ctx, &lookup); err != nil {
-		return err
-	}
-	return o.findExcludedContent(ctx, lookup)
-}
-
-// findExcludedContent is checkExcludedContent for the log of lookup, which has a token.
+// findExcludedContent is checkExcludedContent for the log of lookup.
 func (o *writeOperation) findExcludedContent(ctx context.Context, lookup wal.Request) error {
 	lookup.NeedsDeliveryNotice = o.request.NeedsDeliveryNotice
 	for _, hash := range o.request.ExcludedContentHashes {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -120,11 +122,13 @@ func TestKeyedDeleteFindsAFirstAttemptThatIsLoggedDuringItsRead(t *testing.T) {
 
 func TestEqualWriteIsFoundWithoutARevocation(t *testing.T) {
 	f := startLogFixture(t)
-	w := f.addWriter()
+	w, revocation := f.addWriter(), milvusapi.NewTokenRevocation()
+	require.NoError(t, revocation.RevokeOnce(t.Context(), func() error { return nil }))
 	upsertRow := func(value float32, contentHash uint64) error {
 		_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
 			Collection: f.Collection, Mutation: record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(value, 7)},
-			ContentHash: contentHash, ExcludedContentHashes: []uint64{contentHash - 1, contentHash}, AreTokensRevoked: true,
+			ContentHash: contentHash, ExcludedContentHashes: []uint64{contentHash - 1, contentHash},
+			Revocation: revocation,
 		})
 		return err
 	}
@@ -156,4 +160,68 @@ func TestFindWriteRequiresEveryPartAndWritesNothing(t *testing.T) {
 	assert.EqualValues(t, 7, result.FirstAutomaticID)
 	_, err = w.FindWrite(t.Context(), makeRequest(7, 1, 2, 3, 4, 5, 6, 7, 8, 9), "live")
 	assert.ErrorIs(t, err, milvusapi.ErrOutcomeUnknown, "one of two logs has the ID")
+}
+
+// revocationLogs counts the revocations of tokens, each of which takes 100 ms. The first failureCount of them fail.
+type revocationLogs struct {
+	LogAppender
+	failureCount                 int64
+	startedCount, succeededCount atomic.Int64
+	earlyLookupCount             atomic.Int64
+}
+
+func (l *revocationLogs) AcquireToken(ctx context.Context, request *wal.Request) error {
+	if !request.RevokesTokens {
+		return l.LogAppender.AcquireToken(ctx, request)
+	}
+	mustFail := l.startedCount.Add(1) <= l.failureCount
+	if time.Sleep(100 * time.Millisecond); mustFail {
+		return wal.ErrNoOwner
+	}
+	defer l.succeededCount.Add(1)
+	return l.LogAppender.AcquireToken(ctx, request)
+}
+
+func (l *revocationLogs) RuleOutRequests(ctx context.Context, lookups []*wal.Request, precedesBatch bool) []bool {
+	if l.succeededCount.Load() < 2 {
+		l.earlyLookupCount.Add(1)
+	}
+	return l.LogAppender.RuleOutRequests(ctx, lookups, precedesBatch)
+}
+
+func TestConcurrentWritesOfAConnectionShareOneRevocation(t *testing.T) {
+	const writeCount, logCount = 20, 2
+	for name, test := range map[string]struct {
+		revocation                                  *milvusapi.TokenRevocation
+		failureCount, expectedCount, expectedErrors int64
+	}{
+		"shared":              {milvusapi.NewTokenRevocation(), 0, logCount, 0},
+		"the first one fails": {milvusapi.NewTokenRevocation(), logCount, 2 * logCount, 1},
+		"marked resends":      {nil, 0, writeCount * logCount, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startLogFixture(t)
+			logs := &revocationLogs{LogAppender: f.AddClient(), failureCount: test.failureCount}
+			w := newTestWriter(logs, 2)
+			var writes sync.WaitGroup
+			var errorCount atomic.Int64
+			for key := int64(1); key <= writeCount; key++ {
+				writes.Go(func() {
+					_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
+						Collection: f.Collection, Revocation: test.revocation,
+						Mutation:    record.Mutation{Operation: record.Insert, Rows: writetest.MakeRows(1, key)},
+						ContentHash: uint64(key), ExcludedContentHashes: []uint64{uint64(key)},
+					})
+					if err != nil {
+						errorCount.Add(1)
+						assert.ErrorIs(t, err, milvusapi.ErrUnavailable)
+					}
+				})
+			}
+			writes.Wait()
+			assert.Equal(t, test.expectedErrors, errorCount.Load())
+			assert.Equal(t, test.expectedCount, logs.startedCount.Load())
+			assert.Zero(t, logs.earlyLookupCount.Load(), "lookups before the revocation of both logs")
+		})
+	}
 }
