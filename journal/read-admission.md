@@ -81,7 +81,7 @@ The generator has one scheduler group's share of a saturated host, needs two or 
 
 The second and third new runs above still stalled, and a quarter of the second's written rows failed. Both stalls began when the last old data node handed over its logs. In the third, writes took 4 to 6.5 s for five seconds,
 in three of which the echo took under 40 ms, so the generator was not the cause. The log owners used 0.03 to 0.3 cores and the store 0.03 to 0.2, about their share at nice 3 on that host. These two runs also were the first with the lookup of
-each unkeyed write ([BUG-111](bug-111-unkeyed-resends.md)), which waits for the request IDs after a takeover. The next experiment is the same run with log owners and the store at nice 0, and one without that lookup.
+each unkeyed write ([BUG-111](bug-111-unkeyed-resends.md)), which waits for the request IDs after a takeover. That lookup had [two causes of stalls](write-stalls.md), which reproduce without search load.
 
 Raising the nice value of all servers by 9 kept the echo's worst window at 0.3 s in an overload. But other work on the host then starved the servers, and writes stalled for 9.7 s. That was one run, and it is not kept.
 

@@ -1723,6 +1723,59 @@ func (x *GetRequestIDsResponse) GetArchive() []byte {
 	return nil
 }
 
+type RequestIDPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stream has the ID of every request at or after this sequence. It is equal in all parts.
+	StartSequence uint64                 `protobuf:"varint,1,opt,name=start_sequence,json=startSequence,proto3" json:"start_sequence,omitempty"`
+	Chunks        []*RequestIDPart_Chunk `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestIDPart) Reset() {
+	*x = RequestIDPart{}
+	mi := &file_seguepb_log_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestIDPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestIDPart) ProtoMessage() {}
+
+func (x *RequestIDPart) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestIDPart.ProtoReflect.Descriptor instead.
+func (*RequestIDPart) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RequestIDPart) GetStartSequence() uint64 {
+	if x != nil {
+		return x.StartSequence
+	}
+	return 0
+}
+
+func (x *RequestIDPart) GetChunks() []*RequestIDPart_Chunk {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
 type RepairLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Log           uint32                 `protobuf:"varint,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -1733,7 +1786,7 @@ type RepairLogRequest struct {
 
 func (x *RepairLogRequest) Reset() {
 	*x = RepairLogRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[23]
+	mi := &file_seguepb_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1798,7 @@ func (x *RepairLogRequest) String() string {
 func (*RepairLogRequest) ProtoMessage() {}
 
 func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[23]
+	mi := &file_seguepb_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1811,7 @@ func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLogRequest.ProtoReflect.Descriptor instead.
 func (*RepairLogRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RepairLogRequest) GetLog() uint32 {
@@ -1784,7 +1837,7 @@ type RepairLogResponse struct {
 
 func (x *RepairLogResponse) Reset() {
 	*x = RepairLogResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[24]
+	mi := &file_seguepb_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1849,7 @@ func (x *RepairLogResponse) String() string {
 func (*RepairLogResponse) ProtoMessage() {}
 
 func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[24]
+	mi := &file_seguepb_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,12 +1862,74 @@ func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLogResponse.ProtoReflect.Descriptor instead.
 func (*RepairLogResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepairLogResponse) GetDamages() []*Damage {
 	if x != nil {
 		return x.Damages
+	}
+	return nil
+}
+
+type RequestIDPart_Chunk struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The time since an owner wrote the chunk, or loaded it from the bucket.
+	AgeMs uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// 16 bytes for each ID.
+	RequestIds    []byte `protobuf:"bytes,3,opt,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestIDPart_Chunk) Reset() {
+	*x = RequestIDPart_Chunk{}
+	mi := &file_seguepb_log_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestIDPart_Chunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestIDPart_Chunk) ProtoMessage() {}
+
+func (x *RequestIDPart_Chunk) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_log_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestIDPart_Chunk.ProtoReflect.Descriptor instead.
+func (*RequestIDPart_Chunk) Descriptor() ([]byte, []int) {
+	return file_seguepb_log_proto_rawDescGZIP(), []int{23, 0}
+}
+
+func (x *RequestIDPart_Chunk) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RequestIDPart_Chunk) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *RequestIDPart_Chunk) GetRequestIds() []byte {
+	if x != nil {
+		return x.RequestIds
 	}
 	return nil
 }
@@ -1950,7 +2065,15 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\x12!\n" +
 	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"1\n" +
 	"\x15GetRequestIDsResponse\x12\x18\n" +
-	"\aarchive\x18\x01 \x01(\fR\aarchive\":\n" +
+	"\aarchive\x18\x01 \x01(\fR\aarchive\"\xc7\x01\n" +
+	"\rRequestIDPart\x12%\n" +
+	"\x0estart_sequence\x18\x01 \x01(\x04R\rstartSequence\x122\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x1a.segue.RequestIDPart.ChunkR\x06chunks\x1a[\n" +
+	"\x05Chunk\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
+	"\vrequest_ids\x18\x03 \x01(\fR\n" +
+	"requestIds\":\n" +
 	"\x10RepairLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x14\n" +
 	"\x05apply\x18\x02 \x01(\bR\x05apply\"<\n" +
@@ -1965,7 +2088,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"$APPEND_OUTCOME_SEEN_SEQUENCE_EXPIRED\x10\x05\x12\x1a\n" +
 	"\x16APPEND_OUTCOME_INVALID\x10\x06\x12\x1b\n" +
 	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12#\n" +
-	"\x1fAPPEND_OUTCOME_REQUEST_IDS_LOST\x10\t\"\x04\b\b\x10\b2\xd9\x06\n" +
+	"\x1fAPPEND_OUTCOME_REQUEST_IDS_LOST\x10\t\"\x04\b\b\x10\b2\xa5\a\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x12F\n" +
@@ -1979,7 +2102,8 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"RunBarrier\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x124\n" +
 	"\x10RefreshDirectory\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x122\n" +
 	"\x0eWaitForRelease\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x12=\n" +
-	"\x0eFinishHandover\x12\x1c.segue.FinishHandoverRequest\x1a\r.segue.LogEnd\x12.\n" +
+	"\x0eFinishHandover\x12\x1c.segue.FinishHandoverRequest\x1a\r.segue.LogEnd\x12J\n" +
+	"\x12TransferRequestIDs\x12\x1c.segue.FinishHandoverRequest\x1a\x14.segue.RequestIDPart0\x01\x12.\n" +
 	"\fReportDamage\x12\x0f.segue.LogRange\x1a\r.segue.LogEnd\x12>\n" +
 	"\tRepairLog\x12\x17.segue.RepairLogRequest\x1a\x18.segue.RepairLogResponse\x12>\n" +
 	"\rGetRequestIDs\x12\x0f.segue.LogRange\x1a\x1c.segue.GetRequestIDsResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
@@ -1997,7 +2121,7 @@ func file_seguepb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_seguepb_log_proto_goTypes = []any{
 	(AppendOutcome)(0),            // 0: segue.AppendOutcome
 	(*LogRequest)(nil),            // 1: segue.LogRequest
@@ -2023,19 +2147,21 @@ var file_seguepb_log_proto_goTypes = []any{
 	(*LogReport)(nil),             // 21: segue.LogReport
 	(*LogRange)(nil),              // 22: segue.LogRange
 	(*GetRequestIDsResponse)(nil), // 23: segue.GetRequestIDsResponse
-	(*RepairLogRequest)(nil),      // 24: segue.RepairLogRequest
-	(*RepairLogResponse)(nil),     // 25: segue.RepairLogResponse
-	(*RecordHeader)(nil),          // 26: segue.RecordHeader
-	(*Directory)(nil),             // 27: segue.Directory
-	(*HashRange)(nil),             // 28: segue.HashRange
-	(*Damage)(nil),                // 29: segue.Damage
+	(*RequestIDPart)(nil),         // 24: segue.RequestIDPart
+	(*RepairLogRequest)(nil),      // 25: segue.RepairLogRequest
+	(*RepairLogResponse)(nil),     // 26: segue.RepairLogResponse
+	(*RequestIDPart_Chunk)(nil),   // 27: segue.RequestIDPart.Chunk
+	(*RecordHeader)(nil),          // 28: segue.RecordHeader
+	(*Directory)(nil),             // 29: segue.Directory
+	(*HashRange)(nil),             // 30: segue.HashRange
+	(*Damage)(nil),                // 31: segue.Damage
 }
 var file_seguepb_log_proto_depIdxs = []int32{
-	26, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
-	27, // 1: segue.LogEnd.directory:type_name -> segue.Directory
-	26, // 2: segue.ReadIndexesRequest.known_directory:type_name -> segue.RecordHeader
-	27, // 3: segue.ReadIndexes.directory:type_name -> segue.Directory
-	28, // 4: segue.LogRecord.range:type_name -> segue.HashRange
+	28, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
+	29, // 1: segue.LogEnd.directory:type_name -> segue.Directory
+	28, // 2: segue.ReadIndexesRequest.known_directory:type_name -> segue.RecordHeader
+	29, // 3: segue.ReadIndexes.directory:type_name -> segue.Directory
+	30, // 4: segue.LogRecord.range:type_name -> segue.HashRange
 	6,  // 5: segue.AppendRequest.records:type_name -> segue.LogRecord
 	7,  // 6: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
 	8,  // 7: segue.AppendIfRequest.token:type_name -> segue.AppendToken
@@ -2046,50 +2172,53 @@ var file_seguepb_log_proto_depIdxs = []int32{
 	13, // 12: segue.AppendBatchResponse.results:type_name -> segue.AppendResult
 	10, // 13: segue.AppendResult.response:type_name -> segue.AppendResponse
 	8,  // 14: segue.AppendStatus.token:type_name -> segue.AppendToken
-	28, // 15: segue.LogSelector.range:type_name -> segue.HashRange
+	30, // 15: segue.LogSelector.range:type_name -> segue.HashRange
 	15, // 16: segue.FollowRequest.selectors:type_name -> segue.LogSelector
 	15, // 17: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
 	6,  // 18: segue.LogBatch.records:type_name -> segue.LogRecord
 	20, // 19: segue.LogAssignment.shards:type_name -> segue.ShardLogState
-	28, // 20: segue.ShardLogState.range:type_name -> segue.HashRange
+	30, // 20: segue.ShardLogState.range:type_name -> segue.HashRange
 	20, // 21: segue.LogReport.shards:type_name -> segue.ShardLogState
-	29, // 22: segue.LogReport.damages:type_name -> segue.Damage
-	29, // 23: segue.RepairLogResponse.damages:type_name -> segue.Damage
-	7,  // 24: segue.Log.Append:input_type -> segue.AppendRequest
-	9,  // 25: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
-	11, // 26: segue.Log.AppendBatch:input_type -> segue.AppendBatchRequest
-	1,  // 27: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
-	1,  // 28: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
-	1,  // 29: segue.Log.GetReadIndex:input_type -> segue.LogRequest
-	16, // 30: segue.Log.Follow:input_type -> segue.FollowRequest
-	17, // 31: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
-	1,  // 32: segue.Log.RunBarrier:input_type -> segue.LogRequest
-	1,  // 33: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
-	1,  // 34: segue.Log.WaitForRelease:input_type -> segue.LogRequest
-	2,  // 35: segue.Log.FinishHandover:input_type -> segue.FinishHandoverRequest
-	22, // 36: segue.Log.ReportDamage:input_type -> segue.LogRange
-	24, // 37: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
-	22, // 38: segue.Log.GetRequestIDs:input_type -> segue.LogRange
-	10, // 39: segue.Log.Append:output_type -> segue.AppendResponse
-	10, // 40: segue.Log.AppendIf:output_type -> segue.AppendResponse
-	12, // 41: segue.Log.AppendBatch:output_type -> segue.AppendBatchResponse
-	14, // 42: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
-	14, // 43: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
-	3,  // 44: segue.Log.GetReadIndex:output_type -> segue.LogEnd
-	18, // 45: segue.Log.Follow:output_type -> segue.LogBatch
-	18, // 46: segue.Log.ReadTail:output_type -> segue.LogBatch
-	3,  // 47: segue.Log.RunBarrier:output_type -> segue.LogEnd
-	3,  // 48: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
-	3,  // 49: segue.Log.WaitForRelease:output_type -> segue.LogEnd
-	3,  // 50: segue.Log.FinishHandover:output_type -> segue.LogEnd
-	3,  // 51: segue.Log.ReportDamage:output_type -> segue.LogEnd
-	25, // 52: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
-	23, // 53: segue.Log.GetRequestIDs:output_type -> segue.GetRequestIDsResponse
-	39, // [39:54] is the sub-list for method output_type
-	24, // [24:39] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	31, // 22: segue.LogReport.damages:type_name -> segue.Damage
+	27, // 23: segue.RequestIDPart.chunks:type_name -> segue.RequestIDPart.Chunk
+	31, // 24: segue.RepairLogResponse.damages:type_name -> segue.Damage
+	7,  // 25: segue.Log.Append:input_type -> segue.AppendRequest
+	9,  // 26: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
+	11, // 27: segue.Log.AppendBatch:input_type -> segue.AppendBatchRequest
+	1,  // 28: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
+	1,  // 29: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
+	1,  // 30: segue.Log.GetReadIndex:input_type -> segue.LogRequest
+	16, // 31: segue.Log.Follow:input_type -> segue.FollowRequest
+	17, // 32: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
+	1,  // 33: segue.Log.RunBarrier:input_type -> segue.LogRequest
+	1,  // 34: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
+	1,  // 35: segue.Log.WaitForRelease:input_type -> segue.LogRequest
+	2,  // 36: segue.Log.FinishHandover:input_type -> segue.FinishHandoverRequest
+	2,  // 37: segue.Log.TransferRequestIDs:input_type -> segue.FinishHandoverRequest
+	22, // 38: segue.Log.ReportDamage:input_type -> segue.LogRange
+	25, // 39: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
+	22, // 40: segue.Log.GetRequestIDs:input_type -> segue.LogRange
+	10, // 41: segue.Log.Append:output_type -> segue.AppendResponse
+	10, // 42: segue.Log.AppendIf:output_type -> segue.AppendResponse
+	12, // 43: segue.Log.AppendBatch:output_type -> segue.AppendBatchResponse
+	14, // 44: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
+	14, // 45: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
+	3,  // 46: segue.Log.GetReadIndex:output_type -> segue.LogEnd
+	18, // 47: segue.Log.Follow:output_type -> segue.LogBatch
+	18, // 48: segue.Log.ReadTail:output_type -> segue.LogBatch
+	3,  // 49: segue.Log.RunBarrier:output_type -> segue.LogEnd
+	3,  // 50: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
+	3,  // 51: segue.Log.WaitForRelease:output_type -> segue.LogEnd
+	3,  // 52: segue.Log.FinishHandover:output_type -> segue.LogEnd
+	24, // 53: segue.Log.TransferRequestIDs:output_type -> segue.RequestIDPart
+	3,  // 54: segue.Log.ReportDamage:output_type -> segue.LogEnd
+	26, // 55: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
+	23, // 56: segue.Log.GetRequestIDs:output_type -> segue.GetRequestIDsResponse
+	41, // [41:57] is the sub-list for method output_type
+	25, // [25:41] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_log_proto_init() }
@@ -2106,7 +2235,7 @@ func file_seguepb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_log_proto_rawDesc), len(file_seguepb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

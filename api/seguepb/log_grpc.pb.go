@@ -19,21 +19,22 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Log_Append_FullMethodName           = "/segue.Log/Append"
-	Log_AppendIf_FullMethodName         = "/segue.Log/AppendIf"
-	Log_AppendBatch_FullMethodName      = "/segue.Log/AppendBatch"
-	Log_GetAppendStatus_FullMethodName  = "/segue.Log/GetAppendStatus"
-	Log_SyncAppendStatus_FullMethodName = "/segue.Log/SyncAppendStatus"
-	Log_GetReadIndex_FullMethodName     = "/segue.Log/GetReadIndex"
-	Log_Follow_FullMethodName           = "/segue.Log/Follow"
-	Log_ReadTail_FullMethodName         = "/segue.Log/ReadTail"
-	Log_RunBarrier_FullMethodName       = "/segue.Log/RunBarrier"
-	Log_RefreshDirectory_FullMethodName = "/segue.Log/RefreshDirectory"
-	Log_WaitForRelease_FullMethodName   = "/segue.Log/WaitForRelease"
-	Log_FinishHandover_FullMethodName   = "/segue.Log/FinishHandover"
-	Log_ReportDamage_FullMethodName     = "/segue.Log/ReportDamage"
-	Log_RepairLog_FullMethodName        = "/segue.Log/RepairLog"
-	Log_GetRequestIDs_FullMethodName    = "/segue.Log/GetRequestIDs"
+	Log_Append_FullMethodName             = "/segue.Log/Append"
+	Log_AppendIf_FullMethodName           = "/segue.Log/AppendIf"
+	Log_AppendBatch_FullMethodName        = "/segue.Log/AppendBatch"
+	Log_GetAppendStatus_FullMethodName    = "/segue.Log/GetAppendStatus"
+	Log_SyncAppendStatus_FullMethodName   = "/segue.Log/SyncAppendStatus"
+	Log_GetReadIndex_FullMethodName       = "/segue.Log/GetReadIndex"
+	Log_Follow_FullMethodName             = "/segue.Log/Follow"
+	Log_ReadTail_FullMethodName           = "/segue.Log/ReadTail"
+	Log_RunBarrier_FullMethodName         = "/segue.Log/RunBarrier"
+	Log_RefreshDirectory_FullMethodName   = "/segue.Log/RefreshDirectory"
+	Log_WaitForRelease_FullMethodName     = "/segue.Log/WaitForRelease"
+	Log_FinishHandover_FullMethodName     = "/segue.Log/FinishHandover"
+	Log_TransferRequestIDs_FullMethodName = "/segue.Log/TransferRequestIDs"
+	Log_ReportDamage_FullMethodName       = "/segue.Log/ReportDamage"
+	Log_RepairLog_FullMethodName          = "/segue.Log/RepairLog"
+	Log_GetRequestIDs_FullMethodName      = "/segue.Log/GetRequestIDs"
 )
 
 // LogClient is the client API for Log service.
@@ -67,6 +68,8 @@ type LogClient interface {
 	WaitForRelease(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogEnd, error)
 	// Returns when a term that has offered a handover has stopped stating the end.
 	FinishHandover(ctx context.Context, in *FinishHandoverRequest, opts ...grpc.CallOption) (*LogEnd, error)
+	// Returns the deduplication table of a term that has offered a handover. Only a stream that ends with OK is complete.
+	TransferRequestIDs(ctx context.Context, in *FinishHandoverRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RequestIDPart], error)
 	// Asks the owner to audit chunks that the caller could not read from the bucket, and returns at once.
 	ReportDamage(ctx context.Context, in *LogRange, opts ...grpc.CallOption) (*LogEnd, error)
 	// Reads every unflushed chunk, and replaces the missing and damaged ones if the request says so.
@@ -221,6 +224,25 @@ func (c *logClient) FinishHandover(ctx context.Context, in *FinishHandoverReques
 	return out, nil
 }
 
+func (c *logClient) TransferRequestIDs(ctx context.Context, in *FinishHandoverRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RequestIDPart], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[2], Log_TransferRequestIDs_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[FinishHandoverRequest, RequestIDPart]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Log_TransferRequestIDsClient = grpc.ServerStreamingClient[RequestIDPart]
+
 func (c *logClient) ReportDamage(ctx context.Context, in *LogRange, opts ...grpc.CallOption) (*LogEnd, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LogEnd)
@@ -282,6 +304,8 @@ type LogServer interface {
 	WaitForRelease(context.Context, *LogRequest) (*LogEnd, error)
 	// Returns when a term that has offered a handover has stopped stating the end.
 	FinishHandover(context.Context, *FinishHandoverRequest) (*LogEnd, error)
+	// Returns the deduplication table of a term that has offered a handover. Only a stream that ends with OK is complete.
+	TransferRequestIDs(*FinishHandoverRequest, grpc.ServerStreamingServer[RequestIDPart]) error
 	// Asks the owner to audit chunks that the caller could not read from the bucket, and returns at once.
 	ReportDamage(context.Context, *LogRange) (*LogEnd, error)
 	// Reads every unflushed chunk, and replaces the missing and damaged ones if the request says so.
@@ -333,6 +357,9 @@ func (UnimplementedLogServer) WaitForRelease(context.Context, *LogRequest) (*Log
 }
 func (UnimplementedLogServer) FinishHandover(context.Context, *FinishHandoverRequest) (*LogEnd, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishHandover not implemented")
+}
+func (UnimplementedLogServer) TransferRequestIDs(*FinishHandoverRequest, grpc.ServerStreamingServer[RequestIDPart]) error {
+	return status.Error(codes.Unimplemented, "method TransferRequestIDs not implemented")
 }
 func (UnimplementedLogServer) ReportDamage(context.Context, *LogRange) (*LogEnd, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDamage not implemented")
@@ -566,6 +593,17 @@ func _Log_FinishHandover_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_TransferRequestIDs_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(FinishHandoverRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(LogServer).TransferRequestIDs(m, &grpc.GenericServerStream[FinishHandoverRequest, RequestIDPart]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Log_TransferRequestIDsServer = grpc.ServerStreamingServer[RequestIDPart]
+
 func _Log_ReportDamage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LogRange)
 	if err := dec(in); err != nil {
@@ -689,6 +727,11 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Follow",
 			Handler:       _Log_Follow_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "TransferRequestIDs",
+			Handler:       _Log_TransferRequestIDs_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -35,8 +34,10 @@ const (
 )
 
 // makeNoticeID swaps the halves of id, so the prefix of the result is random.
-func makeNoticeID(id chunk.RequestID) chunk.RequestID {
-	return chunk.RequestID(slices.Concat(id[RequestIDPrefixBytes:], id[:RequestIDPrefixBytes]))
+func makeNoticeID(id chunk.RequestID) (notice chunk.RequestID) {
+	copy(notice[:], id[RequestIDPrefixBytes:])
+	copy(notice[RequestIDPrefixBytes:], id[:RequestIDPrefixBytes])
+	return notice
 }
 
 func makeNotice(request *Request) *Request {

@@ -146,16 +146,22 @@ func (s *Server) WaitForRelease(ctx context.Context, request *seguepb.LogRequest
 
 // FinishHandover implements seguepb.LogServer.
 func (s *Server) FinishHandover(_ context.Context, request *seguepb.FinishHandoverRequest) (*seguepb.LogEnd, error) {
-	var term *term
-	if owned := s.getOwnership(request.GetLog()); owned != nil {
-		term = owned.term.Load()
-	}
-	if term == nil || term.nonce != request.GetTerm() || !syncutil.IsClosed(term.handover.offered) {
-		return nil, newUnavailableError(request.GetLog(), "the term has not offered a handover, or has ended")
+	term, err := s.findOfferingTerm(request)
+	if err != nil {
+		return nil, err
 	}
 	term.closeAdmission()
 	term.handover.markFinished()
 	return &seguepb.LogEnd{EndSequence: term.getEnd()}, nil
+}
+
+// findOfferingTerm returns the term that request names, if it has written its last data chunk.
+func (s *Server) findOfferingTerm(request *seguepb.FinishHandoverRequest) (*term, error) {
+	term := s.findTerm(request.GetLog())
+	if term == nil || term.nonce != request.GetTerm() || !syncutil.IsClosed(term.handover.offered) {
+		return nil, newUnavailableError(request.GetLog(), "the term has not offered a handover, or has ended")
+	}
+	return term, nil
 }
 
 // predecessor is what a successor has learnt from the previous owner.

@@ -42,15 +42,48 @@ func (t *term) waitForRequestIDs(ctx context.Context, request *seguepb.AppendReq
 	return syncutil.IsClosed(t.resendWindowLoaded)
 }
 
-// recoverRequestIDs loads what earlier terms have logged. An incomplete table would admit a resend as a new
-// request, so it ends early only with the term.
-func (t *term) recoverRequestIDs() {
+// recoverEarlierTerms fills the request table and the usage table. transferred yields the result of
+// receiveRequestTable.
+func (t *term) recoverEarlierTerms(previous predecessor, transferred <-chan *requestTable) {
+	startTime := time.Now()
+	var older *requestTable
+	// A chunk between the predecessor's end and the fence can have requests that its table lacks.
+	if previous.end == t.fenceSequence {
+		older = <-transferred
+	}
+	if older == nil {
+		t.recoverRequestIDs(startTime)
+		return
+	}
+	t.mutex.Lock()
+	t.requests.prependTable(older, t.fenceSequence)
+	t.mutex.Unlock()
+	if t.waitForFenceEnd() {
+		close(t.recovered)
+		close(t.resendWindowComplete)
+		t.markResendWindowLoaded("predecessor", startTime)
+	}
+	t.retryRecoveryStep(func() error { return t.recoverRecentChunks(false) })
+}
+
+func (t *term) markResendWindowLoaded(source string, startTime time.Time) {
+	close(t.resendWindowLoaded)
+	t.mutex.Lock()
+	idCount := t.requests.countIDs()
+	t.mutex.Unlock()
+	t.logger.Info("loaded the request IDs of earlier owners",
+		"source", source, "id_count", idCount, "duration", time.Since(startTime))
+}
+
+// recoverRequestIDs loads what earlier terms have logged from the bucket. An incomplete table would admit a resend as
+// a new request, so it ends early only with the term.
+func (t *term) recoverRequestIDs(startTime time.Time) {
 	checkpointEnd := t.fenceSequence - t.fenceSequence%checkpointChunkCount
 	loader := &resendWindowLoader{term: t, end: checkpointEnd, isArchiveRead: map[uint64]bool{firstSequence: true}}
 	var checkpoints sync.WaitGroup
 	checkpoints.Go(func() { t.retryRecoveryStep(loader.loadCheckpoints) })
 	// A resend of a request that the predecessor has not acknowledged needs a stored end too.
-	if t.retryRecoveryStep(t.recoverRecentChunks) && t.waitForFenceEnd() {
+	if t.retryRecoveryStep(func() error { return t.recoverRecentChunks(true) }) && t.waitForFenceEnd() {
 		close(t.recovered)
 	}
 	checkpoints.Wait()
@@ -66,7 +99,7 @@ func (t *term) recoverRequestIDs() {
 	if isComplete {
 		close(t.resendWindowComplete)
 	}
-	close(t.resendWindowLoaded)
+	t.markResendWindowLoaded("bucket", startTime)
 	if !isComplete {
 		loader.waitForLostRequestIDs()
 	}

@@ -26,7 +26,7 @@ type loggedRequest struct {
 type chunkRequests struct {
 	sequence uint64
 	ids      []chunk.RequestID
-	// addedAt is the clock value at which this term wrote or loaded the chunk.
+	// addedAt is the clock value at which an owner wrote the chunk, or loaded it from the bucket.
 	addedAt time.Duration
 }
 
@@ -42,6 +42,8 @@ type requestTable struct {
 	chunks []chunkRequests
 }
 
+func (r *requestTable) countIDs() int { return len(r.byPrefix) + len(r.displaced) }
+
 // findRequest returns the logged request with id, or else the latest with its prefix if matchesPrefix is set.
 func (r *requestTable) findRequest(id chunk.RequestID, matchesPrefix bool) (loggedRequest, bool) {
 	if sequence, isDisplaced := r.displaced[id]; isDisplaced {
@@ -51,11 +53,27 @@ func (r *requestTable) findRequest(id chunk.RequestID, matchesPrefix bool) (logg
 	return logged, exists && (matchesPrefix || logged.id == id)
 }
 
+func (r *requestTable) allocateMaps(idCount int) {
+	r.byPrefix, r.displaced = make(map[requestIDPrefix]loggedRequest, idCount), map[chunk.RequestID]uint64{}
+	r.undelivered = map[requestIDPrefix]map[chunk.RequestID]bool{}
+}
+
+// indexChunks builds the maps from r.chunks.
+func (r *requestTable) indexChunks() {
+	idCount := 0
+	for _, requests := range r.chunks {
+		idCount += len(requests.ids)
+	}
+	r.allocateMaps(idCount)
+	for _, requests := range r.chunks {
+		r.indexRequests(requests)
+	}
+}
+
 // indexRequests accepts chunks in any order, and repeatedly. The caller adds them to r.chunks.
 func (r *requestTable) indexRequests(requests chunkRequests) {
 	if r.byPrefix == nil {
-		r.byPrefix, r.displaced = map[requestIDPrefix]loggedRequest{}, map[chunk.RequestID]uint64{}
-		r.undelivered = map[requestIDPrefix]map[chunk.RequestID]bool{}
+		r.allocateMaps(0)
 	}
 	for _, id := range requests.ids {
 		latest := loggedRequest{id, requests.sequence}
@@ -124,7 +142,7 @@ func (r *requestTable) addChunk(index *chunk.Index, now time.Duration) {
 func (r *requestTable) evictExpired(requestCount int, now time.Duration) {
 	for evictedCount := 0; evictedCount < maxEvictionCount && len(r.chunks) > 1; {
 		oldest := r.chunks[0]
-		if len(r.byPrefix)+len(r.displaced) <= requestCount || now-oldest.addedAt < ResendWindow {
+		if r.countIDs() <= requestCount || now-oldest.addedAt < ResendWindow {
 			return
 		}
 		for _, id := range oldest.ids {
@@ -154,4 +172,20 @@ func (r *requestTable) prependChunks(indexes []*chunk.Index, now time.Duration) 
 		}
 	}
 	r.chunks = append(older, r.chunks...)
+}
+
+// prependTable takes ownership of older, which has the chunks below end. Its duration depends only on the size of r.
+func (r *requestTable) prependTable(older *requestTable, end uint64) {
+	// The maps also have the notices that are in no chunk yet.
+	for id, sequence := range r.displaced {
+		older.indexRequests(chunkRequests{sequence: sequence, ids: []chunk.RequestID{id}})
+	}
+	for _, logged := range r.byPrefix {
+		older.indexRequests(chunkRequests{sequence: logged.sequence, ids: []chunk.RequestID{logged.id}})
+	}
+	older.chunks = append(older.chunks, r.chunks...)
+	if r.start > end {
+		older.start = r.start
+	}
+	*r = *older
 }
