@@ -60,4 +60,5 @@ The full `headline`, and the saturated cluster, were not run with these changes.
 
 - After a crash, and from an owner of d58eb88, the IDs still come from the bucket. The third row is the closest measurement: a wait of 1.5 s became a stall of 6.6 s on a busy host. Why the backlog drains so slowly was not measured.
   By the code, its tokens conflict, its lookups leave their batches, and the proxies shed writes, which the clients retry after a backoff.
+- With `--faults --query-nodes 3 --replicas 3 --baseline 20s --until finalized`, one run stalled for 4.5 s, against the 4 s that `failure` allows. It had 64 retries, and no wrong answer.
 - Indexing the copy takes time in proportion to its IDs. Logs far above 500 writes/s were not measured.
