@@ -52,6 +52,10 @@ func connectPolledPair(t *testing.T) *polledPair {
 	for len(p.poller.listReaders()) == 0 {
 		p.sendBytes(t, 1)
 		for p.receivedBytes.Load() == 0 {
+			// An earlier event can have started the polling just before the byte was sent, which then causes no read.
+			if readers := p.poller.listReaders(); len(readers) > 0 && p.receivedBytes.Load() == 0 {
+				readers[0].stopPolling()
+			}
 			runtime.Gosched()
 		}
 		// The reader holds this mutex until it has decided whether it is polled.
