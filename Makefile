@@ -17,7 +17,7 @@ VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
 CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json .cache/java/compiled
 
-.PHONY: help verify test-broken-builds fixtures test-cross-version build demo test test-fast test-race test-clients test-known-bugs lint generate install dist clean
+.PHONY: help verify verify-secure test-broken-builds fixtures test-cross-version build demo test test-fast test-race test-clients test-known-bugs lint generate install dist clean
 
 help: ## List the targets.
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-20s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
@@ -37,6 +37,9 @@ test-fast: ## Run the unit and property tests, except those of SLOW_PACKAGES, in
 
 verify: build ## Check the promises under faults, with fresh seeds; see docs/guarantees.md.
 	bin/segue-dev verify $(VERIFY_FLAGS)
+
+verify-secure: build ## Run one seed of verify with tokens and TLS.
+	bin/segue-dev verify --secure --duration 30s
 
 test-broken-builds: ## Show that verify detects servers with deliberate defects (about 1 core per defect).
 	go test -tags brokenbuilds -count=1 -v -timeout 90m ./test/brokenbuilds

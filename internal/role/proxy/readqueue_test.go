@@ -189,6 +189,26 @@ func TestReadsAboveTheLimitWaitInTheProxyAndDelayNoOtherQueue(t *testing.T) {
 	assert.Zero(t, queue.waiting.Len())
 }
 
+func TestSurgeOfBoundedReadsRefusesNoStrongRead(t *testing.T) {
+	collection := makeCollection(startNodes(t, 1))
+	collection.Collection.Shards[0].Log = 1
+	r := newTestReader(t, Config{}, collection)
+	queue := &r.router.table.Load().byID[1].queues[lightRead]
+	for range 2 * defaultReadLimit {
+		_, err := queue.addRead(&queueTicket{}, true, readClock(), readClock()+time.Hour)
+		require.NoError(t, err)
+	}
+	queue.rates.isSurge = true
+	search := makeSearch(0, 5, 1)
+	_, err := r.Search(t.Context(), collection, search)
+	require.ErrorIs(t, err, errSurge)
+	search.Strong = true
+	for range 2 * defaultReadLimit {
+		_, err = r.Search(t.Context(), collection, search)
+		require.NoError(t, err)
+	}
+}
+
 func TestOnlyTheFirstAttemptOfARefusedSearchCountsAsAnArrival(t *testing.T) {
 	collection := makeCollection(startNodes(t, 1))
 	r := newTestReader(t, Config{}, collection)
