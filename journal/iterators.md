@@ -30,7 +30,11 @@ A proxy of d58eb88 knows no key, and no value of the last score makes it continu
 | --- | --- |
 | Divide every group at the page's end | Full pages, but most pages of such a collection could not move to d58eb88. |
 | Divide only while every proxy knows the key | The bug stays during a rolling restart, and a rollback between two pages skips rows without an error. |
-| Divide only a group that exceeds the page, and change the token's output fingerprint | Chosen. d58eb88 reports an expiry for that token, which Node 2.6.17 logs and takes for the end. Every other token works there. |
+| Divide only a group that exceeds the page, and change the token's output fingerprint | d58eb88 reports an expiry for that token, which Node 2.6.17 logs and takes for the end. An independent tester (a model) got 7 of 200 rows after a rollback. The same could happen in an upgrade. |
+| Both of the last two | Chosen. Beside d58eb88 the pages are that release's, and the rest of a divided group comes in one page. Only a token from before the rollback can expire. |
+
+No token avoids that. d58eb88 takes a score bound and views from it, and the rows of a group have one score and are in the same views. So it returns all of the group or none. None skips rows silently. All repeats rows, which Node counts
+towards its total, so it also drops the last ones. An expiry at least logs an error. Not dividing restores the loss at a `limit`, because Node never sends how many rows remain.
 
 `TestPagesOfNodeReturnEachRowOnceAndNeverExceedTheirLimit` and `TestSearchIteratorMovesToAndFromAPreviousRelease` cover it.
 

@@ -75,13 +75,10 @@ func TestSearchIteratorMovesToAndFromAPreviousRelease(t *testing.T) {
 		}
 	}
 
-	// Only Node's pages end among rows of equal score.
-	for _, clients := range [][]milvuspb.MilvusServiceClient{{current}, {previous, current}} {
+	// Node's pages end among rows of equal score only when no proxy of the previous release runs.
+	for _, clients := range [][]milvuspb.MilvusServiceClient{{current}, {previous, current}, {current, previous}} {
 		keys, err := ties.iterateSearch(2, clients...)
 		require.NoError(t, err)
 		require.Equal(t, tiedKeys, keys)
 	}
-	keys, err := ties.iterateSearch(2, current, previous)
-	require.ErrorContains(t, err, "the search iterator has expired")
-	require.Equal(t, tiedKeys[:2], keys)
 }

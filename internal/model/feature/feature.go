@@ -33,6 +33,8 @@ const (
 	SearchEffort
 	// BaselineCheck is the refusal to run beside a node that lacks Baseline.
 	BaselineCheck
+	// IterationLastKey is a proxy's continuation of a search iterator among rows of equal distance.
+	IterationLastKey
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -62,6 +64,7 @@ var definitions = []struct {
 	{Float64Ranking, "float64_ranking", 0},
 	{SearchEffort, "search_effort", 0},
 	{BaselineCheck, "baseline_check", 0},
+	{IterationLastKey, "iteration_last_key", 0},
 }
 
 // GetSupported returns the features of this binary.

@@ -20,6 +20,7 @@ import (
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/unary"
@@ -41,6 +42,8 @@ type memoryBackend struct {
 	writeErrors []error
 	lastSearch  *SearchRequest
 	queries     []ReadOptions
+
+	missingProxyFeatures feature.Set
 }
 
 func (b *memoryBackend) FindCachedCollection(ctx context.Context, name string) (*Collection, error) {
@@ -59,7 +62,9 @@ func (b *memoryBackend) FindCollection(_ context.Context, name string) (*Collect
 func (b *memoryBackend) GetNameAge() time.Duration { return 0 }
 
 func (b *memoryBackend) GetRouting() *seguepb.Routing {
-	return &seguepb.Routing{Collections: []*Collection{b.collection}}
+	return &seguepb.Routing{
+		Collections: []*Collection{b.collection}, ProxyFeatures: uint64(feature.GetSupported() &^ b.missingProxyFeatures),
+	}
 }
 
 func (b *memoryBackend) CreateCollection(_ context.Context, request *seguepb.CreateCollectionRequest) error {

@@ -56,6 +56,8 @@ type iteration struct {
 	canRestart bool
 	// usesFloat32 is set once the first page is known to have float32 distances.
 	usesFloat32 bool
+	// mayDivideGroups is set if the client returns each token, and every proxy understands a last key in it.
+	mayDivideGroups bool
 	// rowFilter selects the rows of the views. It lacks the conditions that belong to the cursor.
 	rowFilter *seguepb.Expression
 }

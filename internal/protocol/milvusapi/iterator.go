@@ -137,7 +137,7 @@ func (i *iteration) searchAfterCursor(
 	ctx context.Context, search SearchRequest, lastDistance float32, maxRowCount int,
 ) (SearchResult, error) {
 	if i.lastKey != nil {
-		if page, err := i.searchRestOfGroup(ctx, search, lastDistance); err != nil || len(page.Distances) > 0 {
+		if page, err := i.searchRestOfGroup(ctx, search, lastDistance, maxRowCount); err != nil || len(page.Distances) > 0 {
 			return page, err
 		}
 	}
@@ -149,8 +149,14 @@ func (i *iteration) searchAfterCursor(
 	return i.searchNextGroups(ctx, search, maxRowCount)
 }
 
-// searchRestOfGroup returns the next rows of distance whose keys follow lastKey.
-func (i *iteration) searchRestOfGroup(ctx context.Context, search SearchRequest, distance float32) (SearchResult, error) {
+// searchRestOfGroup returns the next rows of distance whose keys follow lastKey. Without mayDivideGroups it returns as
+// many as a page holds, so that a rollback's next proxy can continue the iterator.
+func (i *iteration) searchRestOfGroup(
+	ctx context.Context, search SearchRequest, distance float32, maxRowCount int,
+) (SearchResult, error) {
+	if !i.mayDivideGroups {
+		search.Limit = max(search.Limit, min(maxRowCount, maxTieRows))
+	}
 	keyField := schema.FindPrimaryKey(getSchema(i.collection))
 	if width := schema.NewColumn(keyField).Width; width != 0 && width != len(i.lastKey) {
 		return SearchResult{}, newInvalidError("the key in search_iter_id has %d bytes, expected %d", len(i.lastKey), width)
@@ -172,7 +178,7 @@ func (i *iteration) divideGroup(page SearchResult, rowCount int) SearchResult {
 
 // searchNextGroups ends a page before a group of rows of equal distance that it cannot hold. If that is its first
 // group, the page has all of it, since most SDKs return only the first token. Node returns each one, and discards a
-// page that exceeds the iterator's limit, so its group is divided.
+// page that exceeds the iterator's limit, so it has mayDivideGroups.
 func (i *iteration) searchNextGroups(ctx context.Context, search SearchRequest, maxRowCount int) (SearchResult, error) {
 	maxRowCount, i.lastKey = min(maxRowCount, maxTieRows), nil
 	for {
@@ -190,7 +196,7 @@ func (i *iteration) searchNextGroups(ctx context.Context, search SearchRequest, 
 		switch {
 		case rowCount > 0:
 			return truncateResult(page, rowCount), nil
-		case isNodeSDK(getHeader(ctx, userAgentHeader)):
+		case i.mayDivideGroups:
 			return i.divideGroup(page, search.Limit), nil
 		case search.Limit >= maxRowCount:
 			return SearchResult{}, newInvalidError("search iterator: more than %d rows have the score %v; narrow the filter or name fewer output_fields",

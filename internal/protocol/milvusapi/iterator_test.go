@@ -16,6 +16,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/feature"
 )
 
 // sortedBackend searches rows whose keys are the indexes of ascending distances.
@@ -119,6 +120,21 @@ func TestPagesOfNodeReturnEachRowOnceAndNeverExceedTheirLimit(t *testing.T) {
 		for _, iteration := range backend.iterations {
 			require.Nil(t, iteration.GetFilter(), "the last key must not select another view")
 		}
+	}
+}
+
+func TestPagesOfNodeHaveWholeGroupsWhileAProxyLacksTheLastKey(t *testing.T) {
+	_, rows := newTestServer(t, makeSchema())
+	backend := &viewBackend{sortedBackend: sortedBackend{rows, []float32{1, 1, 1, 1, 2, 2, 2}}}
+	keys, cursor, err := readPageOfNode(t, backend, "L2", 1, nil)
+	require.NoError(t, err)
+	require.Equal(t, []int64{0}, keys)
+	rows.missingProxyFeatures = feature.IterationLastKey
+	for _, expectedKeys := range [][]int64{{1, 2, 3}, {4, 5, 6}, nil} {
+		keys, cursor, err = readPageOfNode(t, backend, "L2", 1, cursor)
+		require.NoError(t, err)
+		require.Equal(t, expectedKeys, keys)
+		require.NotContains(t, cursor.GetToken(), lastKeyMarker)
 	}
 }
 
