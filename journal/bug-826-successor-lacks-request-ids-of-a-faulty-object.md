@@ -27,4 +27,10 @@ flushed chunks, so the owner refused, and the trim point's repair waited 5 minut
 
 **Cost.** Counted from the code: one more LIST, PUT and DELETE per trim, and one more LIST and GET per takeover, each beside an existing request except the GET. None per write.
 
+**Together with the check of every unkeyed gRPC write.** Since [BUG-111](bug-111-unkeyed-resends.md#one-rule-for-every-unkeyed-grpc-write), the refusal stops every gRPC write to the log, except Go's unkeyed first attempts. Its lookups miss no lost ID:
+a batched one rules a request out only with `CONFLICT`, which an owner that lacks IDs never sends (`TestNoLookupRulesOutALostRequest`). But `seguectl repair` saw only unflushed chunks. For a flushed chunk or an archive it reported no damage,
+and the operator had to wait 5 minutes. It now lists those objects, and `--yes` gives their IDs up (`TestRepairEndsTheRefusalOfResendableRequests`, `TestRepairEndsTheRefusalOfWritesAfterTheLossOfRequestIDs`).
+
+Counting the 5 minutes from the lost chunk's own time would often end the refusal at once, but the store's interface returns no time.
+
 **What remains.** The loss of both copies, and of the one copy that a leader of d58eb88 writes. The requests of a chunk that a repair has replaced with a fence count as new.

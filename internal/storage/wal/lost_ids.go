@@ -4,13 +4,17 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // A chunk without a checkpoint, or both copies of an archive, can be unreadable at a takeover. A resend of one of their
-// requests then looks like a first attempt, so the term refuses both until it has the IDs or they have expired.
+// requests then looks like a first attempt, so the term refuses both until it has the IDs, they have expired,
+// or an operator gives them up.
 
 // lostIDsReloadInterval is below recoveryWaitTimeout, so a write that follows a repair is not refused.
 const lostIDsReloadInterval = 500 * time.Millisecond
@@ -40,30 +44,80 @@ func (t *term) isDecidedWithoutLostIDs(ctx context.Context, request *seguepb.App
 	return isLogged || request.Append.SeenSequence < t.requests.start
 }
 
-// waitForLostRequestIDs closes resendWindowComplete when the damage is repaired or older than ResendWindow.
-func (l *resendWindowLoader) waitForLostRequestIDs() {
+func (l *resendWindowLoader) beginRefusal() {
 	t := l.term
 	t.logger.Error("refusing writes that may be resends, because request IDs are lost", "duration", ResendWindow,
 		"chunks", l.faultySequences[:min(len(l.faultySequences), 8)], "archive_ends", l.corruptArchiveEnds)
+	l.slot = semaphore.NewWeighted(1)
+	t.incompleteLoader.Store(l)
+}
+
+// waitForLostRequestIDs returns when the damage is repaired or older than ResendWindow.
+func (l *resendWindowLoader) waitForLostRequestIDs() {
+	t := l.term
 	expiry := t.config.Clock() + ResendWindow
-	for isComplete := false; !isComplete; {
-		if !syncutil.Sleep(t.ctx, lostIDsReloadInterval) {
+	for !syncutil.IsClosed(t.resendWindowComplete) && syncutil.Sleep(t.ctx, lostIDsReloadInterval) {
+		if l.slot.Acquire(t.ctx, 1) != nil {
 			return
 		}
 		if t.config.Clock() >= expiry {
 			l.discardLostObjects()
-		} else if l.reloadLostObjects() != nil {
-			continue
+		} else {
+			_ = l.reloadLostObjects() // The next round repeats it.
 		}
-		isComplete = l.publishChunks()
+		l.slot.Release(1)
 	}
-	t.logger.Info("accepting writes that may be resends")
-	close(t.resendWindowComplete)
+}
+
+// repairLostRequestIDs returns the objects with lost IDs that no other remedy replaces, because no shard needs them.
+// With apply, the term continues without them.
+func (t *term) repairLostRequestIDs(ctx context.Context, apply bool) (damages []*seguepb.Damage, _ error) {
+	l := t.incompleteLoader.Load()
+	if l == nil {
+		return nil, nil
+	}
+	if err := l.slot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer l.slot.Release(1)
+	if err := l.reloadLostObjects(); err != nil {
+		return nil, err
+	}
+	addDamage := func(key string) {
+		damages = append(damages, &seguepb.Damage{
+			Key: key, Problem: "its request IDs are lost, so the log refuses writes that may be resends",
+			Remedy: "accept those writes now; no row is lost, but a resend of one of its requests can apply twice",
+		})
+	}
+	unflushedStart := t.getUnflushedStart(t.getEnd())
+	for _, sequence := range l.faultySequences {
+		if sequence < unflushedStart {
+			addDamage(catalog.FormatChunkKey(t.bucket.log, sequence))
+		}
+	}
+	for _, end := range l.corruptArchiveEnds {
+		addDamage(listArchiveKeys(t.bucket.log, end)[0])
+	}
+	if apply && len(damages) > 0 {
+		l.discardLostObjects()
+	}
+	return damages[:min(len(damages), maxReportedDamageCount)], nil
+}
+
+// endRefusalIfComplete publishes the IDs that have been found, and closes resendWindowComplete if none is lost.
+func (l *resendWindowLoader) endRefusalIfComplete() {
+	if t := l.term; l.publishChunks() && t.incompleteLoader.Swap(nil) != nil {
+		t.logger.Info("accepting writes that may be resends")
+		close(t.resendWindowComplete)
+	}
 }
 
 // reloadLostObjects finds the chunks that have been restored, repaired or archived, and the restored archives.
 func (l *resendWindowLoader) reloadLostObjects() (err error) {
 	t := l.term
+	if syncutil.IsClosed(t.resendWindowComplete) {
+		return nil
+	}
 	if l.trimPoint, err = t.bucket.readTrimPoint(t.ctx); err != nil {
 		return err
 	}
@@ -72,11 +126,15 @@ func (l *resendWindowLoader) reloadLostObjects() (err error) {
 	}
 	for ; len(l.faultySequences) > 0; l.faultySequences = l.faultySequences[1:] {
 		archive, faultySequences, err := t.bucket.readRequestIDs(t.ctx, l.faultySequences[0], l.faultySequences[0]+1)
-		if err != nil || len(faultySequences) > 0 {
+		if err != nil {
 			return err
+		}
+		if len(faultySequences) > 0 {
+			break
 		}
 		l.indexArchive(archive)
 	}
+	l.endRefusalIfComplete()
 	return nil
 }
 
@@ -92,4 +150,5 @@ func (l *resendWindowLoader) discardLostObjects() {
 		}
 	}
 	l.faultySequences, l.corruptArchiveEnds = nil, nil
+	l.endRefusalIfComplete()
 }

@@ -96,6 +96,38 @@ func TestRestoredObjectEndsTheRefusalOfResendableRequests(t *testing.T) {
 	})
 }
 
+func TestRepairEndsTheRefusalOfResendableRequests(t *testing.T) {
+	runLossCases(t, func(c *testCluster, loss lossCase, _ *testOwner, _ []byte) {
+		c.requireRefusedResends(100)
+		plan, err := c.client.RepairLog(c.ctx, testLog, nil)
+		require.NoError(c, err)
+		require.Len(c, plan, 1)
+		require.Equal(c, loss.keys[0], plan[0].GetKey())
+		c.requireRefusedResends(100)
+
+		repaired, err := c.client.RepairLog(c.ctx, testLog, plan)
+		require.NoError(c, err)
+		require.Len(c, repaired, 1)
+		c.requireAcceptedNewRequest(100)
+		c.requireDeduplicated(4, 6, 7)
+		plan, err = c.client.RepairLog(c.ctx, testLog, nil)
+		require.NoError(c, err)
+		require.Empty(c, plan)
+	})
+}
+
+func TestNoLookupRulesOutALostRequest(t *testing.T) {
+	runLossCases(t, func(c *testCluster, loss lossCase, _ *testOwner, _ []byte) {
+		// The first lookup has the status of the previous owner.
+		for range 2 {
+			lookup := &Request{Log: testLog, ID: makeNumberedID(loss.number), MatchesIDPrefix: true}
+			require.Equal(c, []bool{false}, c.client.RuleOutRequests(c.ctx, []*Request{lookup}, false))
+			_, err := c.client.HasRequestPrefix(c.ctx, lookup)
+			require.ErrorContains(c, err, ErrRequestIDsLost.Error())
+		}
+	})
+}
+
 func TestLossOfRequestIDsOutlastsATrimAndATakeoverUntilItExpires(t *testing.T) {
 	runLossCases(t, func(c *testCluster, loss lossCase, owner *testOwner, _ []byte) {
 		archiver := c.newArchiver()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -98,11 +99,11 @@ func (t *term) recoverRequestIDs(startTime time.Time) {
 	isComplete := loader.publishChunks()
 	if isComplete {
 		close(t.resendWindowComplete)
+	} else {
+		loader.beginRefusal()
 	}
 	t.markResendWindowLoaded("bucket", startTime)
-	if !isComplete {
-		loader.waitForLostRequestIDs()
-	}
+	loader.waitForLostRequestIDs()
 }
 
 // retryRecoveryStep returns false if the term ends before step succeeds.
@@ -124,6 +125,8 @@ func (t *term) retryRecoveryStep(step func() error) bool {
 // resendWindowLoader indexes the request IDs of earlier terms.
 type resendWindowLoader struct {
 	term *term
+	// slot guards the other fields once the loader is the term's incompleteLoader. It is held during bucket requests.
+	slot *semaphore.Weighted
 	// end bounds the checkpoints that it has yet to read.
 	end          uint64
 	trimPoint    uint64

@@ -45,8 +45,9 @@ type replacement struct {
 }
 
 // RepairLog returns the log's unflushed chunks that are missing or damaged, each with what a repair
-// saves of it. Given plan, a nonempty earlier result, it also replaces them, and returns when the owner serves
-// again. That call fails if it would lose other data than planned, and is not retried.
+// saves of it, and the other objects whose request IDs are lost. Given plan, a nonempty earlier result, it also applies
+// the remedies, and returns when the owner serves again.
+// That call fails if it would lose other data than planned, and is not retried.
 func (c *Client) RepairLog(ctx context.Context, log uint32, plan []*seguepb.Damage) ([]*seguepb.Damage, error) {
 	state, request := c.getLog(log), &seguepb.RepairLogRequest{Log: log, Apply: len(plan) > 0}
 	ctx = metadata.AppendToOutgoingContext(ctx, planDigestHeader, digestLosses(plan))
@@ -105,7 +106,11 @@ func (s *Server) RepairLog(ctx context.Context, request *seguepb.RepairLogReques
 	if err != nil {
 		return nil, newUnavailableError(request.GetLog(), err)
 	}
-	return &seguepb.RepairLogResponse{Damages: damages}, nil
+	lostIDs, err := term.repairLostRequestIDs(ctx, request.GetApply())
+	if err != nil {
+		return nil, newUnavailableError(request.GetLog(), err)
+	}
+	return &seguepb.RepairLogResponse{Damages: append(damages, lostIDs...)}, nil
 }
 
 // previewRepair applies no remedy, but schedules those that need no operator.

@@ -39,7 +39,8 @@ var (
 	ErrInvalidRecords = fmt.Errorf("%w: invalid records", ErrNotLogged)
 	// ErrRequestIDsLost is an ErrNotLogged: the owner cannot tell whether the request is a resend.
 	ErrRequestIDsLost = fmt.Errorf("%w: a chunk or archive with the IDs of earlier requests is lost or corrupt, so "+
-		"writes that may be resends are refused for up to %s; `seguectl check` names it", ErrNotLogged, ResendWindow)
+		"writes that may be resends are refused for up to %s, or until `seguectl repair --yes`",
+		ErrNotLogged, ResendWindow)
 	// ErrOutcomeUnknown reports that the records of an Append are logged once or not at all.
 	ErrOutcomeUnknown = errors.New("write outcome is unknown")
 	// ErrTrimmed matches every TrimmedError.
