@@ -66,6 +66,9 @@ The two process tests fail without the wait. Three replacements in a row under c
 
 **Cost.** Counted from the code: three or four GETs and one PUT per takeover, beside it and not before it. Until they end, only the bucket renews the lease. One GET in the exit of a drained log node.
 
+**A suspicion that was wrong.** A node that is paused just before a takeover is not listed, and might resume with the previous etcd, where its ownership key ends no lease. But each takeover reads the cluster record after its fence,
+and a write to etcd requires the ID in that record. If the replacement follows that read, the owner must record itself again, and its probe finds the fence. `TestNodeThatResumesOnAReplacedEtcdTakesNoLog` fails without the read.
+
 **What remains.** A false declaration, a clone of a disk, the loss of the list, a node of d58eb88, which neither lists itself nor waits, and a restored etcd, which keeps its ID and so makes no claim.
 
 ## Follow-up: BUG-655

@@ -62,3 +62,33 @@ func TestOwnerIsRecordedOnlyAfterItHasChangedTheKey(t *testing.T) {
 		require.EqualValues(c, 1, registry.recordCount.Load())
 	})
 }
+
+// replacedEtcd still answers, and has no key of its successor. Like membership.Client, it refuses the writes of a
+// process that has read the cluster record since the replacement.
+type replacedEtcd struct{ isReplacementKnown func() bool }
+
+func (replacedEtcd) GetValue(context.Context, string) ([]byte, error) { return []byte("value"), nil }
+
+func (e replacedEtcd) PutValue(context.Context, string, []byte) error {
+	if e.isReplacementKnown() {
+		return errInjected
+	}
+	return nil
+}
+
+// A node that was paused with an assignment must not take a write to the previous etcd for the end of the owner's lease.
+func TestNodeThatResumesOnAReplacedEtcdTakesNoLog(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		time.Sleep(2 * housekeepingInterval)
+		owner.bucketDown.Store(true)
+		resumed := c.addOwner("b", Limits{})
+		resumed.config.Keys = replacedEtcd{func() bool { return resumed.gateCheckCount.Load() > 0 }}
+		c.assignLog(resumed, resumed)
+		for range 100 {
+			time.Sleep(leaseMargin)
+			require.NotZero(c, owner.getStatedEnd(), "the current etcd renews this lease")
+			require.False(c, resumed.isActive())
+		}
+	})
+}
