@@ -145,4 +145,8 @@ Refusing one call for each undelivered write, instead of one per connection, wou
 on another goroutine, and the exit wins. The rule is for executions that look equal, and Go's do not, since the SDK always installs its retry interceptor, which marks each resend (read in 2.6.2). So an unmarked call of that SDK logs its hash,
 and makes no lookup (`TestGoCallThatEqualsAnUndeliveredWriteIsRefusedOnlyWithARetryHeader`). A balancer that itself repeats a call needs a key, as before.
 
+**Two tests had been eased, and are restored.** The damage matrix had got idempotency keys; it now writes distinct rows without keys, and skips the chunks that have only notices. `test_equal_deletes_of_short_lived_clients_all_apply` had lost its relay.
+With that relay unchanged, 29 of 60 runs failed on a saturated machine: it wrote each frame separately, so a client could close between its response and the PING. It now forwards what it has read in one write, as a TCP balancer does, and 60 of 60 passed.
+A path that does separate the two causes the documented refusal.
+
 **Remains.** REST, and balancers that terminate HTTP/2. A second resend of equal content on a connection that has had its refusal, which equals the application's repetition.

@@ -20,7 +20,6 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -89,10 +88,10 @@ func (c *testCluster) launchNodes() {
 }
 
 func (c *testCluster) insertAutoID() int64 {
-	// Without a key, the call would count as the resend of an equal one whose nodes were killed.
-	ctx := metadata.AppendToOutgoingContext(c.ctx, "idempotency-key", fmt.Sprint(time.Now().UnixNano()))
-	result, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Insert(ctx, &milvuspb.InsertRequest{
-		CollectionName: "automatic", NumRows: 1, FieldsData: []*schemapb.FieldData{makeVectorField(makeVector(0))},
+	// An equal row would count as the resend of one whose nodes were killed.
+	vector := makeVector(time.Now().UnixNano())
+	result, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Insert(c.ctx, &milvuspb.InsertRequest{
+		CollectionName: "automatic", NumRows: 1, FieldsData: []*schemapb.FieldData{makeVectorField(vector)},
 	})
 	require.NoError(c.t, errors.Join(err, getStatusError(result.GetStatus())))
 	return result.GetIDs().GetIntId().GetData()[0]
@@ -236,9 +235,7 @@ func createBucketImage(t *testing.T, generation format.Generation) *bucketImage 
 	}
 	c.restartNodes(getLogRole(generation))
 	for key := int64(firstLoggedKey); key < firstLoggedKey+loggedKeyCount; key++ {
-		// A write without a key has a delivery notice, which can get a chunk of its own.
-		ctx := metadata.AppendToOutgoingContext(c.ctx, "idempotency-key", fmt.Sprint(key))
-		c.retryUntilSuccess(func() error { return c.insertKey(ctx, "items", key) })
+		c.retryUntilSuccess(func() error { return c.insertKey(c.ctx, "items", key) })
 		items.versions[key] = key
 	}
 	c.killNodes()
@@ -257,25 +254,34 @@ func createBucketImage(t *testing.T, generation format.Generation) *bucketImage 
 
 // selectKeys chooses one object of each kind, in the collection with itemsID where it has one.
 func (image *bucketImage) selectKeys(c *testCluster, itemsID uint64) {
-	var chunkKeys []string
+	// loggedSequences omits the chunks that have only delivery notices.
+	var fenceSequence uint64
+	var loggedSequences []uint64
 	for _, key := range slices.Sorted(maps.Keys(image.objects)) {
-		if strings.HasPrefix(key, catalog.LogsPrefix) {
-			chunkKeys = append(chunkKeys, key)
+		if !strings.HasPrefix(key, catalog.LogsPrefix) {
+			continue
+		}
+		index, err := chunk.DecodeIndex(image.objects[key])
+		require.NoError(c.t, err)
+		image.logEnd, image.requiredKeys = index.Sequence+1, append(image.requiredKeys, key)
+		if index.Type == chunk.Fence {
+			fenceSequence, loggedSequences, image.requiredKeys = index.Sequence, nil, nil
+		} else if slices.ContainsFunc(index.Sections, func(s chunk.Section) bool { return s.CollectionID == itemsID }) {
+			loggedSequences = append(loggedSequences, index.Sequence)
 		}
 	}
-	lastSequence, err := catalog.ParseChunkKey(chunkKeys[len(chunkKeys)-1])
-	require.NoError(c.t, err)
-	image.logEnd, image.requiredKeys = lastSequence+1, slices.Clone(chunkKeys[len(chunkKeys)-loggedKeyCount:])
+	require.Len(c.t, loggedSequences, loggedKeyCount)
+	chunkSequence := loggedSequences[loggedKeyCount-2]
 	image.keysByKind = map[string]string{
 		"cluster record": catalog.ClusterKey, "directory": catalog.DirectoryKey, "ID counter": catalog.AutoIDKey,
 		"trim point": catalog.FormatTrimKey(0), "collection record": catalog.FormatCollectionKey(itemsID),
 		"manifest": catalog.FormatManifestKey(itemsID, 0),
-		"fence":    catalog.FormatChunkKey(0, lastSequence-loggedKeyCount),
-		"chunk":    catalog.FormatChunkKey(0, lastSequence-1),
+		"fence":    catalog.FormatChunkKey(0, fenceSequence),
+		"chunk":    catalog.FormatChunkKey(0, chunkSequence),
 	}
 	require.Len(c.t, image.objects[image.keysByKind["fence"]], chunk.FenceSize)
 	// A chunk's key has no earlier version, but a fence of another owner can take it after its loss.
-	for _, sequence := range []uint64{lastSequence - loggedKeyCount, lastSequence - 1} {
+	for _, sequence := range []uint64{fenceSequence, chunkSequence} {
 		image.earlierObjects[catalog.FormatChunkKey(0, sequence)] = chunk.EncodeFence(chunk.Identity{Sequence: sequence})
 	}
 

@@ -267,14 +267,14 @@ def test_equal_deletes_of_short_lived_clients_all_apply(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
     create_collection(client, name)
-    # A proxy's own address gives each client a connection of its own. A relay would
-    # separate the response from its PING.
-    uri = f"http://{cluster.read_state()['proxies'][0]}"
-    for _ in range(10):
-        client.upsert(name, {"id": 1, "vector": [1, 2], "label": LABEL})
-        with closing(MilvusClient(uri, dedicated=True)) as new_client:
-            new_client.delete(name, filter="id > 0")
-        assert read_labels(client, name) == {}
+    # The relay's address gives each client a connection of its own.
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        for _ in range(10):
+            client.upsert(name, {"id": 1, "vector": [1, 2], "label": LABEL})
+            uri = f"http://{relay.get_address()}"
+            with closing(MilvusClient(uri, dedicated=True)) as new_client:
+                new_client.delete(name, filter="id > 0")
+            assert read_labels(client, name) == {}
 
 
 @pytest.mark.parametrize(
