@@ -71,3 +71,27 @@ recovered its 0.5 s after about 16,000 calls: 3.6 s at the full rate of `headlin
 
 Opening a file computed its checksum twice, once by blocks and once whole. With only the blocks, `BenchmarkFile/reopen` went from 1,742, 1,816 and 1,769 MB/s to 2,036, 1,926 and 2,342.
 Prefetching 4 KiB ahead and `MADV_POPULATE_READ` added nothing to that (2,062, 1,835, 2,207), and were removed.
+
+## What remains in a conversion
+
+One further run of the same cluster, with the final rules, went through the whole upgrade on 8 shared cores. No search failed or was wrong. Query nodes took 1,616 µs per search in the baseline,
+2,565 in the restart, 2,108 in the conversion of 72 s, and 1,701 after it. Block checksums and the background pass together took about 2 µs in the baseline and in the conversion.
+
+`perf` gives these increases from the baseline to the conversion, in µs per search at 1,000 searches/s. None of them has been reduced.
+
+| Work | µs |
+| --- | --- |
+| The searches themselves, on other queries and on generation 2 | 153 |
+| Downloads, of which 41 are writes to the tmpfs | 68 |
+| Building merged indexes | 57 |
+| Resident copies | 44 |
+| Block checksums of new files | 25 |
+| Key index | 20 |
+| Huge pages for the segments' heap structures | 15 |
+| Relocating the rows of merged indexes | 11 |
+| Scalar indexes of segments | 8 |
+| Other | 81 |
+| **Total** | **482** |
+
+After the conversion, one node's `RLIMIT_DATA` was lowered to 502 MiB under load. Within 4 s its anonymous memory fell from 451 to 198 MiB, and it kept answering. The script then raised the limit
+of the wrong process, so only `TestResidentBytesFollowTheMemoryLimitAndTheHeap` shows that the copies return. No run had a control group's limit.
