@@ -52,7 +52,7 @@ test-clients: build $(CLIENTS) ## Test with the unmodified Milvus clients (needs
 	.cache/pymilvus3/bin/pytest -q test/clients/python
 	.cache/pymilvus2/bin/pytest -q test/clients/python -m pymilvus
 
-test-known-bugs: build $(CLIENTS) ## Show the README's known issues as expected failures (needs what test-clients does, Linux and minio).
+test-known-bugs: build $(CLIENTS) ## Show the known issues as expected failures (needs what test-clients does, Linux and minio).
 	go test -count=1 -v -run '^TestKnownBug' $$(git grep -l '^func TestKnownBug' '*.go' | xargs -n 1 dirname | sort -u | sed 's|^|./|')
 	.cache/pymilvus3/bin/pytest -q -r fExX -n 6 test/knownbugs
 

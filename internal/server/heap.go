@@ -26,7 +26,7 @@ const (
 
 // heapTuner keeps a busy process with little live data from collecting garbage many times a second. An
 // idle process, or one with more live data than maxHeadroomBytes, keeps the runtime's default
-// (journal/heap-headroom.md).
+// (journal/control/heap-headroom.md).
 type heapTuner struct {
 	collectionTime time.Time
 	allocatedBytes uint64

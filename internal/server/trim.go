@@ -25,7 +25,7 @@ const (
 )
 
 // heapTrimmer returns the heap of a finished burst to the operating system. The runtime would keep it,
-// and the contents of every sync.Pool, for 2 to 4 minutes (journal/idle-cost.md).
+// and the contents of every sync.Pool, for 2 to 4 minutes (journal/measurements/idle-cost.md).
 type heapTrimmer struct {
 	checkedBytes, trimmedBytes uint64
 	checkedCPUTime             time.Duration

@@ -98,8 +98,11 @@ func TestEachTestThatTheTestGuideNamesExists(t *testing.T) {
 func TestKnownIssuesAndSDKDefectsAreThoseWithAnExpectedFailure(t *testing.T) {
 	const rowPattern = `(?m)^\| (BUG-\d+) \|`
 	pages := readFiles(t, ".md")
-	// An ID that both tables list occurs twice, and so fails the comparison.
-	listedIDs := append(listCaptures(rowPattern, pages["README.md"]), listCaptures(rowPattern, pages["docs/clients.md"])...)
+	// An ID that two tables list occurs twice, and so fails the comparison.
+	var listedIDs []string
+	for _, pagePath := range []string{"README.md", "docs/known-issues.md", "docs/clients.md"} {
+		listedIDs = append(listedIDs, listCaptures(rowPattern, pages[pagePath])...)
+	}
 	slices.Sort(listedIDs)
 	tests := joinFiles(t, "_test.go") + joinFiles(t, ".py")
 	require.Equal(t, listedIDs, listCaptures(`(?m)(?:ExpectFailure\(\w+, |^    \()"(BUG-\d+)"`, tests))

@@ -1,4 +1,4 @@
-"""Shows the README's known issues and the SDK defects on real processes, as expected failures.
+"""Shows the known issues and the SDK defects on real processes, as expected failures.
 
 Each script of cases/ takes BIN_DIRECTORY and BASE_PORT. It exits with status 1 if
 the fault occurs, with 0 if it does not, and with another status after a setup error.

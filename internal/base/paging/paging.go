@@ -1,5 +1,5 @@
 // Package paging tells the kernel how a search reads memory. A failure costs only speed, so nothing
-// returns an error. journal/search-memory.md has the measurements.
+// returns an error. journal/search/search-memory.md has the measurements.
 package paging
 
 import "unsafe"

@@ -8,7 +8,7 @@ var tickOrigin = time.Now()
 // a quarter of period, and at most 1.25 times period.
 //
 // It aligns the periodic work of a process, so that an idle one wakes once a second instead of once for each
-// timer. Processes have different phases. See journal/idle-cost.md.
+// timer. Processes have different phases. See journal/measurements/idle-cost.md.
 func GetTickDelay(period time.Duration) time.Duration {
 	delay := period - (time.Since(tickOrigin)%period+period)%period
 	if delay <= period/4 {

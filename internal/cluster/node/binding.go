@@ -46,7 +46,7 @@ type valueStore interface {
 }
 
 // binding pairs one bucket with one etcd: etcd holds the bucket's cluster ID, and the bucket's cluster
-// record holds etcd's random ID. See journal/etcd-binding.md.
+// record holds etcd's random ID. See journal/control/etcd-binding.md.
 type binding struct {
 	nodeID string
 	keeper *gate.Keeper

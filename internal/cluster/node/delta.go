@@ -13,7 +13,7 @@ import (
 )
 
 // A Sync stream omits the large parts of a message that the stream's previous message already had. Both
-// ends restore whole messages at once, so no other code sees a delta. See journal/control-plane-scale.md.
+// ends restore whole messages at once, so no other code sees a delta. See journal/control/control-plane-scale.md.
 
 // deadRowsInterval is the least time between two transmissions of a replica's dead row counts, unless
 // its manifest changes.

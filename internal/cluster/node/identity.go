@@ -17,7 +17,7 @@ import (
 
 // A starting node proves that it has the bucket of the running nodes, and an ID of its own. Each check lists
 // the registrations after the node's own, so the later of two concurrent nodes sees the earlier. See
-// journal/node-identity.md.
+// journal/control/node-identity.md.
 
 // predecessorTimeout bounds one call to a process with this node's ID. A starting node repeats the call until that
 // process answers or its registration expires. After connectTimeout, gRPC reports a silent port like a closed one.

@@ -21,7 +21,7 @@ var errEtcdClaimed = errors.New("another etcd has claimed the bucket")
 // renewals only in its own etcd, so a new etcd takes over only while the list is empty.
 //
 // An owner adds itself and then reads the claim. A claimant stores its claim and then reads the list. So at least one
-// of them sees the other. See journal/bug-219-stale-reads-on-replaced-etcd.md.
+// of them sees the other. See journal/bugs/bug-219-stale-reads-on-replaced-etcd.md.
 type LogOwnerRegistry struct {
 	catalog *catalog.Catalog
 	keeper  *gate.Keeper

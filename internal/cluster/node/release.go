@@ -14,7 +14,7 @@ import (
 	"github.com/segue-db/segue/internal/model/feature"
 )
 
-// A node does not run beside one that lacks feature.Baseline. See journal/supported-releases.md.
+// A node does not run beside one that lacks feature.Baseline. See journal/control/supported-releases.md.
 
 // checkReleases returns gate.ErrRefused if a running node of others lacks feature.Baseline and may have received
 // work. While such a node does not answer, the error is not permanent: after a full stop its registration expires.

@@ -9,7 +9,7 @@ import (
 )
 
 // Internal gRPC connections use package rawsocket, which saves a thread wakeup for most messages
-// (journal/write-batching.md).
+// (journal/log/write-batching.md).
 
 func (dial dialFunc) dialRawSocket(ctx context.Context, address string) (net.Conn, error) {
 	connection, err := dial(ctx, address)

@@ -1,6 +1,6 @@
 package compaction
 
-// The limits of a shard's debt. journal/compaction-debt.md has the measurements.
+// The limits of a shard's debt. journal/control/compaction-debt.md has the measurements.
 const (
 	// maxDeadRatio is the ratio of dead to live bytes at which a shard is merged into one run.
 	maxDeadRatio = 0.6

@@ -9,7 +9,7 @@ import (
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
-// The estimates of a task. journal/conversion-memory.md and journal/bug-302-query-node-memory.md derive them.
+// The estimates of a task. journal/search/conversion-memory.md and journal/bugs/bug-302-query-node-memory.md derive them.
 const (
 	// diskFactor covers outputs that exceed their inputs, and the decoded columns beside either.
 	diskFactor = 2

@@ -29,7 +29,7 @@ func (t Trigger) String() string {
 	return [...]string{"manual", "codebook", "run count", "tombstones", "dead rows", "out of range", "retry", "conversion"}[t]
 }
 
-// The thresholds of the triggers. journal/compaction-policy.md and journal/compaction-debt.md have the measurements.
+// The thresholds of the triggers. journal/control/compaction-policy.md and journal/control/compaction-debt.md have the measurements.
 const (
 	maxRunCount = 20
 	// A segment is rewritten alone at maxDeadFraction, or at maxSingleRunDeadFraction if the shard has no

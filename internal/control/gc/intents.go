@@ -97,7 +97,7 @@ func (s *Service) deleteFiles(ctx context.Context, collectionID uint64, keys []s
 // deleteAsLeader deletes keys, unless a later leader has been elected.
 func (s *Service) deleteAsLeader(ctx context.Context, keys []string) error {
 	// Some stores accept If-Match on a missing key, so a deposed leader's swap can recreate a manifest that
-	// its successor deleted, and retire files that a split's children use (journal/conditional-writes.md).
+	// its successor deleted, and retire files that a split's children use (journal/log/conditional-writes.md).
 	if err := s.cluster.Mirror.VerifyEpoch(ctx); err != nil {
 		return err
 	}

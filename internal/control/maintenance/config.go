@@ -22,7 +22,7 @@ type Config struct {
 	GracePeriod time.Duration
 	// DisableThrottle grants every budget request at once, except for the conversion limit. It shortens
 	// conversion but lets it saturate the store, so use it only for control runs.
-	// See journal/throttle.md.
+	// See journal/control/throttle.md.
 	DisableThrottle bool
 }
 

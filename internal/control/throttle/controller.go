@@ -8,7 +8,7 @@ import (
 // StepInterval is the time between two calls of Controller.Step.
 const StepInterval = 500 * time.Millisecond
 
-// Rates are in bytes per second. journal/throttle.md has the measurements.
+// Rates are in bytes per second. journal/control/throttle.md has the measurements.
 const (
 	// minRate guarantees progress.
 	minRate     = 4 << 20

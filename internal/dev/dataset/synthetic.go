@@ -7,7 +7,7 @@ import (
 	"sort"
 )
 
-// These values give a local intrinsic dimension of about 25; see journal/synthetic-dataset.md.
+// These values give a local intrinsic dimension of about 25; see journal/measurements/synthetic-dataset.md.
 const (
 	clusterCount = 300
 	// directionCount directions are shared by all clusters, so that the clusters' subspaces intersect.

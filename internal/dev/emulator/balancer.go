@@ -127,7 +127,7 @@ func (b *balancer) forwardConnection(client net.Conn) {
 	for backend := b.attachClient(client, tried); backend != nil; backend = b.attachClient(client, tried) {
 		server, err := net.DialTimeout("tcp", backend.Address, dialTimeout)
 		if err == nil {
-			// For small messages, splice(2) costs more than a copy (journal/read-transport.md).
+			// For small messages, splice(2) costs more than a copy (journal/search/read-transport.md).
 			joinConnections(client, server, lingerTimeout, func(destination, source net.Conn) {
 				_, _ = io.Copy(rawsocket.Wrap(destination), rawsocket.Wrap(source))
 			})

@@ -98,7 +98,7 @@ type Config struct {
 	// Relayed starts every node behind the relay, so that PartitionNode needs no restart.
 	Relayed bool `json:"relayed,omitempty"`
 	// Prioritized lowers the priority of the processes that serve no search. On a saturated host they then fall
-	// behind, so it is only for latency measurements (journal/worker-scheduling.md).
+	// behind, so it is only for latency measurements (journal/control/worker-scheduling.md).
 	Prioritized bool `json:"prioritized,omitempty"`
 	// Secure generates tokens and certificates, and turns on authentication and TLS for clients and nodes.
 	Secure bool `json:"secure,omitempty"`
@@ -170,7 +170,7 @@ func (c *Config) getCoreCount(role string) int {
 	share := (cores + c.getNodeCounts()[role] - 1) / c.getNodeCounts()[role]
 	switch role {
 	case RoleProxy:
-		// A proxy's goroutines are short, and each idle processor adds wakeups (journal/read-transport.md).
+		// A proxy's goroutines are short, and each idle processor adds wakeups (journal/search/read-transport.md).
 		share = (share + 2) / 3
 	case RoleQuery:
 		if c.QueryCoreCount > 0 {

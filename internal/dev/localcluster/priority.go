@@ -11,7 +11,7 @@ import (
 
 // getNiceValue returns the priority of a process relative to those that serve searches. All of them
 // share the host, and a search that wakes up behind a process of its own priority waits for that
-// process's time slice. journal/worker-scheduling.md has the measurements.
+// process's time slice. journal/control/worker-scheduling.md has the measurements.
 func getNiceValue(node *Node) int {
 	switch {
 	case node.Role == RoleIndex || node.Role == RoleData && node.Generation != OldGeneration:

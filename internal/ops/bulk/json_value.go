@@ -102,7 +102,7 @@ func appendJSONVector(output *target, text string) error {
 }
 
 // cutShortDecimal parses the first element of a valid JSON list if it has at most 15 digits and no
-// exponent, with the result of strconv.ParseFloat. See journal/bulk-import.md.
+// exponent, with the result of strconv.ParseFloat. See journal/protocol/bulk-import.md.
 func cutShortDecimal(text string) (value float32, rest string, isParsed bool) {
 	const maxDigitCount = 15
 	text, isNegative := strings.CutPrefix(strings.TrimPrefix(text, " "), "-")

@@ -14,7 +14,7 @@ import (
 )
 
 // This file numbers the rows of files without keys. A repeated import and another file with equal rows look the same,
-// so only ImportOptions.FirstKey decides whether rows are new. journal/bug-113-hashed-import-keys.md has the alternatives.
+// so only ImportOptions.FirstKey decides whether rows are new. journal/bugs/bug-113-hashed-import-keys.md has the alternatives.
 
 const (
 	// lookupKeyCount bounds the rows of one query.

@@ -9,7 +9,7 @@ import (
 
 // TokenRevocation is the revocation of a collection's tokens that the writes of one connection share. After it, no
 // attempt of a connection that had broken before can be logged. Each revocation makes every write in progress
-// conflict, so one for each of many concurrent writes would sustain itself (journal/write-stalls.md).
+// conflict, so one for each of many concurrent writes would sustain itself (journal/log/write-stalls.md).
 type TokenRevocation struct {
 	slot   *semaphore.Weighted
 	isDone atomic.Bool

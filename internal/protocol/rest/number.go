@@ -9,7 +9,7 @@ import (
 )
 
 // This file converts float32 values with float64 arithmetic, whose 29 spare bits make most cases easy. It
-// leaves the other cases to strconv (journal/rest-json.md).
+// leaves the other cases to strconv (journal/protocol/rest-json.md).
 
 const (
 	// eachByte has the value 1 in each byte.

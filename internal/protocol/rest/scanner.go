@@ -12,7 +12,7 @@ import (
 )
 
 // scanner reads JSON text in place. It exists because encoding/json spends most of a request on the
-// numbers of vectors (journal/rest-json.md).
+// numbers of vectors (journal/protocol/rest-json.md).
 type scanner struct {
 	text     []byte
 	position int

@@ -7,7 +7,7 @@ import (
 
 // The result of an approximate search depends on how the rows are divided among the merged indexes, and on their dead
 // rows. Pages by offset need equal results from all replicas, so a group without writes rebuilds its indexes into
-// those of a first load. See journal/offset-pages.md.
+// those of a first load. See journal/search/offset-pages.md.
 const (
 	minIdleDelay = 10 * time.Second
 	// idleDelayPerRow keeps the rebuilds after sporadic writes to a few percent of a core.

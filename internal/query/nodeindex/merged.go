@@ -25,7 +25,7 @@ const originRowBytes, columnRowBytes = 5, 12
 
 // Merged is a copy of the codes of one vector field from several segments, in which each list is contiguous. It
 // omits the rows that were dead when it was built. It is immutable, and only Source.Members aliases files. See
-// journal/merged-index.md.
+// journal/search/merged-index.md.
 type Merged struct {
 	// Source has no Filter.
 	Source ivf.Source

@@ -3,7 +3,7 @@ package scheduler
 import "sync/atomic"
 
 // goroutinePool keeps goroutines between jobs. New ones copy their stacks several times during their first read, which
-// cost 25 µs per search of six shards (journal/read-scheduler.md).
+// cost 25 µs per search of six shards (journal/search/read-scheduler.md).
 type goroutinePool struct {
 	// done ends the idle goroutines.
 	done         <-chan struct{}

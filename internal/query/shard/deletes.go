@@ -9,7 +9,7 @@ import (
 
 // deleteSet marks deleted rows. A copy of the struct is a snapshot, although it shares the slices:
 // each delete is numbered, and a copy ignores the numbers above its count. One goroutine may delete
-// through the original while others read copies. See journal/replica-views.md.
+// through the original while others read copies. See journal/search/replica-views.md.
 type deleteSet struct {
 	bitmap []atomic.Uint64
 	// ordinals[row] is the count just after the row's delete, or 0 if no snapshot precedes it. It is

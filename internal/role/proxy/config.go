@@ -28,7 +28,7 @@ type Config struct {
 	DrainDelay time.Duration
 	// MaxBatchDelay bounds the time for which a read waits to be sent with others. The default is 4 ms.
 	// A negative value sends each read at once, which lowers the median latency of a cluster with idle
-	// cores and costs more CPU (journal/read-batching.md).
+	// cores and costs more CPU (journal/search/read-batching.md).
 	MaxBatchDelay time.Duration
 }
 

@@ -31,7 +31,7 @@ var (
 )
 
 // readQueue bounds the running reads of one collection and class. The others wait in the order of arrival, before they
-// have cost any ranking or call. A read is refused only on arrival (journal/read-admission.md).
+// have cost any ranking or call. A read is refused only on arrival (journal/search/read-admission.md).
 type readQueue struct {
 	// backlogStart is when the queue was last empty, or 0 while it is. It is written under mutex.
 	backlogStart atomic.Int64

@@ -16,7 +16,7 @@ import (
 
 // The size of a result is unknown until its responses arrive. A large response is received only if its read gets the
 // memory for it and its later copies. Otherwise the read frees all that it has, waits for that memory in arrival order,
-// and starts again. journal/bug-303-proxy-memory.md has the alternatives.
+// and starts again. journal/bugs/bug-303-proxy-memory.md has the alternatives.
 
 const (
 	// maxUncountedAnswerBytes of one read are covered by its weight.

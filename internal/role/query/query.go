@@ -66,7 +66,7 @@ type component struct {
 func New(env *node.Env) node.Component {
 	c := &component{env: env, codebooks: shard.NewCodebookCache()}
 	// All replicas of a shard download a new file at the same time, so a hedge cannot avoid a node that
-	// its downloads saturate. One download occupies about one core (journal/sixty-machines.md).
+	// its downloads saturate. One download occupies about one core (journal/measurements/sixty-machines.md).
 	env.Cache.LimitDownloads(runtime.GOMAXPROCS(0) / 2)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.scheduler = scheduler.New(c.ctx, runtime.GOMAXPROCS(0))

@@ -9,7 +9,7 @@ import (
 )
 
 // typeRewriter expresses two rules for JSON values with the operators that every query node has
-// (journal/values.md):
+// (journal/protocol/values.md):
 //
 //   - Equality with a value of another type is unknown. For IN and EQUAL, such values are unequal.
 //   - In a comparison that has a float, arithmetic reads JSON numbers as floats.

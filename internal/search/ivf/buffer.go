@@ -77,7 +77,7 @@ func (a *listArena) allocateList(capacity, dimension int) *bufferList {
 const initialListCapacity = simd.GroupRows
 
 // An append uses several goroutines if each gets minValuesPerWorker vector components. One core indexes
-// fewer 768-d rows than a log accepts (journal/log-throughput.md).
+// fewer 768-d rows than a log accepts (journal/log/log-throughput.md).
 const (
 	minValuesPerWorker = 1 << 19
 	maxAppendWorkers   = 8

@@ -22,7 +22,7 @@ const (
 )
 
 // OrderedCodes is a copy of the codes of a merged index in which each list is ordered by the buckets of one field. So
-// a range of that field is one slice in each list. It is immutable. See journal/ordered-codes.md.
+// a range of that field is one slice in each list. It is immutable. See journal/search/ordered-codes.md.
 type OrderedCodes struct {
 	// Each list has the positions that it has in the index. rows has the row of each position.
 	codes []byte

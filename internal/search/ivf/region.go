@@ -20,7 +20,7 @@ const regionQueryCount = 256
 //   - the rows of a cluster of lists that the stored codebook does not resolve, and
 //   - under the inner product, large rows, which can be results whichever list they are in.
 //
-// It is derived from the float32 vectors, and exists only in memory. See journal/regions.md.
+// It is derived from the float32 vectors, and exists only in memory. See journal/search/regions.md.
 type region struct {
 	// rows are rows of the source.
 	rows []uint32

@@ -16,7 +16,7 @@ import (
 // A shadow is a second copy of a record, stored just after it. It shows a rollback of the record, and a repair
 // restores the record from it. An update of the directory or of a collection's record waits for it; a trim or a
 // deletion waits for those of the manifests. It may still be absent or outdated, so the audit checks a restored record
-// like any other. See journal/damage.md.
+// like any other. See journal/log/damage.md.
 
 const (
 	shadowConcurrency = 16

@@ -28,7 +28,7 @@ const (
 var errNoCapacity = errors.New("the memory limit allows no more resident bytes")
 
 // Residency decides which ranges of a cache are resident. None is before Enable. It is safe for concurrent use.
-// journal/resident-ranges.md has the design.
+// journal/search/resident-ranges.md has the design.
 type Residency struct {
 	cache   *Cache
 	limiter atomic.Pointer[residencyLimiter]

@@ -19,7 +19,7 @@ import (
 
 const unsignedPayload = "UNSIGNED-PAYLOAD"
 
-// digests lets the store refuse a damaged body. See journal/store-verification.md.
+// digests lets the store refuse a damaged body. See journal/log/store-verification.md.
 type digests struct {
 	// crc32c is the value of x-amz-checksum-crc32c, and sha256 that of x-amz-content-sha256.
 	crc32c, sha256 string

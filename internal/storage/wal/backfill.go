@@ -21,7 +21,7 @@ const (
 
 // waitForBackfill reports whether the unflushed chunks of earlier terms are in memory, as far as they fit.
 // The first call starts to load them. Otherwise each restarted replica would read each of those chunks
-// from the bucket; see journal/log-backfill.md.
+// from the bucket; see journal/log/log-backfill.md.
 func (t *term) waitForBackfill(ctx context.Context) bool {
 	t.backfillOnce.Do(func() {
 		go func() {

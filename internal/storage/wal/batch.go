@@ -14,7 +14,7 @@ import (
 
 // The owner of a busy log states a batch interval. Each client then sends its small appends for that owner together,
 // at multiples of the interval on the wall clock, so that those of all clients fit in one chunk. Clock skew only
-// costs more chunks. See journal/write-batching.md.
+// costs more chunks. See journal/log/write-batching.md.
 
 const (
 	// maxBatchedAppendBytes is the size at which the call is a small part of an append's cost.

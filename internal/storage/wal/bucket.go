@@ -23,7 +23,7 @@ const (
 	slowReadTimeout = 12 * time.Second
 
 	// A second, identical PUT starts after hedgeDelay plus the body's duration at hedgeBytesPerSecond.
-	// See journal/log-commit.md.
+	// See journal/log/log-commit.md.
 	hedgeDelay          = 100 * time.Millisecond
 	hedgeBytesPerSecond = 16 << 20
 	putAttemptTimeout   = 5 * time.Second

@@ -9,7 +9,7 @@ import (
 )
 
 // readBootClock runs for every read. unix.ClockGettime would wake the runtime's monitor thread each time
-// (journal/read-transport.md).
+// (journal/search/read-transport.md).
 func readBootClock() time.Duration {
 	var now unix.Timespec
 	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); errno != 0 {

@@ -13,7 +13,7 @@ import (
 )
 
 // A reassigned owner passes its log on by a handover or by a release. In a handover it states the end until its
-// successor can, and then confirms that it has stopped. See journal/log-handover.md.
+// successor can, and then confirms that it has stopped. See journal/log/log-handover.md.
 
 const (
 	// releaseWaitTimeout is how long a successor waits for an answer of its predecessor. One that is still

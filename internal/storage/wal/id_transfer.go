@@ -16,7 +16,7 @@ import (
 )
 
 // In a handover, the successor copies its predecessor's request table while it writes its fence, so writes that may be
-// resends wait for no read of the bucket. See journal/write-stalls.md.
+// resends wait for no read of the bucket. See journal/log/write-stalls.md.
 
 const (
 	requestIDBytes = len(chunk.RequestID{})

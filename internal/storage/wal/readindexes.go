@@ -16,7 +16,7 @@ import (
 )
 
 // A proxy has a connection to each owner, on which one frame asks for the read indexes of all its logs. No goroutine
-// lies between a caller and the socket, which makes it several times cheaper than gRPC (journal/write-batching.md).
+// lies between a caller and the socket, which makes it several times cheaper than gRPC (journal/log/write-batching.md).
 
 const (
 	// redialDelay bounds the cost of an owner that is down, or lacks this protocol.

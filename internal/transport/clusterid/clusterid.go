@@ -1,5 +1,5 @@
 // Package clusterid names the caller's cluster in each call between nodes, so that a node of another cluster
-// answers nothing after it has taken a dead node's address. See journal/node-identity.md.
+// answers nothing after it has taken a dead node's address. See journal/control/node-identity.md.
 package clusterid
 
 import (

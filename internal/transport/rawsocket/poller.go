@@ -24,7 +24,7 @@ const (
 
 // Poller lets one goroutine read many busy sockets at times of its choice, so that their packets wake no thread.
 // It suppresses the wakeups with SO_RCVLOWAT, which a read that does not wait ignores. Every other socket is read by
-// its own goroutine as its data arrives (journal/public-transport.md). The zero value is disabled.
+// its own goroutine as its data arrives (journal/protocol/public-transport.md). The zero value is disabled.
 type Poller struct {
 	isEnabled atomic.Bool
 

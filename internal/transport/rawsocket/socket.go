@@ -2,7 +2,7 @@
 //
 // The first ordinary system call after an idle period wakes the runtime's monitor thread, which then
 // polls every 20 µs. A server that idles between requests pays that for each request. A call on a
-// non-blocking socket cannot block, so this package does not announce it (journal/read-transport.md).
+// non-blocking socket cannot block, so this package does not announce it (journal/search/read-transport.md).
 package rawsocket
 
 import (

@@ -1,6 +1,6 @@
 // Package readcodec encodes and decodes the messages of a read without reflection or allocation. The
 // bytes are ordinary Protobuf, and the decoders pass each field that they do not list to the library, so
-// a new field needs no change here (journal/read-codec.md). CheckSupport refuses a request with an unknown one.
+// a new field needs no change here (journal/search/read-codec.md). CheckSupport refuses a request with an unknown one.
 package readcodec
 
 import (

@@ -1,7 +1,7 @@
 // Package unary is a gRPC server for unary calls, on the HTTP/2 framer and the HPACK codec of x/net.
 //
 // Unlike grpc-go, it has no goroutine between the socket and a call: an InlineHandler runs on the thread that has
-// read the request, and the sender of a response writes it (journal/public-transport.md). Nothing that a client
+// read the request, and the sender of a response writes it (journal/protocol/public-transport.md). Nothing that a client
 // does can block the reader of its connection.
 package unary
 

@@ -4,7 +4,7 @@
 //
 // The file is assembled from parquet-go's metadata types and Thrift encoder. Its row writer is not
 // used, because it cannot align a page or reuse the output buffer, and copies each vector several
-// times; see journal/segment-format.md.
+// times; see journal/log/segment-format.md.
 package segmentv2
 
 import (

@@ -18,7 +18,7 @@ const (
 
 var errWritesQueueing = fmt.Errorf("%w: earlier writes are queueing; retry after a backoff", errWriteOverload)
 
-// writeAdmission admits or refuses each write at once (journal/bug-663-write-window-refuses-bursts.md).
+// writeAdmission admits or refuses each write at once (journal/bugs/bug-663-write-window-refuses-bursts.md).
 type writeAdmission struct {
 	inFlight syncutil.Limiter
 	queue    writeQueue

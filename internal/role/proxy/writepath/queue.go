@@ -8,7 +8,7 @@ import (
 
 const (
 	// Writes are shed once one has been in progress for maxWriteAge and maxStalledWriteBytes are in progress. The
-	// second condition lets ordinary traffic wait through a log's failover (journal/overload.md).
+	// second condition lets ordinary traffic wait through a log's failover (journal/search/overload.md).
 	maxWriteAge          = time.Second
 	maxStalledWriteBytes = 16 << 20
 	// While shedding, the limit of the bytes in progress moves towards a median duration of targetWriteDuration.

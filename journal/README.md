@@ -1,0 +1,111 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. `bugs/` has one file for each bug,
+named by its ID. An entry describes the code of its time; the [manual](../README.md#documentation) describes the present.
+
+## Searches: the index, filters and the read path
+
+- [Verification of open cache files](search/cache-verification.md)
+- [Conjunctions are evaluated from one byte per row and field](search/conjunctions.md)
+- [Memory of version 2 files, and the headroom of conversion](search/conversion-memory.md)
+- [Filters are evaluated lazily, with sorted permutations as indexes](search/filter-evaluation.md)
+- [How a restarted replica learns which filters to index](search/filter-uses.md)
+- [A selective filter reads only the code blocks that it matches](search/filtered-search.md)
+- [Which searches get more than their effort](search/hard-queries.md)
+- [Codes, kernels and the content of index version 2](search/index-codes.md)
+- [How many lists a search probes](search/index-probing.md)
+- [What index version 2 and record version 2 leave out](search/index-v2-contents.md)
+- [Iterators without server state](search/iterators.md)
+- [One key index per shard](search/key-index.md)
+- [A merged in-memory index against sorted runs, and 20-byte codes](search/merged-index.md)
+- [Keeping the merged index through flushes and conversions](search/node-index.md)
+- [Pages by offset](search/offset-pages.md)
+- [A copy of the codes in the order of a filtered field](search/ordered-codes.md)
+- [Overload](search/overload.md)
+- [Prefixes of wide codes](search/prefix-codes.md)
+- [When a search stops, if the nearest rows are gone](search/probe-widening.md)
+- [The proxy's read path](search/proxy-read-path.md)
+- [The admission of reads](search/read-admission.md)
+- [Batching between proxy and query node](search/read-batching.md)
+- [Decoding reads without allocation](search/read-codec.md)
+- [The read scheduler](search/read-scheduler.md)
+- [The transport between proxy and query node](search/read-transport.md)
+- [Recall audits select the search effort](search/recall-audits.md)
+- [Rows that the stored index cannot find](search/regions.md)
+- [Snapshots of a replica without copying](search/replica-views.md)
+- [Resident ranges](search/resident-ranges.md)
+- [One effort instead of a second pass](search/search-effort.md)
+- [The search loop](search/search-loop.md)
+- [A search is bound by memory latency, not bandwidth](search/search-memory.md)
+- [The messages of a search in the proxy](search/search-messages.md)
+- [One stopping rule](search/stopping-rule.md)
+- [Two-level ranking and training](search/two-level-ranking.md)
+
+## The log and stored data
+
+- [The conditional append](log/conditional-append.md)
+- [Conditional writes on MinIO](log/conditional-writes.md)
+- [Missing and outdated records](log/damage.md)
+- [Log sections name a hash range, not a shard](log/hash-range-log-sections.md)
+- [Lead: large writes under `--max-write-bytes 40000`](log/lead-small-write-limit.md)
+- [Restarted replicas overloaded the store](log/log-backfill.md)
+- [Log commit: one chunk in flight, and a hedged PUT](log/log-commit.md)
+- [The end of a log, and its damage](log/log-damage.md)
+- [Following a log: a lossy stream, and gaps filled by the reader](log/log-follow.md)
+- [A handover without a gap in the read index](log/log-handover.md)
+- [Log takeover and deduplication](log/log-takeover.md)
+- [One log at 25,000 768-d rows/s](log/log-throughput.md)
+- [Segment version 2: Parquet that is searched in place](log/segment-format.md)
+- [A log owner that alone has lost the bucket](log/stalled-log-owner.md)
+- [What proves a success of the store](log/store-verification.md)
+- [Batching the writes of a busy log](log/write-batching.md)
+- [Write stalls in a rolling restart](log/write-stalls.md)
+
+## The control plane and operations
+
+- [Which settings are accepted](control/accepted-settings.md)
+- [Changes of names](control/catalog-barrier.md)
+- [Compaction that keeps up with the writes](control/compaction-debt.md)
+- [Compaction policy](control/compaction-policy.md)
+- [When a client's compaction is complete](control/compaction-requests.md)
+- [The control plane at 1,000 nodes, and its failover](control/control-plane-scale.md)
+- [One stream per node carries the control plane](control/control-plane.md)
+- [Design review](control/design-review.md)
+- [The development cluster](control/development-cluster.md)
+- [Drain permits: grant, hand over, deliver](control/drain-permits.md)
+- [Binding a bucket to one etcd](control/etcd-binding.md)
+- [Garbage collection](control/garbage-collection.md)
+- [Features, the lower bound and the armed gate](control/gate-features-and-bounds.md)
+- [Heap headroom](control/heap-headroom.md)
+- [How a node proves its identity](control/node-identity.md)
+- [Replica placement that restarts in two waves](control/placement.md)
+- [How production systems upgrade, and what Segue takes from them](control/prior-art.md)
+- [Which releases run beside this one](control/supported-releases.md)
+- [Throttle](control/throttle.md)
+- [Undrop](control/undrop.md)
+- [Keeping background work away from searches and the log](control/worker-scheduling.md)
+
+## The client protocol
+
+- [Import and export](protocol/bulk-import.md)
+- [Mapping errors and consistency onto the Milvus protocol](protocol/client-errors-and-consistency.md)
+- [Review of the code against S3, etcd, gRPC and the Milvus clients](protocol/conformance-review.md)
+- [Add-ons that send an idempotency key](protocol/idempotency-add-ons.md)
+- [The gRPC transport of the public port](protocol/public-transport.md)
+- [Admission before a request is read](protocol/request-admission.md)
+- [Recognizing a resend](protocol/resends.md)
+- [JSON for vectors in REST v2](protocol/rest-json.md)
+- [One model of values](protocol/values.md)
+
+## Measurements and checks
+
+- [The baseline commit](measurements/baseline.md)
+- [Bugs found by `segue-dev verify`](measurements/bugs-found-by-verify.md)
+- [Checking resends, filters and aliases](measurements/checker-scripts.md)
+- [The cost of the write and catalog fixes](measurements/cost-of-fixes.md)
+- [Figures of the first release](measurements/first-release-figures.md)
+- [What the small benchmarks did not predict](measurements/full-size-runs.md)
+- [The cost of an idle cluster](measurements/idle-cost.md)
+- [The upgrade on 60 query machines](measurements/sixty-machines.md)
+- [Synthetic vectors](measurements/synthetic-dataset.md)
+- [What makes the worst window](measurements/worst-window.md)

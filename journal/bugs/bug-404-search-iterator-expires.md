@@ -1,0 +1,45 @@
+# BUG-404: a search iterator expires without need
+
+**Finders:** independent testers (models) of reads and of the documented limits.
+
+| Symptom: `the search iterator has expired` after one write and | Cause | Fix |
+| --- | --- | --- |
+| A rolling restart | Only one replica had the view. | The token has each shard's end sequence, and a replica restores the view from its rows' positions and tombstones. The fingerprints decide whether that has succeeded. |
+| An overload | The page went to another replica. | That replica restores the view. If it cannot, the page gets `UNAVAILABLE`. A first page does not leave an overloaded node. |
+| 4,096 other iterators | A limit on the number of views | Only the limit on their bytes remains. |
+| One node's restart after a flush or a compaction has dropped a row of the view | No replica can restore that view. | After a first page, the proxy has a second replica retain the view. A node marks a view that it has rebuilt. If the fingerprints differ, the proxy asks the other replicas of those shards. |
+
+**Result of the last fix.** With 4 shards on 3 nodes, all rows replaced, a compaction, and one node restarted or killed, 11 of 16 iterators of both pymilvus protocols expired before, and none after.
+When all three nodes restarted in turn, all 8 expired in both cases.
+
+**Renewal.** Each accepted page now renews the copy, which used to last 10 minutes, and a restarted second replica restores it. Twelve iterators read pages while one node restarted, all rows were
+replaced and compacted, and the other node restarted. Four expired before, and none after. The tests are `TestLaterPageRenewsTheCopyOnTheSecondReplica` and `TestOnlyAnAcceptedPageRenewsTheCopyOfItsView`.
+Each page costs one more read, without a scan.
+
+**Rejected option.** Giving the Go SDK the longer token is unsafe: it returns no timestamp, so a proxy of a3fa6a5, which cannot parse
+that token, would silently continue on the current rows.
+
+**Tests:** `TestOtherReplicasRestoreTheViewOfTheFirstPage`, `TestPageFromAnotherViewIsRestoredOrRefused`, `TestOnlyALaterIteratorPageLeavesAnOverloadedNode`,
+`TestThousandsOfIterationsDoNotEvictAView`, `TestSecondReplicaRetainsTheViewThatTheFirstLoses`, `TestOnlyTheViewsOfLaterPagesAreRebuilt`, `TestPageComesFromTheCopyOfALostView`.
+
+**Cost.** A restoration reads the shard's positions and tombstones, and keeps one bit per row. Each iterator costs a second replica a pass over the matching rows, and the memory of the view.
+A page from the copy takes three or four scans. None of that was measured.
+
+**Remaining.** An iterator that has lost both views still expires if a flush or a compaction has dropped one of its rows, which steady upserts make likely.
+`TestKnownBugRestartedReplicaCannotRestoreAViewAfterACompaction` shows it. The first iterator protocol carries no sequences, so it expires with both views after any change of the matching keys or vectors.
+
+**Keeping a view through compaction.** We tried this only in the test fixture of the shard package, with real files and replicas, but without a coordinator or a worker.
+
+| Maintenance after two rows of the view were replaced | A new replica restores the view |
+| --- | --- |
+| One flush | No |
+| A flush that ends at the view's sequence, and a second one | Yes |
+| Those, and an ordinary merge | No |
+| Those, and a merge that keeps the replaced rows and applies no later tombstone | Yes |
+
+The stored formats therefore suffice. It was not built: each iterator would force a flush, and the leader would have to learn its sequence before the next one starts. No client reports an iterator's end, so
+replaced rows would stay for 10 minutes after each page, and 1.5 of them per live row [refuse a collection's writes](../../docs/compaction.md#debt-and-backpressure).
+
+**A longer token for the Go SDK.** We looked for one that a3fa6a5 still understands. Its `findHandle` passes all text after the prefix to `strconv.ParseUint`, which admits only leading zeros and the
+letter case beside the 64 bits. That cannot hold a sequence for each shard. Issuing the long token only while `Routing.proxy_features` shows no released proxy would still give an iterator other rows,
+instead of an error, if a rollback began between its pages. Neither was built. Once a3fa6a5 could no longer run beside this release, Go got the long token (`TestIteratorOfTheGoSDKSurvivesALostView`).

@@ -1,94 +1,0 @@
-# The admission of reads
-
-## Problem
-
-On a saturated host, d58eb88 failed up to 691,833 searches in a run of `headline` ([BUG-319](bug-319-saturated-host.md)). It reproduces on 8 cores with 1 million rows, 6 query nodes and 5,000 searches/s, which is
-about the capacity. One burst of 1 s started the shedding, and it never ended: a tenth of the searches failed each second, and two thirds during the restart. The run had 601,014 retries, and the proxies went from 0.8 to 1.4 cores, and up to 2.9.
-
-Proxies and nodes refused every read that had waited for 10 ms, once a queue had reached 500 ms. A busy host deschedules a process for longer than that, so the shedding sustained itself. Each refusal came back up to 8 times.
-
-## Design
-
-[docs/read-path.md](../docs/read-path.md#overload) has the rules. Two targets conflict: a burst of seconds must fail no search, which needs a long queue, and a surge of 3 times the capacity must keep a p99 of 50 ms, which needs a short one.
-A client that retries gains nothing from a refusal in a slight overload: the backlog only moves into its backoff, in random order and at a higher cost. So the ratio of new reads to answers selects the queue's length, and no wait does.
-
-| Part | Reason |
-| --- | --- |
-| The queue is in the proxy, per collection and class. | All shards then answer the same reads, without the ranks that the nodes needed. A waiting read has cost no ranking, call or hedge timer. |
-| The limit follows the nodes' queues. | No constant suits both 100 and 20,000 reads/s, and latency is no signal: [an earlier controller](overload.md) fell to its floor on a busy host while cores were idle. |
-| A node reports its backlog in processor time. | A descheduled node accumulates none. Nodes of d58eb88 report nothing, so the limit rises and they shed as before; the proxy still sends them a rank. |
-| A surge needs three consecutive windows. | A stall of a node, or the burst of a descheduled client, fills one or two. |
-| Retries are recognized by a hash. | Otherwise they keep the ratio above 2 in a slight overload. Without the hash, 3,109 reads fail in `TestSlightOverloadAfterASurgeFailsNoRetriedRead`. |
-
-## What failed
-
-The simulation is that of `readqueue_simulation_test.go`. Each row is one run.
-
-| Attempt | Result | Change |
-| --- | --- | --- |
-| A backlog is a node's queue that has not been empty for 100 ms of wall time. | It repeated the old fault. With nodes that run for 50 of every 200 ms, the simulated goodput was 9%. | Processor time, and a slow increase after a long wait without a backlog: 95%. |
-| The proxies share the nodes by their limits alone. | In the simulation, limits of 564 and 8 had not converged after 5 s. In a cluster, p50 was 156 ms and p99 2.5 s. | One more turn per 8 waiting reads. The two queues of a cluster then stayed within a fifth of each other. |
-| A window lasts until a quarter of the queue has drained. | At 10 times the capacity, the queue tripled in each window, and the goodput was 71%. | Arrivals count towards the window. |
-| The wait is estimated from that of the last started read. | After a stall of 3 s, 2,978 reads were refused. | The rate of the last three windows. Their best rate admitted waits of 8.3 s, so it is the median. |
-| A surge ends when the ratio falls below 2. | A proxy with a long queue took the share of one in a surge, whose ratio therefore stayed high. In a cluster, a restarted proxy refused reads for 4 s with a limit of 8. | The capacity at the surge's start counts too, and no surge starts behind long queues. |
-| The limit of 8,192 reads in progress stays. | One proxy reached its share at a wait of 1.3 s, and the retries began: 30,644 searches failed in a restart. | 32,768, with a unit of 32 KiB, so large reads have the same bound. |
-| Each admitted read starts. | When the capacity fell to a third under a long queue, the goodput was 62%, because the reads at the head expired while they ran. | Such a read is left to time out: over 90%. |
-| A proxy is busy while it uses 90% of its processors' time. | A proxy that was both the bottleneck and descheduled never was. Its limit rose to 532, the backlog stayed in its sockets, and answers took 2.5 s. | It is busy if a read waits for 5 ms after it has got its turn. |
-| One gain for the limit's increase, without the wait on the node. | The simulated p99 of a surge rose from 24 to 50 ms. | Two gains. |
-
-## Results
-
-All runs shared a 32-core Intel Xeon host with other work, at a load average of 40 to 200. They show collapses, and not targets.
-
-**`overload --rows 400000 --query-cores 1 --search-rate 500 --write-rate 500`** on 6 cores, three alternated pairs. The capacity was 3,600 to 4,000 searches/s, and 1,947 in the last run of d58eb88, whose echo had a p99 of 1.9 s.
-
-| | d58eb88 | New | Target |
-| --- | --- | --- | --- |
-| Goodput, of the capacity | 72%, 85%, 58% | 90%, 93%, 88% | 90% |
-| Admitted p99, ms | 395, 142, 961 | 105, 71, 71 | 50 |
-| Refusals from 1 s after the surge | 0, 0, 1,505 | 0, 0, 0 | 0 |
-| The other collection's p99 in the surge, of its baseline | 23, 17, 177 | 10, 4.0, 5.7 | 2 |
-| The same beside scans | 1.9, 3.0, 1.1 | 2.3, 1.7, 1.6 | 2 |
-
-In the first new run, the nodes got only 1.8 of their 2 cores during the surge. An earlier run of d58eb88 with 600,000 rows had a goodput of 95% and an admitted p99 of 40 ms.
-
-**`headline --until restarted`** with 600,000 rows, 3 shards, 6 query nodes, 2 proxies, 4,000 searches/s and 4,000 written rows/s on 5 cores, three alternated pairs. The host's load average was about 60 in the first, and 200 in the others, which ran at the same time on different cores.
-
-| | d58eb88 | New |
-| --- | --- | --- |
-| Answered searches/s | 2,661, 1,101, 1,346 | 4,015, 3,363, 4,009 |
-| Failed searches | 44,315, 154,848, 118,619 | 0, 24,414, 34 |
-| Retries | 424,388, 785,860, 710,197 | 4,327, 206,319, 47,108 |
-| Longest write stall, s | 2.8, 11.6, 9.8 | 0.9, 10.7, 8.9 |
-| Worst window of the echo, s | 1.2, 22, 17 | 0.06, 3.1, 3.8 |
-| Server CPU µs per answered search in the restart | 2,399, 4,229, 4,431 | 954, 1,039, 1,007 |
-
-The new binaries also have a cheaper search, so this does not measure the admission alone. With only that changed, and in the first version, the reproduction of the first section answered every search before the restart, with waits
-of up to 2.5 s. It failed 29,010 in the restart, against 101,540 in all.
-
-**A proxy of one core as the bottleneck**, with a surge of 12,000 searches/s for 5 s, in one concurrent pair: 1,834 answers/s against 1,260, but a p50 of 99 ms against 63, a p99 of 469 ms against 141, and a write p99 of 831 ms against 179.
-
-## Write stalls
-
-One cause is removed, and one is open. Writes waited behind the retries of searches. In the collapse above, their p99 followed that of the load generator's own loopback echo, second by second: 0.7 s at 0.2 s, and 4 to 5 s at 2 to 3 s.
-The generator has one scheduler group's share of a saturated host, needs two or three times its usual cores for the retries, and sends writes on the same connections.
-
-| Suspect | Finding |
-| --- | --- |
-| The generator's mutexes | In a collapse of d58eb88, the slowest 200 writes took 2,231 ms on average: 192 before they started, 142 for the model's mutex, 1,875 in the call, and 19 after it. A stall of 17 s with a timeout of 10 s and no failed write must have spent 7 s outside the call, which was not reproduced. A write's time now ends with its response, as that of a search does. |
-| Log owners at a lower priority | Open, see below. In a saturated run of the new code with a stall of 2.0 s, the proxies measured 40 of 3,529 writes above 1 s, and none above 2 s. |
-| Write admission, backpressure, handovers | Not seen: the five slowest writes of that collapse were not retried. |
-
-The second and third new runs above still stalled, and a quarter of the second's written rows failed. Both stalls began when the last old data node handed over its logs. In the third, writes took 4 to 6.5 s for five seconds,
-in three of which the echo took under 40 ms, so the generator was not the cause. The log owners used 0.03 to 0.3 cores and the store 0.03 to 0.2, about their share at nice 3 on that host. These two runs also were the first with the lookup of
-each unkeyed write ([BUG-111](bug-111-unkeyed-resends.md)), which waits for the request IDs after a takeover. That lookup had [two causes of stalls](write-stalls.md), which reproduce without search load.
-
-Raising the nice value of all servers by 9 kept the echo's worst window at 0.3 s in an overload. But other work on the host then starved the servers, and writes stalled for 9.7 s. That was one run, and it is not kept.
-
-## Limits
-
-- An overload that lasts still fails searches, and its retries still cost capacity and delay writes.
-- A cluster whose reads wait for over 100 ms on the nodes detects no surge, and answers after up to 5 s.
-- In the simulation, the p99 of a surge is 24 ms at 5,000 reads/s, 55 to 72 ms at 2,500, and about 200 ms at 1,000: the backlog of the surge's start is answered, not refused.
-- If one proxy of several is in a surge and leaves it, the other's rate halves under its queue. At 1.9 times the capacity, 1 of 200 simulated reads timed out for that probable reason, in an earlier version.
-- Compaction is not paused while reads queue. It used under a tenth of the host in the failing runs, and its budget already follows the searches' latency.

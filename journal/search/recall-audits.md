@@ -1,0 +1,83 @@
+# Recall audits select the search effort
+
+**Problem.** No fixed [effort](search-effort.md) is right. The default of 8 reaches 0.95 on every known shape, but an unfiltered search of `headline` then takes 1.75 times the CPU time
+of effort 5. And on an unknown shape nothing showed whether 8 suffices ([BUG-794](../bugs/bug-794-recall-of-loose-groups.md)).
+
+**Decision.** Proxies audit live queries against a reference. The leader combines the audits, and publishes the lowest proved effort of each class. [docs/recall.md](../../docs/recall.md) has the rules.
+
+All runs below are single runs on a shared 32-core Intel Xeon virtual machine, at load averages of 30 to 100. Times on query nodes are elapsed times, so they include preemption.
+The *quarter* is `bench --scenario headline --proxies 1 --connections 4 --search-rate 2250 --write-rate 6250 --query-cores 5 --seed 771300`.
+
+## Why the first controller failed on a cluster
+
+A prototype, never committed, started at effort 5 and raised it from a window of audits. A replay of recorded searches predicted 3% for its audits. In `headline` it failed
+110,065, 70,622 and 0 searches, at 1.3 to 2.2 times the CPU time of a3fa6a5. We traced each of its audits in the quarter, without an upgrade:
+
+| | Replay | Cluster |
+| --- | --- | --- |
+| Loss of unfiltered searches at effort 5 | 0.024 | 0.037, against a limit of 0.045 |
+| Time of an audit | | 29 ms unfiltered, 19 ms filtered; a scan of all codes took 66 ms |
+| Audits that were urgent, and so charged an eighth of their time | | 80% of the unfiltered ones |
+| Mean unfiltered effort in the first four periods of 5 s | | 6.8, 5.9, 5.4, 5.0 |
+
+The guess of too many classes was wrong: the 10 selectivities have one filter structure, so there are two busy classes. The cause is that the replay's index was quiet. Under writes the
+class is near the limit, so its proof is slow. Each proxy had to find that proof alone, at the start and again after its restart, with effort 8 and eight times the audit budget meanwhile.
+The second pass was off, and this run failed no search. That the same start-up cost tipped the full `headline` into [BUG-319](../bugs/bug-319-saturated-host.md)'s retries is an inference; we did not trace a full run.
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| The test | A normal bound would need about 40 audits at a loss of 0.022, but then accepts 5% of queries that lose everything in 12% of its attempts (both computed). A betting bound needs about 140, and holds for any distribution and any stopping time. | The betting bound. Its only inputs are the target and the confidence. |
+| Expiry | The prototype's window of 512 audits diluted a shift. | A second betting test that restarts at 0, so only recent losses count. |
+| The reference | `ReferenceEffort` for each audit took 24 ms against 2.7 ms for a search, and 340 ms against 5 ms on a saturated host, where only 62 audits finished in a minute. Effort 11 took 18 ms, and effort 10 took 13 ms. Effort 10 missed 0.0009 of the hits of higher efforts. | Effort 10, and the full reference for one audit in 32, or for all while it finds more. |
+| The budget | One budget with a discount for urgent audits lets a settled class use up the credit of an urgent one. | Each busy class earns its own credit, in proportion to what a lower effort could save. |
+| Audits during a backlog | With none, a cluster that cannot afford effort 8 would never leave it. | Only busy, unsettled classes continue. |
+| A class by the query's distance from its nearest centroid | It does not separate hard queries ([search-effort.md](search-effort.md)). | The query nodes raise the effort of a hard query themselves. Audits measure the result. |
+| Low rates | A lower effort would save almost nothing, and each change can disturb pages. | Only busy classes can go below the default. |
+| Storing the calibration | It would save seconds of a higher effort after a stop of the whole cluster, and add an object. | Not stored. Proxies pass it to the next leader. |
+
+Audits cannot protect the first 300 queries after a shift at 2,000 searches/s: those take 150 ms, in which at most a few are audited. That is left to the query nodes.
+
+Two faults were found on the way. The time of a strong search includes its wait for a read index, so strong searches earned one audit in 7; a class now also needs a number of searches per audit.
+And the fast calls of audits lowered the hedge delay of scans, whose class they share; they are no longer counted there.
+
+## Audits under overload
+
+In one of two full runs of `headline` on a 32-core AMD EPYC, the cluster stayed overloaded for 80 s at a recall of 0.992, which is that of effort 8. We had no trace of that run.
+Reading the code showed three ways in which overload slowed the audits that should have ended it:
+
+1. A proxy ran one audit at a time, and an audit is at least two searches in sequence. Each of those takes several time slices on a node, and waits after each. At 250 ms per audit, a simulated
+   proxy finished 39 audits in 10 s although it had credit for 500. A class that is not settled now runs up to 16 at once.
+2. `execution_us` included those waits. The short searches that earn the credit rarely have one, so only the audits became more expensive. It now excludes them.
+3. A class that had settled above effort 5 had no audit during a backlog, so it could never leave it. It now keeps its 2%.
+
+In one full run with these changes, the query nodes started at 25 cores with a p99 of 720 ms, and had 16 cores and 33 ms after 4 s. No search failed.
+The run also had [cheaper hard queries](hard-queries.md), resident files and ordered codes, so it does not show these changes' own gain.
+
+## Results
+
+The quarter with one proxy; four proxies would audit four times as fast. No search failed in the last two runs.
+
+| Run | Unfiltered: seconds until effort 7, 6, 5 | Filtered | Unfiltered loss at 5, 6, 7, 8 | Recall by `bench` | Server CPU µs per search |
+| --- | --- | --- | --- | --- | --- |
+| The full reference for each audit, with the second pass and the former admission, at a load average of 99 | Never | Never | | 0.993 | 12,565, and 62,712 failed searches |
+| Generation 2, 60 s | 3.9, 5.4, 12.3 | 5.5, 5.6, 7.4 | 0.034, 0.020, 0.013, 0.008 | 0.975 | 2,683 |
+| Generation 1 for 30 s, the restart, and 40 s of the conversion | 3.3, 4.4, 12.6 | 5.8, 6.2, 11.5 | 0.029, 0.020, 0.012, 0.008 | 0.979, 0.974, 0.983 | 2,571, 3,144, 2,262 |
+
+In the last run, both classes kept effort 5 through the restart of the proxy and the coordinators. Audits took 0.9 cores of query node time for the first 10 s, 0.4 for the next 5 s, and then
+0.06 to 0.23, with a mean of 0.11. That is elapsed time, so it is an upper bound; the query nodes used 4 to 5 cores. The prototype's run had 2,439 µs per search, on a quieter host.
+These CPU times are not comparable between runs.
+
+At a loss of 0.034, chance refutes effort 5 about once in 1,200 audits (computed), and the class then has effort 6 for some seconds. Neither run had that.
+
+Shifts, with a million 128-d rows in 5,000 groups of deviation 0.75, at 1,300 to 2,000 searches/s. 16,000 queries inside the groups earned effort 5. Then 5% of 6,000 queries were outside the groups, and then all.
+Recall is against `exact`, for 300 queries each.
+
+| Shards, decay | First queries | Last easy queries | The hard 5% | First after the shift | After 3,000 | After 11,700 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6, 0.3 | 0.998 | 0.995 | 0.970 | 0.970 | 0.967 | 0.967 |
+| 1, 0.4 | 0.995 | 0.982 | 0.970 | 0.974 | 0.978 | 0.973 |
+
+The effort stayed at 5, so the query nodes alone kept that recall. The status lagged: it still showed 0.99 after 8 s, because it averages about 500 audits.
+No known shape makes audits raise an effort on a cluster, so only the seeded tests of `internal/search/recall` cover that.
